@@ -52,6 +52,17 @@ pub enum Effect {
         /// From 0 to 1.
         share: f64,
     },
+    /// What the bus sends takes longer than its links' profile says. The copies of a datagram share one delay.
+    Delay {
+        /// Only what it sends to this neighbour, if given.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        neighbour: Option<BusId>,
+        /// The least that is added.
+        by_s: f64,
+        /// Up to this much more is drawn for each datagram.
+        #[serde(default)]
+        jitter_s: f64,
+    },
     /// Everything the bus sends arrives again and again.
     Duplicate {},
     /// What the bus sends and receives is recorded, and delivered once more when the fault ends. With a kill in

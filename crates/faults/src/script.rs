@@ -157,7 +157,11 @@ impl Fault {
         if let Who::Share(share) = self.who {
             numbers.push(("share", share, 0.0, 1.0));
         }
+        if let Effect::Delay { jitter_s, .. } = self.effect {
+            numbers.push(("jitter_s", jitter_s, 0.0, LONGEST_S));
+        }
         numbers.extend(match self.effect {
+            Effect::Delay { by_s, .. } => Some(("by_s", by_s, 0.0, LONGEST_S)),
             Effect::Straggle { factor } => Some(("factor", factor, 1.0, 1e6)),
             Effect::ClockSkew { ppm } => Some(("ppm", ppm, -5e5, 5e5)),
             Effect::ClockStep { by_s } => Some(("by_s", by_s, -LONGEST_S, LONGEST_S)),

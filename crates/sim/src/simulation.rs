@@ -1,7 +1,7 @@
 //! One run, from the first boot until the last outcome has reached every live bus.
 
 use crate::engine::Engine;
-use crate::host::{HANDLING, Host, Place, Wire};
+use crate::host::{Detour, HANDLING, Host, Place, Wire};
 use crate::log::Entry;
 use crate::traffic::Traffic;
 use crate::{Error, Faults, Options};
@@ -142,6 +142,7 @@ fn host(case: &Case, options: &Options, bus: usize) -> Host {
         channel: Channel::new(options.links, options.seed, site.bus, case.sites()[peer].bus),
         sent_bytes: 0,
         deaf: false,
+        detour: Detour::default(),
     };
     let config = Config {
         site: site.clone(),

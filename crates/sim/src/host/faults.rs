@@ -3,7 +3,7 @@
 //! Every fault belongs to one bus and is set off by the clock or by that bus's own events, so faults need no
 //! contact between regions.
 
-use super::{HANDLING, Host};
+use super::{Detour, HANDLING, Host};
 use crate::engine::{Agenda, Input};
 use crate::log::{Happening, Outage};
 use feederwide_controller::EventKind;
@@ -74,6 +74,7 @@ impl Faults {
                 Effect::ClockStep { .. }
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
+                | Effect::Delay { .. }
                 | Effect::Forecast { .. } => {}
             }
         }
@@ -190,13 +191,19 @@ impl Host {
     fn impair_wires(&mut self) {
         for (wire, &other) in self.wires.iter_mut().zip(&self.config.site.neighbours) {
             let mut loss = self.place.links.loss();
-            wire.deaf = false;
+            (wire.deaf, wire.detour) = (false, Detour::default());
             for effect in self.faults.active() {
                 match effect {
                     Effect::Loss { share } => loss = loss.max(share),
                     Effect::Cut { neighbour, direction } if neighbour.is_none_or(|only| only == other) => {
                         wire.deaf |= direction != Direction::Out;
                         loss = if direction == Direction::In { loss } else { 1.0 };
+                    }
+                    Effect::Delay { neighbour, by_s, jitter_s }
+                        if neighbour.is_none_or(|only| only == other) =>
+                    {
+                        wire.detour.least_s += by_s;
+                        wire.detour.jitter_s += jitter_s;
                     }
                     _ => {}
                 }

@@ -6,7 +6,7 @@ mod faults;
 mod wire;
 mod witness;
 
-pub(crate) use wire::Wire;
+pub(crate) use wire::{Detour, Wire};
 pub(crate) use witness::Utterance;
 
 use crate::Bug;
@@ -283,7 +283,7 @@ impl Host {
 
     /// Every copy is charged and drawn, but only the first to arrive is delivered unless a fault asks for all.
     fn transmit(&mut self, now: Instant, port: Port, bytes: Vec<u8>, train: Train, agenda: &mut Agenda) {
-        let handling = self.slowed(HANDLING);
+        let handling = self.slowed(HANDLING) + self.wires[port].detour.draw(&mut self.random);
         let wire = &mut self.wires[port];
         let (peer, port) = (wire.peer, wire.peer_port);
         wire.sent_bytes += train.wire_bytes();
