@@ -112,7 +112,7 @@ impl Controller {
                 true
             }
             Some(Received::News(news)) if news.lane == ITERATE_LANE => {
-                Word::decode(news.bytes).map(|word| self.iteration.hear(port, word)).is_some()
+                Word::decode(news.bytes).map(|word| self.iteration.hear(port, word, news.age, now)).is_some()
             }
             Some(Received::News(news)) => self.voting.hear(port, link, news, now),
         };
@@ -215,6 +215,12 @@ impl Controller {
             corrupt_records: self.corrupt_records,
             links: self.links.iter().map(|link| link.status(now)).collect(),
         }
+    }
+
+    /// How many times as fast as the clock the solver's time passes. It is above 1 only while a session is open and
+    /// every link of the tree is known to be fast.
+    pub fn tempo(&self) -> u32 {
+        self.iteration.tempo(self.voting.hurry()).factor()
     }
 
     /// The iterate and the session that it is for. With the next two, this lets a test bench check restarts.

@@ -12,8 +12,8 @@
 //!                               v  saves, orders to devices, events
 //! ```
 //!
-//! `iteration` runs the solver over the links, `voting` does the same for the agreement, and `pace` says how much
-//! hurry each link is in.
+//! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how much
+//! hurry each link is in, and `tempo` how fast the solver's time passes.
 
 mod action;
 mod controller;
@@ -23,6 +23,7 @@ mod iteration;
 mod pace;
 mod status;
 mod store;
+mod tempo;
 mod voting;
 mod word;
 

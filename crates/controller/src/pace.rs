@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// Faster links are paced as if they were not, to spare the processor. Slower ones are too, because a floor that
 /// was measured on a quiet link can be far too high.
-const LEAST_FLOOR: Duration = Duration::from_millis(2);
+pub(crate) const LEAST_FLOOR: Duration = Duration::from_millis(2);
 const GREATEST_FLOOR: Duration = Duration::from_millis(60);
 
 /// The least time from one iterate to the next, and the patience of each, for large news in a running session.
@@ -61,7 +61,7 @@ impl Pace {
 }
 
 /// Whether anything is waiting for the solver.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hurry {
     SessionOpen,
     BetweenSessions,

@@ -24,6 +24,8 @@ pub(crate) enum Happening {
     Told(Order),
     /// A battery gave its state of charge for a forecast.
     Metered(ChargeRow),
+    /// The solver ran at this tempo, for the first time in this session.
+    Hastened(Session, u32),
     Down(Outage),
     Up(Outage),
     Sighting(Sighting),
@@ -54,7 +56,7 @@ impl Entry {
         let mut push = |what| recorder.push(feederwide_record::Entry { time_s, bus: site.bus, what });
         match self.what {
             Happening::Report(event) => push(What::Report(*event)),
-            Happening::Told(Order::Release) | Happening::Sighting(_) => Ok(()),
+            Happening::Told(Order::Release) | Happening::Hastened(..) | Happening::Sighting(_) => Ok(()),
             Happening::Told(Order::Apply { session, setpoints }) => (site.devices.iter().zip(setpoints))
                 .try_for_each(|(device, setpoint)| push(What::Told { session, device: device.id, setpoint })),
             Happening::Metered(row) => push(What::Metered(row)),

@@ -50,6 +50,9 @@ pub struct Outcome {
     pub late_applies: usize,
     /// The longest that a bus went from its release until it applied this session.
     pub changeover_s: f64,
+    /// The fastest tempo at which any bus solved it, if that was faster than usual.
+    #[serde(skip)]
+    pub tempo: Option<u32>,
     /// Why it failed, in the centre's words if it had any.
     pub reason: Option<String>,
 }
@@ -94,8 +97,13 @@ impl<'a> Tally<'a> {
     }
 
     pub fn count(&mut self, entry: &Entry) {
-        if let Happening::Report(event) = &entry.what {
-            self.count_report(entry.at, entry.bus, event);
+        match entry.what {
+            Happening::Report(ref event) => self.count_report(entry.at, entry.bus, event),
+            Happening::Hastened(session, tempo) => {
+                let row = self.rows.entry((session, self.case.network().tree_of(entry.bus))).or_default();
+                row.outcome.tempo = row.outcome.tempo.max(Some(tempo));
+            }
+            _ => {}
         }
     }
 

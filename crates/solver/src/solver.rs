@@ -127,6 +127,12 @@ impl Solver {
 
     /// Solves this bus's subproblem against what its neighbours last said.
     pub fn step(&mut self, site: &Site, now: Instant) {
+        self.step_at_tempo(site, 1, now);
+    }
+
+    /// As [`step`](Self::step), with the solver's own time passing `tempo` times as fast as the clock's.
+    /// Every rate and memory in this crate is in that time, and suits hops of 50 ms or more.
+    pub fn step_at_tempo(&mut self, site: &Site, tempo: u32, now: Instant) {
         let Some(forecast) = self.forecast.take() else { return };
         self.take_bearings(site, &forecast);
         let load = Response::constant(Triple::new(forecast.load.p, forecast.load.q, 0.0));
@@ -135,7 +141,7 @@ impl Solver {
             forecast: &forecast,
             offers: self.damping.offers(site, &forecast, self.prices),
             below: self.sides[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
-            elapsed_s: (now - self.last_step).min(2 * UPDATE_INTERVAL).as_secs_f64(),
+            elapsed_s: ((now - self.last_step) * tempo).min(2 * UPDATE_INTERVAL).as_secs_f64(),
         };
         let before = self.point;
         let solved = match &site.line {
@@ -147,7 +153,7 @@ impl Solver {
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
         let moving = self.update_multipliers(&step, &solved) | self.follow_prices(&step);
         (self.last_step, self.next_step) =
-            (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL));
+            (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / tempo));
         self.forecast = Some(forecast);
     }
 

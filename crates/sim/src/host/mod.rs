@@ -17,7 +17,7 @@ use disk::Disk;
 use faults::Faults;
 use feederwide_channel::{Profile, Train};
 use feederwide_controller::{Action, Config, Controller, Status};
-use feederwide_model::{Forecast, Instant, Port};
+use feederwide_model::{Forecast, Instant, Port, Session};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
 use rand::Rng;
@@ -54,6 +54,8 @@ pub(crate) struct Host {
     backlog: Vec<Input>,
     /// The newest forecast, which the forecast client offers again after a restart.
     forecast: Option<(Box<Forecast>, Instant)>,
+    /// The newest session in which the solver ran faster than usual, and its fastest tempo in it.
+    hastened: (Session, u32),
     wires: Vec<Wire>,
     disk: Disk,
     meter: Meter,
@@ -87,6 +89,7 @@ impl Host {
             stirred: false,
             backlog: Vec::new(),
             forecast: None,
+            hastened: (Session(0), 1),
             wires,
             disk: Disk::default(),
             meter,
@@ -246,6 +249,11 @@ impl Host {
         }
         if let Some(witness) = &mut self.witness {
             witness.polled(controller, &actions);
+        }
+        let (session, tempo) = (controller.iterate().0, controller.tempo());
+        if tempo > 1 && (session, tempo) > self.hastened {
+            self.hastened = (session, tempo);
+            self.log(now, Happening::Hastened(session, tempo), agenda);
         }
         for action in actions.drain(..) {
             // A report can set off the controller's death, which leaves the other actions undone.

@@ -1,0 +1,96 @@
+//! The solver hurries on fast links, and only if all the links of its tree are fast.
+
+use crate::{checked, sunny, verdicts, with_script};
+use feederwide_channel::Profile;
+use feederwide_faults::Script;
+use feederwide_grid::Case;
+use feederwide_sim::{Faults, Options, Outcome, Verdict, small_scenario, sweep, trial};
+
+/// Three sessions on `lan`, with these faults.
+fn on_lan(case: &Case, faults: &[String]) -> Vec<Outcome> {
+    let script: String =
+        faults.iter().map(|fault| format!("[[fault]]\n{}\n", fault.replace("; ", "\n"))).collect();
+    let options = if faults.is_empty() { Options::default() } else { with_script(&script) };
+    let sessions = checked(case, &Options { links: Profile::Lan, ..options });
+    assert_eq!(verdicts(&sessions), [Verdict::Applied; 3]);
+    sessions
+}
+
+fn delay(session: u32, who: &str, by_s: f64) -> String {
+    format!("session = {session}; who = {who}; do = {{ kind = 'delay', by_s = {by_s} }}")
+}
+
+fn tempos(sessions: &[Outcome]) -> Vec<Option<u32>> {
+    sessions.iter().map(|session| session.tempo).collect()
+}
+
+/// At the usual tempo this cold session takes 1.1 s of virtual time.
+#[test]
+fn a_hard_session_on_fast_links_does_not_wait_for_the_walls() {
+    let sessions = on_lan(&sunny(600, 60, 3), &[]);
+    assert_eq!(tempos(&sessions), [Some(16); 3]);
+    assert!(sessions.iter().all(|session| session.applied_s < Some(0.5)), "{sessions:#?}");
+}
+
+#[test]
+fn slow_links_keep_the_usual_tempo() {
+    for links in Profile::ALL.into_iter().filter(|&links| links != Profile::Lan) {
+        let sessions = checked(&sunny(40, 8, 3), &Options { links, ..Options::default() });
+        assert_eq!(tempos(&sessions), [None; 3], "{links}");
+    }
+}
+
+#[test]
+fn the_slowest_link_sets_the_tempo_of_every_bus() {
+    let case = sunny(40, 8, 3);
+    for site in case.sites().iter().step_by(13) {
+        let who = format!("{{ buses = [{}] }}", site.bus);
+        // Only one direction is delayed, so the floor is half of this.
+        for (by_s, tempo) in [(0.02, Some(4)), (0.1, None)] {
+            assert_eq!(tempos(&on_lan(&case, &[delay(1, &who, by_s)]))[1..], [tempo; 2], "{who}, {by_s} s");
+        }
+    }
+}
+
+/// The floors take minutes to notice, so this rests on the ages of the iterates.
+#[test]
+fn links_that_turn_slow_slow_the_tempo_at_once_and_it_recovers() {
+    let sessions = on_lan(&sunny(200, 30, 3), &[delay(2, "'all'", 0.06) + "; for_s = 100"]);
+    assert_eq!(tempos(&sessions), [Some(16), None, Some(16)]);
+}
+
+#[test]
+fn a_tempo_is_not_carried_over_while_a_bus_is_unheard() {
+    let case = sunny(40, 8, 3);
+    for disk in ["intact", "old", "empty"] {
+        let down_for = |for_s: u32| {
+            let kill = format!(
+                "session = 2; who = {{ buses = [17] }}; for_s = {for_s}; do = {{ kind = 'kill', disk = '{disk}' }}"
+            );
+            tempos(&on_lan(&case, &[kill]))
+        };
+        assert_eq!(down_for(2), [Some(16); 3], "{disk}");
+        assert_eq!(down_for(15)[1..], [None, Some(16)], "{disk}");
+    }
+}
+
+/// The sweep's own networks and faults, on fast links of which some turn slow for a while in each session.
+#[test]
+fn no_promise_depends_on_the_tempo() {
+    let totals = sweep(0..300, 4, |seed| {
+        let (case, options) = small_scenario(seed);
+        let (by_s, after_s) = ([0.005, 0.06, 0.5][seed as usize % 3], 0.002 * (seed % 20) as f64);
+        let delays = format!(
+            "[[fault]]\nwho = {{ share = 0.1 }}\nafter_s = {after_s}\nfor_s = 1.5\n\
+             do = {{ kind = 'delay', by_s = {by_s}, jitter_s = {by_s} }}"
+        );
+        let mut script = options.script(&case);
+        script.faults.extend(delays.parse::<Script>().unwrap().faults);
+        let trial =
+            trial(&case, &Options { links: Profile::Lan, faults: Faults::Scripted(script), ..options })?;
+        assert_eq!(trial.findings, [], "seed {seed}");
+        Ok(trial)
+    });
+    let totals = totals.unwrap();
+    assert!(totals.hastened > 500 && totals.failed > 30, "{totals:?}");
+}
