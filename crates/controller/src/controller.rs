@@ -217,10 +217,9 @@ impl Controller {
         }
     }
 
-    /// How many times as fast as the clock the solver's time passes. It is above 1 only while a session is open and
-    /// every link of the tree is known to be fast.
+    /// How many times as fast as the clock the solver's time passed in its last step. Only fast links raise it above 1.
     pub fn tempo(&self) -> u32 {
-        self.iteration.tempo(self.voting.hurry()).factor()
+        self.iteration.tempo()
     }
 
     /// The iterate and the session that it is for. With the next two, this lets a test bench check restarts.

@@ -14,7 +14,7 @@
 //! for neighbours that are restarting too, since it still has their last values.
 
 use crate::pace::{Hurry, Pace};
-use crate::tempo::{LinkState, Metronome, OVERDUE, Tempo};
+use crate::tempo::{LinkState, Metronome};
 use crate::word::Word;
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
@@ -49,6 +49,8 @@ pub(crate) struct Iteration {
     resumed: Option<Session>,
     sides: Vec<Side>,
     metronome: Metronome,
+    /// Of the last step for this forecast.
+    tempo: u32,
     /// Whether anything has been heard or posed since the last step.
     needs_step: bool,
     /// Whether the solver has stepped since it was last posed.
@@ -83,7 +85,8 @@ impl Iteration {
             forecast: None,
             resumed: None,
             sides: vec![side; links.len()],
-            metronome: Metronome::new(links.len()),
+            metronome: Metronome::new(links.len(), now),
+            tempo: 1,
             needs_step: true,
             is_current: false,
             stepped_at: None,
@@ -113,31 +116,24 @@ impl Iteration {
             (side.free_at, side.due) = (now, None);
             // Posing can go back to an earlier iterate, which must not lose a message that came ahead.
             match side.heard {
-                Some(Word::Iterate(theirs, message, _)) if theirs >= forecast.session => {
+                Some(Word::Iterate(theirs, message)) if theirs >= forecast.session => {
                     self.solver.hear(port, message)
                 }
-                _ => _ = self.metronome.hear(port, Tempo::USUAL),
+                _ => {}
             }
         }
         self.forecast = Some(forecast);
-        (self.needs_step, self.is_current) = (true, false);
+        (self.needs_step, self.is_current, self.tempo) = (true, false, 1);
     }
 
     /// Takes a word that was said `age` ago.
     pub fn hear(&mut self, port: Port, word: Word, age: Duration, now: Instant) {
         let session = self.session();
-        let tempo = match word {
-            Word::Iterate(theirs, _, tempo) if theirs >= session => {
-                self.metronome.time(port, age, now);
-                if age <= OVERDUE { tempo } else { Tempo::USUAL }
-            }
-            _ => Tempo::USUAL,
-        };
-        self.needs_step |= self.metronome.hear(port, tempo);
         let heard = &mut self.sides[port].heard;
         match (word, *heard) {
-            (Word::Iterate(theirs, message, _), _) if theirs >= session => {
+            (Word::Iterate(theirs, message), _) if theirs >= session => {
                 self.solver.hear(port, message);
+                self.metronome.time(port, age, now);
                 *heard = Some(word);
             }
             (Word::Cold, None | Some(Word::Unknown)) => *heard = Some(Word::Cold),
@@ -164,9 +160,8 @@ impl Iteration {
             if let Some((_, news)) = side.due.take_if(|(due, _)| *due <= now)
                 && let Some(message) = self.solver.message(port)
             {
-                let (pace, word) =
-                    (Pace::of(link), Word::Iterate(session, message, self.metronome.to_tell(port)));
-                side.say(word, link, pace.iterate_patience(news, hurry), now);
+                let pace = Pace::of(link);
+                side.say(Word::Iterate(session, message), link, pace.iterate_patience(news, hurry), now);
                 side.free_at = now + pace.iterate_interval(f64::INFINITY, hurry);
             }
         }
@@ -177,9 +172,7 @@ impl Iteration {
 
     /// There is no use in a step until some port can take its result.
     fn step_due(&self) -> Option<Instant> {
-        let prompted = self.needs_step.then(Instant::default);
-        let wanted =
-            [prompted, self.solver.next_step(), self.metronome.next_review()].into_iter().flatten().min()?;
+        let wanted = if self.needs_step { Instant::default() } else { self.solver.next_step()? };
         let port_free = self.sides.iter().map(|side| side.free_at).min().unwrap_or_default();
         let rested = self.stepped_at.map(|at| at + STEP_SPACING_PER_PORT * self.sides.len().max(1) as u32);
         Some(wanted.max(port_free).max(rested.unwrap_or_default()))
@@ -187,7 +180,6 @@ impl Iteration {
 
     fn step(&mut self, site: &Site, links: &mut [Link], hurry: Hurry, now: Instant) -> bool {
         self.needs_step = false;
-        self.metronome.review(links.iter().map(link_state), now);
         let awaited = self.sides.iter().filter(|side| self.awaits(side)).count();
         if awaited > 1 || self.sides.iter().any(|side| side.heard.is_none()) {
             return false;
@@ -196,7 +188,8 @@ impl Iteration {
             self.pass_on_cold(links, now);
             return false;
         }
-        self.solver.step_at_tempo(site, self.tempo(hurry).factor(), now);
+        self.tempo = self.metronome.tempo(links.iter().map(link_state), hurry, now);
+        self.solver.step_at_tempo(site, self.tempo, now);
         (self.is_current, self.stepped_at) = (true, Some(now));
         for (port, link) in links.iter().enumerate() {
             if awaited == 0 || self.awaits(&self.sides[port]) {
@@ -229,20 +222,11 @@ impl Iteration {
             return None;
         }
         match side.said {
-            Word::Iterate(tag, said, tempo) if tag == session => {
-                let is_new_tempo = hurry == Hurry::SessionOpen && tempo != self.metronome.to_tell(port);
-                let news = if is_new_tempo { f64::INFINITY } else { self.solver.news(port, &said) };
+            Word::Iterate(tag, said) if tag == session => {
+                let news = self.solver.news(port, &said);
                 (news >= 1.0).then(|| (side.said_at + Pace::of(link).iterate_interval(news, hurry), news))
             }
             _ => Some((now, f64::INFINITY)),
-        }
-    }
-
-    /// Between sessions iterates are sent at leisure, so no hop is short.
-    pub fn tempo(&self, hurry: Hurry) -> Tempo {
-        match hurry {
-            Hurry::SessionOpen => self.metronome.tempo(),
-            Hurry::BetweenSessions => Tempo::USUAL,
         }
     }
 
@@ -262,6 +246,10 @@ impl Iteration {
 
     pub fn session(&self) -> Session {
         self.forecast.as_ref().map_or(Session(0), |forecast| forecast.session)
+    }
+
+    pub fn tempo(&self) -> u32 {
+        self.tempo
     }
 
     pub fn solver(&self) -> &Solver {

@@ -61,7 +61,7 @@ impl Pace {
 }
 
 /// Whether anything is waiting for the solver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Hurry {
     SessionOpen,
     BetweenSessions,

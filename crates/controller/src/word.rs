@@ -1,6 +1,5 @@
 //! What neighbours tell each other about their iterates.
 
-use crate::tempo::Tempo;
 use feederwide_model::Session;
 use feederwide_solver::Message;
 
@@ -11,35 +10,33 @@ pub(crate) enum Word {
     Unknown,
     /// Nothing on the sender's side has an iterate, so there is nothing to wait for.
     Cold,
-    /// The sender's side of the line, as solved for this session's forecast, and the tempo that it can keep.
-    Iterate(Session, Message, Tempo),
+    /// The sender's side of the line, as solved for this session's forecast.
+    Iterate(Session, Message),
 }
 
 impl Word {
     pub fn iterate(self) -> Option<(Session, Message)> {
         match self {
-            Self::Iterate(session, message, _) => Some((session, message)),
+            Self::Iterate(session, message) => Some((session, message)),
             Self::Unknown | Self::Cold => None,
         }
     }
 
-    /// Nothing for `Unknown`, a zero for `Cold`, and otherwise the session as a varint, the message and the tempo.
+    /// Nothing for `Unknown`, a zero for `Cold`, and otherwise the session as a varint and then the message.
     pub fn encode(&self, out: &mut [u8; Self::MAX_BYTES]) -> usize {
         let mut tag = |session: Session| postcard::to_slice(&session, out).expect("a session fits").len();
         match self {
             Self::Unknown => 0,
             Self::Cold => tag(Session(0)),
-            Self::Iterate(session, message, tempo) => {
+            Self::Iterate(session, message) => {
                 let start = tag(*session);
-                let (end, tempo) = (start + Message::BYTES, tempo.encode());
-                out[start..end].copy_from_slice(&message.to_bytes());
-                out[end] = tempo.unwrap_or_default();
-                end + usize::from(tempo.is_some())
+                out[start..start + Message::BYTES].copy_from_slice(&message.to_bytes());
+                start + Message::BYTES
             }
         }
     }
 
-    pub const MAX_BYTES: usize = 5 + Message::BYTES + 1;
+    pub const MAX_BYTES: usize = 5 + Message::BYTES;
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() {
@@ -48,10 +45,7 @@ impl Word {
         match postcard::take_from_bytes(bytes).ok()? {
             (Session(0), []) => Some(Self::Cold),
             (Session(0), _) => None,
-            (session, rest) => {
-                let (message, tempo) = rest.split_first_chunk()?;
-                Some(Self::Iterate(session, Message::from_bytes(message)?, Tempo::decode(tempo)?))
-            }
+            (session, rest) => Some(Self::Iterate(session, Message::from_bytes(rest.try_into().ok()?)?)),
         }
     }
 }

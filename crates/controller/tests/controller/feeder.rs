@@ -23,6 +23,7 @@ pub struct Bus {
 pub struct Feeder {
     pub now: Instant,
     pub buses: Vec<Bus>,
+    pub tick: Duration,
     boots: u128,
 }
 
@@ -78,7 +79,7 @@ impl Feeder {
             let controller = boot(bus, &BTreeMap::new(), 0, now);
             Bus { controller, disk: BTreeMap::new(), events: Vec::new(), muted: false, stalled: None }
         };
-        let mut feeder = Self { now, buses: (0..BUSES).map(new_bus).collect(), boots: 0 };
+        let mut feeder = Self { now, buses: (0..BUSES).map(new_bus).collect(), tick: TICK, boots: 0 };
         feeder.run(1.0);
         for session in 1..=sessions {
             feeder.offer(session, 0..BUSES);
@@ -121,7 +122,7 @@ impl Feeder {
             let wake =
                 polled.filter_map(|(bus, out)| bus.controller.poll(self.now, out)).fold(stop, Instant::min);
             check(self);
-            self.now = if actions.iter().all(Vec::is_empty) { wake } else { self.now + TICK };
+            self.now = if actions.iter().all(Vec::is_empty) { wake } else { self.now + self.tick };
             for (bus, actions) in actions.into_iter().enumerate() {
                 actions.into_iter().for_each(|action| self.perform(bus, action));
             }

@@ -1,4 +1,4 @@
-//! The solver hurries on fast links, and only if all the links of its tree are fast.
+//! The solver hurries on fast links, and nowhere else.
 
 use crate::{checked, sunny, verdicts, with_script};
 use feederwide_channel::Profile;
@@ -41,36 +41,35 @@ fn slow_links_keep_the_usual_tempo() {
 }
 
 #[test]
-fn the_slowest_link_sets_the_tempo_of_every_bus() {
-    let case = sunny(40, 8, 3);
-    for site in case.sites().iter().step_by(13) {
-        let who = format!("{{ buses = [{}] }}", site.bus);
-        // Only one direction is delayed, so the floor is half of this.
-        for (by_s, tempo) in [(0.02, Some(4)), (0.1, None)] {
-            assert_eq!(tempos(&on_lan(&case, &[delay(1, &who, by_s)]))[1..], [tempo; 2], "{who}, {by_s} s");
-        }
+fn the_tempo_follows_the_delay() {
+    for (by_s, tempo) in [(0.01, Some(4)), (0.03, None)] {
+        assert_eq!(
+            tempos(&on_lan(&sunny(40, 8, 3), &[delay(1, "'all'", by_s)]))[1..],
+            [tempo; 2],
+            "{by_s} s"
+        );
     }
 }
 
-/// The floors take minutes to notice, so this rests on the ages of the iterates.
+/// A slow hop in ten: the fast buses between them hurry all the same.
 #[test]
-fn links_that_turn_slow_slow_the_tempo_at_once_and_it_recovers() {
-    let sessions = on_lan(&sunny(200, 30, 3), &[delay(2, "'all'", 0.06) + "; for_s = 100"]);
-    assert_eq!(tempos(&sessions), [Some(16), None, Some(16)]);
+fn mixed_links_do_not_set_the_solver_swinging() {
+    for by_s in [0.05, 0.5] {
+        let sessions = on_lan(&sunny(600, 60, 3), &[delay(1, "{ share = 0.1 }", by_s)]);
+        assert_eq!(tempos(&sessions), [Some(16); 3]);
+    }
 }
 
+/// A restart of the whole tree loses its session, as `docs/guarantees.md` says.
 #[test]
-fn a_tempo_is_not_carried_over_while_a_bus_is_unheard() {
-    let case = sunny(40, 8, 3);
+fn buses_that_restart_find_their_tempo_with_any_disk() {
     for disk in ["intact", "old", "empty"] {
-        let down_for = |for_s: u32| {
-            let kill = format!(
-                "session = 2; who = {{ buses = [17] }}; for_s = {for_s}; do = {{ kind = 'kill', disk = '{disk}' }}"
-            );
-            tempos(&on_lan(&case, &[kill]))
-        };
-        assert_eq!(down_for(2), [Some(16); 3], "{disk}");
-        assert_eq!(down_for(15)[1..], [None, Some(16)], "{disk}");
+        let kill = format!(
+            "[[fault]]\nsession = 2\nwho = 'all'\nfor_s = 2\ndo = {{ kind = 'kill', disk = '{disk}' }}"
+        );
+        let sessions = checked(&sunny(40, 8, 3), &Options { links: Profile::Lan, ..with_script(&kill) });
+        assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Unheard, Verdict::Applied], "{disk}");
+        assert_eq!(sessions[2].tempo, Some(16), "{disk}");
     }
 }
 

@@ -1,0 +1,38 @@
+//! A bus hurries only while it knows its links to be fast.
+
+use crate::feeder::{BUSES, Feeder};
+use feederwide_controller::EventKind;
+use std::time::Duration;
+
+fn tempos(feeder: &Feeder) -> Vec<u32> {
+    feeder.buses.iter().map(|bus| bus.controller.tempo()).collect()
+}
+
+#[test]
+fn the_neighbour_of_a_silent_bus_goes_back_to_the_usual_tempo() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[5].muted = true;
+    feeder.offer(2, 0..BUSES);
+    feeder.run(2.0);
+    assert_eq!(tempos(&feeder)[..5], [16; 5]);
+    feeder.offer(3, 0..BUSES);
+    feeder.run(0.5);
+    assert_eq!(tempos(&feeder)[..5], [16, 16, 16, 16, 1]);
+}
+
+/// The floors take minutes to notice, so this rests on the ages of the iterates.
+#[test]
+fn links_that_turn_slow_slow_the_tempo_within_the_session() {
+    let mut feeder = Feeder::after(1);
+    feeder.tick = Duration::from_millis(60);
+    let mut seen = Vec::new();
+    for session in 2..=3 {
+        feeder.offer(session, 0..BUSES);
+        feeder.watch(1.0, |feeder| {
+            if feeder.reported(2, EventKind::Release, session).is_none() {
+                seen.push(feeder.buses[2].controller.tempo());
+            }
+        });
+    }
+    assert_eq!((seen.first(), seen.last()), (Some(&16), Some(&1)));
+}
