@@ -21,11 +21,10 @@ feederwide run CASE --out DIR --processes 12000 --period-s 62            # 5 ses
   are slow in both. There was nothing to correct.
 - **A core serves about 4,000 controllers** by the processes' own time, and about 2,900 by the time that the host
   measured for the whole virtual machine. Held to 12 cores, which is 1,000 each, the sessions are no slower.
-- **`lan` misses its 5 s in 2 of 12 warm sessions** (5.7 and 8.2 s). That is not the daemon: `sim`, where a step and a
-  system call cost nothing, has the same median (0.9 s) and also takes up to 7 s over the sessions that are hard to solve.
-  The solver moves its walls and forgets its damping by the second, at rates that suit 50 ms hops. With its clock run ten
-  times faster, all 13 sessions took 0.4 to 0.5 s in `sim` on `lan`. We have not shipped that: a bus whose own links are
-  fast may sit in a tree whose others are slow, so the rate must come from the whole tree's crossing time.
+- **`lan` missed its 5 s in 2 of 12 warm sessions** (5.7 and 8.2 s). That was not the daemon: `sim`, where a step and a
+  system call cost nothing, had the same median (0.9 s) and also took up to 7 s over the sessions that are hard to solve.
+  The solver's rates suited 50 ms hops. Since `5cad1b7` its time passes faster on fast links, and in three runs every
+  session took 0.7 to 1.2 s, the cold one included ([tempo](tempo.md)).
 - **One process for each bus works, and is bound by the processor**, at about 850 core-seconds a session against 180.
 
 ## Two threads
