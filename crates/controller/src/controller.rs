@@ -42,6 +42,7 @@ pub struct Controller {
     checkpoint_due: Option<Instant>,
     saved_session: Session,
     corrupt_records: u32,
+    solves: u64,
 }
 
 impl Controller {
@@ -76,6 +77,7 @@ impl Controller {
             checkpoint_due: None,
             saved_session: session.unwrap_or_default(),
             corrupt_records,
+            solves: 0,
         }
     }
 
@@ -165,6 +167,7 @@ impl Controller {
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
         let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.hurry(), now);
         if stepped {
+            self.solves += 1;
             self.voting.agreement.on_setpoints_changed();
             self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
         }
@@ -220,6 +223,11 @@ impl Controller {
     /// How many times as fast as the clock the solver's time passed in its last step. Only fast links raise it above 1.
     pub fn tempo(&self) -> u32 {
         self.iteration.tempo()
+    }
+
+    /// How often this life has solved its subproblem.
+    pub fn solves(&self) -> u64 {
+        self.solves
     }
 
     /// The iterate and the session that it is for. With the next two, this lets a test bench check restarts.

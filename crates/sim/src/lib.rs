@@ -23,6 +23,7 @@ mod sweep;
 mod traffic;
 mod trial;
 mod watch;
+mod work;
 
 pub use observer::run;
 pub use options::{Bug, Faults, Options};
@@ -32,6 +33,7 @@ pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};
 pub use traffic::Traffic;
 pub use trial::{Finding, Trial, shrink, small_scenario, trial};
+pub use work::Work;
 
 /// Why a run could not be made.
 #[derive(Debug, thiserror::Error)]

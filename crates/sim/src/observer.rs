@@ -12,12 +12,12 @@ use std::io;
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
 pub fn run<S: Sink>(case: &Case, options: &Options, sink: S) -> Result<(S, Summary), Error> {
     let mut observer = Observer::new(case, options, sink);
-    let traffic = simulate(case, options, |news| match news {
+    let costs = simulate(case, options, |news| match news {
         News::Session(..) => Ok(()),
         News::Log(_, log) => Ok(log.into_iter().try_for_each(|entry| observer.see(entry))?),
     })?;
     let (sink, summary) = observer.finish()?;
-    Ok((sink, summary.with_traffic(traffic)))
+    Ok((sink, summary.with_costs(costs)))
 }
 
 pub(crate) struct Observer<'a, S> {
@@ -39,7 +39,7 @@ impl<'a, S: Sink> Observer<'a, S> {
         entry.record(self.case, &mut self.recorder)
     }
 
-    /// The summary lacks the traffic and the excursions, which are not in the log.
+    /// The summary lacks the traffic, the work and the excursions, which are not in the log.
     pub fn finish(self) -> io::Result<(S, Summary)> {
         let sessions = self.case.sessions().flat_map(|session| self.tally.outcomes(session)).collect();
         let summary = Summary { sessions, breaches: self.watch.breaches, ..Summary::default() };

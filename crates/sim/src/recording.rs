@@ -31,19 +31,19 @@ pub fn record(
         fs::write(folder.join("faults.toml"), options.script(case).to_string())?;
     }
     let (sender, receiver) = sync_channel(NEWS_IN_FLIGHT);
-    let (traffic, written) = thread::scope(|scope| {
+    let (costs, written) = thread::scope(|scope| {
         let writer = scope.spawn(move || write(case, options, files, folder, receiver, progress));
         let hung_up = |_| io::Error::from(io::ErrorKind::BrokenPipe).into();
-        let traffic = simulate(case, options, move |news| sender.send(news).map_err(hung_up));
-        (traffic, writer.join().expect("the writer does not panic"))
+        let costs = simulate(case, options, move |news| sender.send(news).map_err(hung_up));
+        (costs, writer.join().expect("the writer does not panic"))
     });
     // If the writer failed, the simulation only knows that it hung up.
-    let summary = written?.with_traffic(traffic?);
+    let summary = written?.with_costs(costs?);
     fs::write(folder.join("summary.json"), serde_json::to_string_pretty(&summary).map_err(io::Error::from)?)?;
     Ok(summary)
 }
 
-/// Returns the summary, without its traffic.
+/// Returns the summary, without its traffic and work.
 fn write(
     case: &Case,
     options: &Options,

@@ -4,7 +4,7 @@ use crate::engine::Engine;
 use crate::host::{Detour, HANDLING, Host, Place, Wire};
 use crate::log::Entry;
 use crate::traffic::Traffic;
-use crate::{Error, Faults, Options};
+use crate::{Error, Faults, Options, Work};
 use feederwide_channel::Channel;
 use feederwide_controller::{Config, Key, LinkKeys, Phase};
 use feederwide_grid::Case;
@@ -37,7 +37,7 @@ pub(crate) fn simulate(
     case: &Case,
     options: &Options,
     listener: impl FnMut(News) -> Result<(), Error>,
-) -> Result<Vec<Traffic>, Error> {
+) -> Result<Vec<(Traffic, Work)>, Error> {
     let strikes = options.strikes(case)?;
     let mut engine = engine(case, options);
     engine.visit(|host, agenda| {
@@ -50,7 +50,7 @@ pub(crate) fn simulate(
         engine.run_until(engine.now() + STRETCH);
     }
     let mut run = Run { origin: engine.now(), engine, listener };
-    let traffic = case
+    let costs = case
         .sessions()
         .map(|session| run.session(case, session, options.period))
         .collect::<Result<_, _>>()?;
@@ -61,7 +61,7 @@ pub(crate) fn simulate(
     while any_bus(&mut run.engine, is_open) && run.engine.now() < give_up {
         run.run_for(STRETCH)?;
     }
-    Ok(traffic)
+    Ok(costs)
 }
 
 struct Run<Listener> {
@@ -72,7 +72,7 @@ struct Run<Listener> {
 }
 
 impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
-    fn session(&mut self, case: &Case, session: Session, period: Duration) -> Result<Traffic, Error> {
+    fn session(&mut self, case: &Case, session: Session, period: Duration) -> Result<(Traffic, Work), Error> {
         let now = self.engine.now();
         let shown = self.shown(now);
         (self.listener)(News::Session(shown, session))?;
@@ -80,11 +80,12 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
             let forecast = host.narrowed(case.forecast_at(session, host.bus()), now, agenda);
             host.start_session(&forecast, now, agenda);
         });
-        let (tail, at_start) = (period / 5, self.link_bytes());
+        let (tail, at_start, work_before) = (period / 5, self.link_bytes(), self.engine.work());
         self.run_for(period - tail)?;
         let at_tail = self.link_bytes();
         self.run_for(tail)?;
-        Ok(Traffic::between(&at_start, &at_tail, &self.link_bytes(), tail))
+        let traffic = Traffic::between(&at_start, &at_tail, &self.link_bytes(), tail);
+        Ok((traffic, self.engine.work() - work_before))
     }
 
     fn run_for(&mut self, span: Duration) -> Result<(), Error> {

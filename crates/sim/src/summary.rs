@@ -1,6 +1,6 @@
 //! The figures of a whole run.
 
-use crate::{Outcome, Traffic, Verdict};
+use crate::{Outcome, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_plant::StageTotal;
 use feederwide_record::Breach;
@@ -15,6 +15,8 @@ pub struct Summary {
     pub traffic_by_session: Vec<Traffic>,
     /// The mean of those means, and the greatest of those greatest.
     pub traffic: Traffic,
+    /// What each session cost the controllers.
+    pub work_by_session: Vec<Work>,
     /// Promises broken in ways that the record cannot show. `verify` finds the others.
     pub breaches: Vec<Breach>,
     /// The excursions of the plant.
@@ -22,8 +24,9 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub(crate) fn with_traffic(self, traffic_by_session: Vec<Traffic>) -> Self {
-        Self { traffic: Traffic::overall(&traffic_by_session), traffic_by_session, ..self }
+    pub(crate) fn with_costs(self, costs: Vec<(Traffic, Work)>) -> Self {
+        let (traffic_by_session, work_by_session): (Vec<_>, _) = costs.into_iter().unzip();
+        Self { traffic: Traffic::overall(&traffic_by_session), traffic_by_session, work_by_session, ..self }
     }
 
     /// How many of [`sessions`](Self::sessions) were applied everywhere in time.

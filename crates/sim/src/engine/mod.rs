@@ -14,6 +14,7 @@ mod region;
 pub(crate) use event::{Event, Input};
 pub(crate) use region::Agenda;
 
+use crate::Work;
 use crate::host::Host;
 use crate::log::Entry;
 use feederwide_model::Instant;
@@ -71,6 +72,11 @@ impl Engine {
 
     pub fn hosts(&mut self) -> impl Iterator<Item = &Host> {
         self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().hosts)
+    }
+
+    /// All that the hosts have done so far.
+    pub fn work(&mut self) -> Work {
+        self.cells.iter_mut().fold(Work::default(), |sum, cell| sum + cell.region.get_mut().agenda.work)
     }
 
     /// Acts on every host, between two runs.

@@ -1,6 +1,7 @@
 //! A few dozen hosts that one thread at a time moves through virtual time.
 
 use super::Event;
+use crate::Work;
 use crate::host::Host;
 use crate::log::Entry;
 use feederwide_controller::Action;
@@ -20,6 +21,8 @@ pub(crate) struct Agenda {
     /// Events for the hosts of other regions.
     pub outbox: Vec<Event>,
     pub log: Vec<Entry>,
+    /// All that the hosts have done so far.
+    pub work: Work,
     /// Room for a controller's actions, kept to save allocations.
     pub actions: Vec<Action>,
 }
@@ -34,8 +37,14 @@ impl Region {
     /// `hosts` are numbered from `first`.
     pub fn new(first: u32, hosts: Vec<Host>) -> Self {
         let own = first..first + hosts.len() as u32;
-        let agenda =
-            Agenda { own, due: BinaryHeap::new(), outbox: Vec::new(), log: Vec::new(), actions: Vec::new() };
+        let agenda = Agenda {
+            own,
+            due: BinaryHeap::new(),
+            outbox: Vec::new(),
+            log: Vec::new(),
+            work: Work::default(),
+            actions: Vec::new(),
+        };
         Self { hosts, agenda }
     }
 
@@ -44,6 +53,7 @@ impl Region {
         while self.agenda.due.peek().is_some_and(|next| next.at < horizon) {
             let Event { at, host, input, .. } = self.agenda.due.pop().expect("it was just seen");
             let own = &mut self.hosts[(host - self.agenda.own.start) as usize];
+            self.agenda.work.events += 1;
             own.take(at, input, &mut self.agenda);
             if self.agenda.due.peek().is_none_or(|next| (next.at, next.host) != (at, host)) {
                 own.react(at, &mut self.agenda);

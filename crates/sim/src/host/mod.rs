@@ -16,7 +16,7 @@ use clock::Clock;
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::{Profile, Train};
-use feederwide_controller::{Action, Config, Controller, Status};
+use feederwide_controller::{Action, Config, Controller, EventKind, Status};
 use feederwide_model::{Forecast, Instant, Port, Session};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
@@ -242,7 +242,9 @@ impl Host {
     fn poll(&mut self, now: Instant, agenda: &mut Agenda) {
         let Some(controller) = &mut self.controller else { return };
         let mut actions = std::mem::take(&mut agenda.actions);
+        let solves_before = controller.solves();
         self.timer = controller.poll(self.clock.read(now), &mut actions);
+        agenda.work.solves += controller.solves() - solves_before;
         self.stirred = false;
         if let Some(Bug::Actions(tamper)) = self.place.bug {
             tamper(&self.config.site, &mut actions);
@@ -272,6 +274,7 @@ impl Host {
         match action {
             Action::Transmit { port, datagram, copies, gap } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
+                agenda.work.datagrams += u64::from(copies);
                 self.transmit(now, port, datagram, train, agenda);
             }
             Action::Save { ticket, slot, record } => self.disk.save(ticket, slot, record),
@@ -283,6 +286,7 @@ impl Host {
             }
             Action::Report(event) => {
                 let (kind, session) = (event.kind, event.session);
+                agenda.work.votes += u64::from(kind == EventKind::Converged);
                 self.log(now, Happening::Report(Box::new(event)), agenda);
                 self.set_off_faults(kind, session, now, agenda);
             }
