@@ -12,6 +12,7 @@ mod files;
 mod recorder;
 mod rows;
 mod verify;
+mod votes;
 
 pub use entry::{Entry, What};
 pub use files::{Files, read_events, read_setpoints};

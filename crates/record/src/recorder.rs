@@ -9,6 +9,7 @@
 //! The centre's durable vote *is* its decision, though it binds only once a neighbour holds it. So `decide` is
 //! written when the commit first shows at any bus, with the time of that vote.
 
+use crate::votes::{OpenVotes, Vote};
 use crate::{Entry, EventRow, Kind, SetpointRow, Sink, What};
 use feederwide_controller::{Event, EventKind};
 use feederwide_grid::Network;
@@ -32,18 +33,9 @@ pub struct Recorder<S> {
 #[derive(Default)]
 struct Ballot {
     has_voted: bool,
-    /// The votes that may yet be committed.
-    open: Vec<Vote>,
+    open: OpenVotes,
     committed: Option<Choice>,
     is_labelled: bool,
-}
-
-struct Vote {
-    number: Option<u64>,
-    time_s: f64,
-    gap_share: Option<f64>,
-    setpoints: Vec<Power>,
-    merged: Vec<(Port, u64)>,
 }
 
 /// A committed candidate, and one bus's vote in it.
@@ -92,11 +84,11 @@ impl<S: Sink> Recorder<S> {
     }
 
     fn vote(&mut self, time_s: f64, bus: usize, event: Event) -> io::Result<()> {
-        let Event { session, vote: number, gap_share, setpoints, merged, .. } = event;
+        let Event { session, vote: number, .. } = event;
         let ballot = self.ballot(bus, session);
         let (is_first, committed) = (!std::mem::replace(&mut ballot.has_voted, true), ballot.committed);
         if !ballot.is_labelled {
-            ballot.open.push(Vote { number, time_s, gap_share, setpoints, merged });
+            ballot.open.push(time_s, &event);
         }
         if is_first {
             self.sink.event(EventRow { vote: number, ..self.row(time_s, bus, Kind::Converged, session) })?;
@@ -118,7 +110,7 @@ impl<S: Sink> Recorder<S> {
                     return Ok(());
                 }
             }
-            (EventKind::Failed, _) => self.ballot(bus, session).open = Vec::new(),
+            (EventKind::Failed, _) => self.ballot(bus, session).open = OpenVotes::default(),
             _ => {}
         }
         let row = self.row(time_s, bus, kind.into(), session);
@@ -131,20 +123,25 @@ impl<S: Sink> Recorder<S> {
         while let Some((bus, choice)) = pending.pop() {
             let ballot = self.ballot(bus, session);
             let Choice { candidate, vote } = *ballot.committed.get_or_insert(choice);
-            let Some(position) = ballot.open.iter().position(|open| open.number == Some(vote)) else {
+            let open = std::mem::take(&mut ballot.open);
+            let Some(Vote { time_s, gap_share, setpoints, merged }) = open.find(vote) else {
+                ballot.open = open;
                 continue;
             };
-            let Vote { number, time_s, gap_share, setpoints, merged } =
-                std::mem::take(&mut ballot.open).swap_remove(position);
             ballot.is_labelled = true;
             let row = self.row(time_s, bus, Kind::Converged, session);
-            self.sink.event(EventRow { candidate: Some(candidate), vote: number, ..row })?;
+            self.sink.event(EventRow { candidate: Some(candidate), vote: Some(vote), ..row })?;
             if bus == self.centre(bus) {
                 let row = self.row(time_s, bus, Kind::Decide, session);
-                self.sink.event(EventRow { candidate: Some(candidate), vote: number, gap_share, ..row })?;
+                self.sink.event(EventRow {
+                    candidate: Some(candidate),
+                    vote: Some(vote),
+                    gap_share,
+                    ..row
+                })?;
             }
             let devices = self.network.sites()[bus].devices.iter();
-            self.owed.extend(devices.map(|device| (session, device.id)).zip(setpoints));
+            self.owed.extend(devices.map(|device| (session, device.id)).zip(setpoints.iter().copied()));
             let outer = |&(port, vote): &(Port, u64)| {
                 Some((self.network.links(bus).get(port)?.0, Choice { candidate, vote }))
             };

@@ -14,8 +14,8 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-/// How much news the simulation may be ahead of the writer.
-const NEWS_IN_FLIGHT: usize = 8;
+/// How much news the simulation may be ahead of the writer. While buses vote, each piece is some 3 kB a bus.
+const NEWS_IN_FLIGHT: usize = 1;
 
 /// Runs `case`, and writes its record, `excursions.csv`, `summary.json` and any `faults.toml` into `folder`.
 ///

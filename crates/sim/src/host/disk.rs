@@ -16,6 +16,7 @@ pub(super) struct Disk {
     syncing: usize,
     written_last: Option<Slot>,
     backups: Option<Box<Backups>>,
+    is_write_only: bool,
 }
 
 /// Copies that could be restored: one from a few syncs ago, and one from any time at all.
@@ -26,6 +27,11 @@ struct Backups {
 }
 
 impl Disk {
+    /// Stops keeping what is saved, for a controller that will never boot again to read it.
+    pub fn make_write_only(&mut self) {
+        self.is_write_only = true;
+    }
+
     /// Starts taking the copies that [`DiskDamage::Old`] needs.
     pub fn keep_backups(&mut self) {
         self.backups.get_or_insert_with(|| {
@@ -86,7 +92,9 @@ impl Disk {
 
     fn land_next(&mut self) -> Ticket {
         let (ticket, slot, record) = self.waiting.pop_front().expect("only waiting saves land");
-        self.durable.insert(slot, record);
+        if !self.is_write_only {
+            self.durable.insert(slot, record);
+        }
         self.written_last = Some(slot);
         ticket
     }

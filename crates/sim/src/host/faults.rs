@@ -93,6 +93,9 @@ impl Host {
         if strikes.iter().any(|strike| strike.effect == Effect::Kill { disk: DiskDamage::Old }) {
             self.disk.keep_backups();
         }
+        if !strikes.iter().any(|strike| matches!(strike.effect, Effect::Kill { .. })) {
+            self.disk.make_write_only();
+        }
         self.faults.strikes = strikes.iter().map(|&strike| (strike, Stage::Dormant)).collect();
     }
 

@@ -1,0 +1,57 @@
+//! The votes of one bus in one session that may yet be committed.
+//!
+//! A slow session has a hundred for each bus, so they share their allocations.
+
+use feederwide_controller::Event;
+use feederwide_model::{Port, Power};
+
+#[derive(Default)]
+pub(crate) struct OpenVotes {
+    heads: Vec<Head>,
+    setpoints: Vec<Power>,
+    merged: Vec<(Port, u64)>,
+    /// By number. Only the centre's votes have one.
+    gap_shares: Vec<(u64, f64)>,
+}
+
+struct Head {
+    number: u64,
+    time_s: f64,
+    /// Where its part of each list ends, and the next vote's begins.
+    ends: [u32; 2],
+}
+
+pub(crate) struct Vote<'a> {
+    pub time_s: f64,
+    pub gap_share: Option<f64>,
+    pub setpoints: &'a [Power],
+    pub merged: &'a [(Port, u64)],
+}
+
+impl OpenVotes {
+    /// A vote without a number is left out, since no commit can name it.
+    pub fn push(&mut self, time_s: f64, event: &Event) {
+        let Some(number) = event.vote else { return };
+        self.setpoints.extend(&event.setpoints);
+        self.merged.extend(&event.merged);
+        self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
+        self.heads.push(Head {
+            number,
+            time_s,
+            ends: [self.setpoints.len() as u32, self.merged.len() as u32],
+        });
+    }
+
+    pub fn find(&self, number: u64) -> Option<Vote<'_>> {
+        let place = self.heads.iter().position(|head| head.number == number)?;
+        let head = &self.heads[place];
+        let starts = self.heads[..place].last().map_or([0; 2], |before| before.ends);
+        let part = |list: usize| starts[list] as usize..head.ends[list] as usize;
+        Some(Vote {
+            time_s: head.time_s,
+            gap_share: self.gap_shares.iter().find(|(own, _)| *own == number).map(|&(_, share)| share),
+            setpoints: &self.setpoints[part(0)],
+            merged: &self.merged[part(1)],
+        })
+    }
+}
