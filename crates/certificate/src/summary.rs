@@ -2,12 +2,12 @@
 
 use crate::wire::{Reader, Writer};
 use crate::{dual, primal};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::fmt;
 
 /// All that the rest of a tree needs to know about the frozen setpoints on one side of a line.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(into = "Vec<u8>", try_from = "Vec<u8>")]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
+#[serde(try_from = "Vec<u8>")]
 pub struct Summary {
     length: u8,
     bytes: [u8; Self::MAX_BYTES],
@@ -93,9 +93,9 @@ impl fmt::Debug for Summary {
     }
 }
 
-impl From<Summary> for Vec<u8> {
-    fn from(summary: Summary) -> Self {
-        summary.as_bytes().to_vec()
+impl Serialize for Summary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 

@@ -15,6 +15,8 @@ pub const ITERATE_SLOT: Slot = Slot(feederwide_agreement::SLOTS as u32);
 /// The version of the records that this build reads and writes.
 pub const RECORD_VERSION: u8 = 1;
 const CHECKSUM_BYTES: usize = 8;
+/// Nearly all records are votes, and nearly all votes fit this.
+const TYPICAL_VOTE_BYTES: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Records {
@@ -29,7 +31,7 @@ impl Records {
     }
 
     pub fn seal(&self, slot: Slot, content: &impl Serialize) -> Vec<u8> {
-        let mut record = encode(content, vec![RECORD_VERSION]);
+        let mut record = encode(&(RECORD_VERSION, content), Vec::with_capacity(TYPICAL_VOTE_BYTES));
         record.extend(self.checksum(slot, &record));
         record
     }
