@@ -28,6 +28,9 @@ const SHARES: f64 = 16.0;
 /// A vote with less patience than this is simply urgent.
 const LEAST_VOTE_PATIENCE: f64 = 0.03;
 const MOST_VOTE_PATIENCE: f64 = 4.0;
+/// No leaf votes before it hears that its neighbour has joined the session, and the centre waits for the unluckiest
+/// of them all. So that news is never left to a single copy, however much slack the link has.
+const JOINING_PATIENCE: f64 = 1.0;
 
 /// The pace of one link.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +56,10 @@ impl Pace {
     pub fn vote_patience(self, slack: u16, height: u16) -> Duration {
         let spare = f64::from(slack) / (SHARES * f64::from(height.max(1)));
         if spare < LEAST_VOTE_PATIENCE { Duration::ZERO } else { self.floors(spare.min(MOST_VOTE_PATIENCE)) }
+    }
+
+    pub fn joining_patience(self) -> Duration {
+        self.floors(JOINING_PATIENCE)
     }
 
     fn floors(self, count: f64) -> Duration {

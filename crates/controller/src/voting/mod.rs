@@ -50,6 +50,8 @@ struct Side {
     needs_telling: bool,
     headline: Option<Headline>,
     is_urgent: bool,
+    /// The session of the last message.
+    session: Session,
 }
 
 /// The part of a message that is urgent on every link, however much slack it has: a session waits for the last
@@ -189,12 +191,14 @@ impl Voting {
         let is_on_its_way =
             side.is_urgent && message.ballot.is_none() && link.unanswered_since(AGREEMENT_LANE).is_some();
         side.is_urgent = std::mem::replace(&mut side.headline, headline) != headline || is_on_its_way;
+        let is_new_session = std::mem::replace(&mut side.session, message.session) != message.session;
         if side.is_urgent {
             return Duration::ZERO;
         }
-        let own_side = message.side.filter(|_| self.agreement.inward() == Some(port));
-        Pace::of(link)
-            .vote_patience(self.agreement.slack(port), own_side.map_or(side.height, |own| own.height))
+        let (pace, is_inward) = (Pace::of(link), self.agreement.inward() == Some(port));
+        let height = message.side.filter(|_| is_inward).map_or(side.height, |own| own.height);
+        let patience = pace.vote_patience(self.agreement.slack(port), height);
+        if is_new_session && !is_inward { patience.min(pace.joining_patience()) } else { patience }
     }
 
     pub fn hurry(&self) -> Hurry {

@@ -2,8 +2,10 @@
 
 use crate::{checked, sunny, verdicts};
 use feederwide_channel::Profile;
-use feederwide_record::{Allowances, Record, verify_folder};
+use feederwide_grid::statistics::percentile;
+use feederwide_record::{Allowances, Kind, Record, verify_folder};
 use feederwide_sim::{Faults, Options, Verdict, record, run};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[test]
@@ -42,4 +44,33 @@ fn the_files_agree_with_the_summary() {
     assert!(summary.traffic.busiest_bytes > summary.traffic.mean_bytes);
     assert!((1.0..100.0).contains(&summary.traffic.settled_mean_bytes_s));
     assert!(["summary.json", "excursions.csv"].iter().all(|name| folder.path().join(name).is_file()));
+}
+
+/// The centre waits for the last of all leaves, so on a large tree the rare late one sets the time.
+#[test]
+fn leaves_with_slack_vote_promptly_too() {
+    let (case, options) = (sunny(3000, 200, 3), Options::default());
+    let (record, _) = run(&case, &options, Record::default()).unwrap();
+    let bare_leaves: BTreeSet<_> = (case.sites().iter())
+        .filter(|site| site.neighbours.len() == 1 && site.devices.is_empty())
+        .map(|site| site.bus)
+        .collect();
+    let first_votes = (record.events.iter()).filter(|row| {
+        row.kind == Kind::Converged && row.candidate.is_none() && bare_leaves.contains(&row.bus)
+    });
+    let waits_s = first_votes.map(|row| row.time_s % options.period.as_secs_f64());
+    let slow_s = percentile(waits_s, 95);
+    assert!(slow_s < 0.8, "one leaf in twenty waited {slow_s} s");
+}
+
+#[test]
+fn the_work_counted_is_that_of_each_session() {
+    let case = sunny(60, 12, 3);
+    let (_, summary) = run(&case, &Options::default(), Record::default()).unwrap();
+    assert_eq!(summary.work_by_session.len(), 3);
+    for (work, traffic) in summary.work_by_session.iter().zip(&summary.traffic_by_session) {
+        assert!(work.votes >= 60 && work.solves >= 60 && work.events > work.votes + work.solves, "{work:?}");
+        let bytes_each = 59.0 * traffic.mean_bytes / work.datagrams as f64;
+        assert!((50.0..300.0).contains(&bytes_each), "{bytes_each} bytes a datagram");
+    }
 }
