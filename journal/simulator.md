@@ -47,8 +47,9 @@ controller. mimalloc saved 11% of the processor time (37.5 s to 33.2 s). We left
 the binary and has a memory budget for each process. The record, the plant and the checks run on a thread of their
 own, fed five virtual seconds at a time.
 
-Memory is about 80 kB a bus. Most of it is votes, which exist three times: in the controller, on its simulated
-disk, and in the record's writer until it knows which one was committed.
+Memory is 50 to 70 kB a bus. Over half of it is votes, which exist in the controller, and in the record's writer until it
+knows which one was committed. Only a bus that a fault will kill keeps them on its simulated disk as well.
+[Ten times larger](ten-times-larger.md) has the profile at 120,000 buses.
 
 ## What it does not show
 A controller is infinitely fast here, apart from 100 µs a hop. On `field` that is lost in the links' delay. On

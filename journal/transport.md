@@ -80,6 +80,8 @@ waits for the next one on the trunk. We took 16. Making every vote urgent on the
 
 Commits and releases are urgent on every link. They happen once a session, and the last of 12,000 buses sets the time.
 The wave from the decision to the last apply takes 13.8 s for 225 hops on `field`, which is 61 ms a hop.
+The news that a bus has joined a session goes outward with a patience of at most one floor, since no leaf votes without it.
+That showed only on a network [ten times larger](ten-times-larger.md).
 
 ## Measuring a link
 - **Ages need no common clock.** Each end reports the least lag it has seen, and the clocks' offset cancels. A test
