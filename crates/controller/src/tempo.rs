@@ -118,6 +118,12 @@ mod tests {
     }
 
     #[test]
+    fn nobody_hurries_between_sessions() {
+        let tempo = |hurry| Metronome::new(1, at(0)).tempo([link(0)].into_iter(), hurry, at(0));
+        assert_eq!([Hurry::SessionOpen, Hurry::BetweenSessions].map(tempo), [16, 1]);
+    }
+
+    #[test]
     fn an_unmeasured_link_an_unanswered_one_and_a_long_session_keep_the_usual_tempo() {
         let unanswered = LinkState { unanswered_since: Some(at(0)), ..link(0) };
         assert_eq!(tempo(LinkState { floor: None, ..link(0) }, &[], at(0)), 1);

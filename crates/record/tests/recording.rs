@@ -61,3 +61,17 @@ fn the_files_hold_what_memory_does() {
     let verdict = verify_folder(&script.case, folder.path(), &Allowances::default()).unwrap();
     assert!(verdict.breaches.is_empty() && verdict.sessions[0].is_on_time());
 }
+
+#[test]
+fn a_decision_has_the_gap_of_the_committed_vote() {
+    let script = Script::new();
+    let mut entries = script.entries();
+    for entry in &mut entries {
+        if let What::Report(event) = &mut entry.what {
+            event.gap_share = event.vote.map(|vote| vote as f64 / 1000.0);
+        }
+    }
+    let record = script.record(entries);
+    let decision = record.events.iter().find(|row| row.kind == Kind::Decide && row.time_s == 2.0);
+    assert_eq!(decision.unwrap().gap_share, Some(0.002));
+}

@@ -51,12 +51,66 @@ fn the_tempo_follows_the_delay() {
     }
 }
 
+#[test]
+fn one_slow_bus_costs_no_session_and_leaves_the_others_their_tempo() {
+    let case = sunny(40, 8, 3);
+    for site in case.sites().iter().step_by(13) {
+        let who = format!("{{ buses = [{}] }}", site.bus);
+        for by_s in [0.02, 0.1] {
+            assert_eq!(tempos(&on_lan(&case, &[delay(1, &who, by_s)])), [Some(16); 3], "{who}, {by_s} s");
+        }
+    }
+}
+
+#[test]
+fn links_that_turn_slow_cost_no_session_and_the_tempo_recovers() {
+    let sessions = on_lan(&sunny(200, 30, 3), &[delay(2, "'all'", 0.06) + "; for_s = 100"]);
+    assert!(sessions[1].applied_s > Some(30.0 * 0.06), "{sessions:#?}");
+    assert_eq!(sessions[2].tempo, Some(16));
+    assert!(sessions[2].applied_s < Some(0.5), "{sessions:#?}");
+}
+
+/// The tests here mean little unless the fault does what it says.
+#[test]
+fn a_delay_can_be_all_jitter_and_can_spare_all_neighbours_but_one() {
+    let case = sunny(40, 8, 3);
+    let hub = case.sites().iter().max_by_key(|site| site.neighbours.len()).unwrap();
+    let applied_s = |keys: String| {
+        let fault =
+            format!("session = 2; who = {{ buses = [{}] }}; do = {{ kind = 'delay', {keys} }}", hub.bus);
+        on_lan(&case, &[fault])[1].applied_s.unwrap()
+    };
+    assert!(applied_s("by_s = 0, jitter_s = 1".into()) > 0.2);
+    let to_each: Vec<_> =
+        hub.neighbours.iter().map(|other| applied_s(format!("by_s = 1, neighbour = {other}"))).collect();
+    let to_all = applied_s("by_s = 1".into());
+    assert!(to_each.iter().all(|&time_s| time_s > 1.0), "{to_each:?}");
+    assert!(to_each.iter().any(|&time_s| time_s < to_all - 0.5), "{to_each:?} against {to_all}");
+}
+
 /// A slow hop in ten: the fast buses between them hurry all the same.
 #[test]
 fn mixed_links_do_not_set_the_solver_swinging() {
     for by_s in [0.05, 0.5] {
         let sessions = on_lan(&sunny(600, 60, 3), &[delay(1, "{ share = 0.1 }", by_s)]);
         assert_eq!(tempos(&sessions), [Some(16); 3]);
+    }
+}
+
+/// It dies before the forecast or in the midst of solving, and is back within the sprint or after it.
+#[test]
+fn one_bus_that_restarts_costs_no_session_with_any_disk() {
+    let case = sunny(40, 8, 3);
+    for disk in ["intact", "old", "empty"] {
+        for (after_s, for_s) in [(0.0, 2.0), (0.0, 15.0), (0.002, 2.0), (0.002, 15.0)] {
+            let kill = format!(
+                "session = 2; who = {{ buses = [17] }}; after_s = {after_s}; for_s = {for_s}; \
+                 do = {{ kind = 'kill', disk = '{disk}' }}"
+            );
+            let sessions = on_lan(&case, std::slice::from_ref(&kill));
+            assert_eq!(tempos(&sessions), [Some(16); 3], "{kill}");
+            assert!(sessions[1].applied_s > Some(for_s), "{kill}");
+        }
     }
 }
 
@@ -70,6 +124,18 @@ fn buses_that_restart_find_their_tempo_with_any_disk() {
         let sessions = checked(&sunny(40, 8, 3), &Options { links: Profile::Lan, ..with_script(&kill) });
         assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Unheard, Verdict::Applied], "{disk}");
         assert_eq!(sessions[2].tempo, Some(16), "{disk}");
+    }
+}
+
+#[test]
+fn a_tree_that_restarts_at_full_tempo_loses_only_that_session() {
+    for disk in ["intact", "power_loss", "torn", "corrupt", "old", "empty"] {
+        let kill = format!(
+            "[[fault]]\nsession = 2\nwho = 'all'\nafter_s = 0.005\nfor_s = 2\ndo = {{ kind = 'kill', disk = '{disk}' }}"
+        );
+        let sessions = checked(&sunny(40, 8, 3), &Options { links: Profile::Lan, ..with_script(&kill) });
+        assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Failed, Verdict::Applied], "{disk}");
+        assert_eq!(tempos(&sessions), [Some(16); 3], "{disk}");
     }
 }
 
