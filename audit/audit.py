@@ -12,6 +12,7 @@ import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -19,6 +20,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 import forgeries
 from checks import CHECKS, DEADLINE_S, breaches
 from record import Record
+from sprint import Sprint
 from trial import Trial
 
 SMALL_LINKS = {"lan": 4, "field": 8, "bursty": 8}
@@ -30,6 +32,7 @@ def parse_arguments():
     parser.add_argument("--out", type=Path, help="a new folder to keep all records in; otherwise only bad ones are kept")
     parser.add_argument("--seed", type=int, default=1, help="of the first trial")
     parser.add_argument("--small", type=int, default=30, help="trials of 8 to 60 buses; all trials run at once")
+    parser.add_argument("--sprints", type=int, default=6, help="more on `lan` with faults aimed at the solver, and a large one")
     parser.add_argument("--storm-s", type=float, default=84, help="how long each trial's random faults last")
     parser.add_argument("--large", type=int, default=12_000, help="the buses of one more trial, or 0 for none")
     parser.add_argument("--large-nodes", type=int, default=10, help="its processes")
@@ -48,6 +51,11 @@ def plan(arguments):
     if arguments.large:
         shape = arguments.large, arguments.large_nodes, arguments.large_links, arguments.large_period_s
         trials.append(Trial(arguments.seed, *shape, round(arguments.storm_s / arguments.large_period_s)))
+    if arguments.sprints and arguments.large and arguments.large_links == "lan":
+        trials.append(replace(trials[-1], storm=Sprint))
+    for seed in range(arguments.seed, arguments.seed + arguments.sprints):
+        (buses, nodes), period_s = [(30, 8), (120, 4), (600, 6)][seed % 3], SMALL_LINKS["lan"]
+        trials.append(Trial(seed, buses, nodes, "lan", period_s, round(arguments.storm_s / period_s), Sprint))
     return trials
 
 
@@ -75,6 +83,12 @@ def check(folder):
     counts.update("absurd forecasts" for issue in record.issues.values() if issue["kind"] == "absurd")
     for fault in record.notes["fault"]:
         counts.update([f"fault: {fault['kind']} {fault['disk'] or ''}".strip(), f"faults at: {fault['moment']}"])
+    if "-lan-" in folder.name:
+        struck = [session for fault in record.notes["fault"] if (session := record.session_being_solved(fault))]
+        counts["on lan: faults"] = len(record.notes["fault"])
+        counts["on lan: faults in a session's sprint"] = len(struck)
+        counts["on lan: sessions struck in their sprint"] = len(set(struck))
+        counts["on lan: sessions struck in their sprint, and committed"] = len(record.commits.keys() & struck)
     counts.update(f"nuisance: {note['kind']}" for note in record.notes["nuisance"])
     worst = {"cost gap, %": 100 * max(record.gaps.values(), default=0)}
     for verdict in record.verdicts.values():

@@ -131,7 +131,9 @@ class Relay(asyncio.DatagramProtocol):
     def datagram_received(self, datagram, sender):
         if len(self.overheard) < 2000 or self.bench.noise.random() < 0.05:
             self.overheard.append(datagram)
-        asyncio.get_running_loop().call_later(self.bench.noise.uniform(0.002, 0.01), self.forward, datagram, sender[0])
+        detour_s = sum(by_s for direction, by_s in self.bench.detours if direction == (sender[0], self.node.host))
+        delay_s = self.bench.noise.uniform(0.002, 0.01) + detour_s
+        asyncio.get_running_loop().call_later(delay_s, self.forward, datagram, sender[0])
 
     def forward(self, datagram, sender):
         losses = (share for (source, to), share in self.bench.losses if (source, to) == (sender, self.node.host))
@@ -150,7 +152,7 @@ class Bench:
         self.cleanup = contextlib.ExitStack()
         self.nodes = [Node(self, number) for number in range(len(list((folder / "bundles").iterdir())))]
         self.node_of = {bus: node for node in self.nodes for bus in node.buses}
-        self.relays, self.losses, self.following = [], [], {}
+        self.relays, self.losses, self.detours, self.following = [], [], [], {}
         self.before_confirming, self.mishaps = [], []
 
     async def __aenter__(self):

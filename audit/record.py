@@ -15,6 +15,8 @@ from network import Network, Problem
 
 # An apply is saved after the devices confirm it. A node stopped sooner than this may release and apply it again.
 SAVED_WITHIN_S = 2
+# How long a session may run at a fast tempo, by docs/solver.md.
+SPRINT_S = 10
 VOTE = re.compile(rb'"reported":\[(\d+),{"kind":"converged","session":(\d+),"candidate":null,"vote":(\d+)')
 
 
@@ -192,6 +194,16 @@ class Record:
             earlier = sum(map(same, faults[fault["node"]]))
             faults[fault["node"]].append(fault | dict(ended=ends[earlier] if earlier < len(ends) else math.inf))
         return faults
+
+    def session_being_solved(self, fault):
+        """The session, if any, that the fault's node had taken up, and that was in its sprint and not yet decided."""
+        time = fault["time"]
+        session = max((session for session, issue in self.issues.items() if issue["time"] < time), default=None)
+        forecasts = self.events.get((session, "forecast"), [])
+        if any(self.node_of[event["bus"]] == fault["node"] and event["time"] < time for event in forecasts):
+            ends = [self.issues[session]["time"] + SPRINT_S, *(event["time"] for event in self.events.get((session, "failed"), []))]
+            ends += [self.decided(session)] if session in self.commits else []
+            return session if time < min(ends) and fault["moment"] != "decision" else None
 
     def faults_between(self, node, start, end, *kinds):
         overlapping = (fault for fault in self.faults[node] if fault["time"] <= end and fault["ended"] >= start)

@@ -32,6 +32,7 @@ class Trial:
     links: str
     period_s: float
     storm_sessions: int
+    storm: type = Storm
 
     @property
     def is_large(self):
@@ -39,7 +40,7 @@ class Trial:
 
     @property
     def name(self):
-        return f"{self.buses}-{self.links}-{self.seed}"
+        return f"{self.buses}-{self.links}-{self.seed}" + ("" if self.storm is Storm else f"-{self.storm.__name__.lower()}")
 
     def provision(self, binary, folder):
         dice = random.Random(self.seed)
@@ -55,7 +56,7 @@ class Trial:
         self.provision(binary, folder)
         async with Bench(binary, folder, subnet, random.Random(self.seed)) as bench:
             forecaster = Forecaster(bench)
-            storm = Storm(bench, forecaster, random.Random(self.seed), self.period_s)
+            storm = self.storm(bench, forecaster, random.Random(self.seed), self.period_s)
             async with asyncio.TaskGroup() as group:
                 clients = [group.create_task(forecaster.keep_delivered(node)) for node in bench.nodes]
                 every_s = 3 if self.is_large else 0.25
