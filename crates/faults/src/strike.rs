@@ -86,7 +86,8 @@ impl Fault {
                 (0..count).filter(|&bus| layout.machines[bus] == machine).collect()
             }
         };
-        if let Effect::Cut { neighbour: Some(other), .. } = self.effect
+        if let Effect::Cut { neighbour: Some(other), .. } | Effect::Delay { neighbour: Some(other), .. } =
+            self.effect
             && !buses.iter().any(|&bus| layout.sites[bus].neighbours.contains(&other))
         {
             return Err(("neighbour", format!("{other}, which is not next to a bus in `who`")));

@@ -124,3 +124,14 @@ fn stalls_along_the_commit_wave_do_not_make_the_next_wave_look_hopeless() {
         assert_eq!(checked(&case, &with_script(&fault))[2].outcome, Applied, "{effect}");
     }
 }
+
+#[test]
+fn a_fault_on_a_link_that_does_not_exist_is_refused() {
+    let case = sunny(40, 8, 2);
+    for effect in ["kind = 'cut'", "kind = 'delay', by_s = 1"] {
+        let script =
+            format!("[[fault]]\nsession = 2\nwho = {{ buses = [17] }}\ndo = {{ {effect}, neighbour = 17 }}");
+        let error = feederwide_sim::trial(&case, &with_script(&script)).expect_err(effect);
+        assert!(error.to_string().contains("not next to"), "{error}");
+    }
+}
