@@ -72,7 +72,8 @@ On a shared machine, the referee found nothing broken at noon, in the evening, o
 members of the family. The worst warm session took 1.3 s, and the worst cold one 4.3 s. With nearly every core taken
 by other work, the twin's cold session took 5.9 s.
 
-On `field`, `bursty`, `uniform` and `radio` the tempo is always 1. Fifteen members of the family give the same times to
+On `field`, `bursty`, `uniform` and `radio` the tempo is 1, unless a fault spoils a link's timing: 6 of 500 sessions in
+the full-size sweep hurried, and broke nothing. Without faults, fifteen members of the family give the same times to
 the microsecond on each, and four sessions of the reference case on `field` give the same record, byte for byte.
 
 ## The details, and what failed

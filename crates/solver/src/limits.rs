@@ -10,6 +10,10 @@
 //! [`Limits::update`] is the multiplier update. While a limit is exceeded it raises that wall's *effort*, which
 //! first shifts the wall inwards and then raises its knee geometrically. So the limit is met whatever that takes:
 //! a low-voltage bus held up by distant devices can need a million times the usual multiplier.
+//!
+//! The rounded corner has a price. A wall that pushes from inside its limit adds its *waste*, `multiplier · slack`,
+//! to the gap between the cost and its lower bound. That is nothing for a few walls, but on a flat voltage profile
+//! hundreds push at once. So a wasteful wall *retreats*, with a negative effort, and comes back when that is harmless.
 
 use feederwide_model::{Line, Site};
 use serde::{Deserialize, Serialize};
@@ -38,6 +42,12 @@ const MET: std::ops::RangeInclusive<f64> = 0.4..=1.0;
 const EFFORT_PER_S: f64 = 0.5;
 const MOST_DRIVE: f64 = 10.0;
 
+/// A wall retreats this many widths at most, and slowly, so that it still warns of its limit while a session is young.
+const MOST_RETREAT: f64 = 6.0;
+const RETREAT_PER_S: f64 = 0.25;
+/// It comes back while it wastes less than this share of its allowance, and its limit has a width of slack.
+const HARMLESS_WASTE: f64 = 0.125;
+
 /// One limit on a quantity `x`.
 #[derive(Clone, Copy, Debug)]
 pub struct Wall {
@@ -63,6 +73,28 @@ impl Wall {
     /// The slope of [`push`](Self::push).
     pub fn stiffness(&self, x: f64) -> f64 {
         self.depth(x).map_or(0.0, |depth| self.knee / self.width.abs() / (1.0 + (-depth).exp()))
+    }
+
+    /// What pushing at `x` adds to the duality gap. It is negative beyond the limit.
+    fn waste(&self, x: f64) -> f64 {
+        self.push(x) * (self.limit - x)
+    }
+
+    /// How fast `effort` should change at `x`, and where it should stop.
+    fn course(&self, effort: f64, x: f64, allowance: f64) -> Option<(f64, f64)> {
+        let (excess, waste) = (self.excess(x), self.waste(x));
+        let drive = (excess - f64::midpoint(*MET.start(), *MET.end())).clamp(-MOST_DRIVE, MOST_DRIVE);
+        if MET.contains(&excess) {
+            None
+        } else if drive > 0.0 {
+            Some((EFFORT_PER_S * drive, MOST_EFFORT))
+        } else if effort > 0.0 {
+            Some((EFFORT_PER_S * drive, 0.0))
+        } else if waste > allowance {
+            Some((-RETREAT_PER_S, -MOST_RETREAT))
+        } else {
+            (waste < HARMLESS_WASTE * allowance && excess < -1.0).then_some((RETREAT_PER_S, 0.0))
+        }
     }
 
     fn depth(&self, x: f64) -> Option<f64> {
@@ -105,16 +137,17 @@ impl Limits {
         }
     }
 
-    /// Moves each wall against its excess over `elapsed_s`. Returns whether any has further to go.
-    pub fn update(&mut self, walls: &Walls, v: f64, current: f64, elapsed_s: f64) -> bool {
-        let overload = walls.current.map_or(-MOST_DRIVE, |wall| wall.excess(current));
-        let excesses = [walls.high.excess(v), walls.low.excess(v), overload];
+    /// Moves each wall against its excess, or against its waste beyond `allowance`, over `elapsed_s`.
+    /// Returns whether any has further to go.
+    pub fn update(&mut self, walls: &Walls, v: f64, current: f64, allowance: f64, elapsed_s: f64) -> bool {
+        let limits = [(Some(walls.high), v), (Some(walls.low), v), (walls.current, current)];
         let mut moving = false;
-        for (effort, excess) in self.efforts.iter_mut().zip(excesses) {
-            if !MET.contains(&excess) {
-                let drive = (excess - f64::midpoint(*MET.start(), *MET.end())).clamp(-MOST_DRIVE, MOST_DRIVE);
-                *effort = (*effort + EFFORT_PER_S * drive * elapsed_s).clamp(0.0, MOST_EFFORT);
-                moving |= if drive > 0.0 { *effort < MOST_EFFORT } else { *effort > 0.0 };
+        for (effort, (wall, x)) in self.efforts.iter_mut().zip(limits) {
+            if let Some((rate, end)) = wall.and_then(|wall| wall.course(*effort, x, allowance)) {
+                let (left, stride) = (end - *effort, rate * elapsed_s);
+                let arrives = left.abs() <= stride.abs();
+                *effort = if arrives { end } else { *effort + stride };
+                moving |= !arrives;
             }
         }
         moving

@@ -22,6 +22,9 @@ const AT_REST: f64 = 1e-3;
 /// A price this many times the typical one marks an infeasible session.
 const ABSURD_PRICE: f64 = 1e5;
 
+/// A wall may waste this share of the cost tolerance that falls to its subtree.
+const WASTE_SHARE: f64 = 0.3;
+
 /// `plain` learns so slowly that multiplier updates would run away from it. It has harder walls, and updates
 /// them at this share of the pace, and only while its residual is below `PLAIN_AT_REST`.
 const PLAIN_HARDNESS: f64 = 8.0;
@@ -270,7 +273,12 @@ impl Solver {
             Method::Plain => 0.0,
         };
         let Point { supply, current, .. } = self.point;
-        solved.walls.is_some_and(|walls| self.limits.update(&walls, supply.z, current, pace * step.elapsed_s))
+        // Turbulence widens the walls on purpose, and passes.
+        let share = if self.damping.turbulence() > 0.0 { f64::INFINITY } else { WASTE_SHARE };
+        let allowance = share * self.prices.resolution * self.totals.size();
+        solved.walls.is_some_and(|walls| {
+            self.limits.update(&walls, supply.z, current, allowance, pace * step.elapsed_s)
+        })
     }
 
     fn follow_prices(&mut self, step: &Step) -> bool {

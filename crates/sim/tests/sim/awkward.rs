@@ -2,7 +2,8 @@
 
 use crate::{checked, sunny, verdicts};
 use feederwide_controller::Method;
-use feederwide_grid::generate::{Recipe, generate};
+use feederwide_family::{Member, Quirk};
+use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_grid::{Case, Conditions, Network};
 use feederwide_sim::Options;
 use feederwide_sim::Verdict::{Applied, Failed};
@@ -22,6 +23,16 @@ fn purely_linear_and_tied_costs_commit() {
     }
     let case = Case::new(Network::new(specs).unwrap(), conditions);
     assert_eq!(verdicts(&checked(&case, &Options::default())), [Applied; 3]);
+}
+
+/// Hundreds of buses lie just inside their upper limit, and their walls together held the cost off its bound.
+#[test]
+fn a_flat_voltage_profile_at_its_limit_commits() {
+    let recipe =
+        Recipe { buses: 600, depth: 67, shape: Shape::Comb, sessions: 27, seed: 8, ..Recipe::default() };
+    let case =
+        Member { recipe, quirks: [Quirk::Cloud, Quirk::NarrowBand].into_iter().collect() }.build().unwrap();
+    assert_eq!(verdicts(&checked(&case, &Options::default())), [Applied; 27]);
 }
 
 #[test]
