@@ -143,7 +143,12 @@ impl Limits {
         let limits = [(Some(walls.high), v), (Some(walls.low), v), (walls.current, current)];
         let mut moving = false;
         for (effort, (wall, x)) in self.efforts.iter_mut().zip(limits) {
-            if let Some((rate, end)) = wall.and_then(|wall| wall.course(*effort, x, allowance)) {
+            let Some(wall) = wall else {
+                // A saved iterate can outlive its line's rating.
+                *effort = 0.0;
+                continue;
+            };
+            if let Some((rate, end)) = wall.course(*effort, x, allowance) {
                 let (left, stride) = (end - *effort, rate * elapsed_s);
                 let arrives = left.abs() <= stride.abs();
                 *effort = if arrives { end } else { *effort + stride };
