@@ -27,6 +27,19 @@ feederwide run CASE --out DIR --processes 12000 --period-s 62            # 5 ses
   session took 0.7 to 1.2 s, the cold one included ([tempo](tempo.md)).
 - **One process for each bus works, and is bound by the processor**, at about 850 core-seconds a session against 180.
 
+### Again, at `8684cb6`
+From 11:30, on 32 Xeon cores, so the times are not comparable with those above. The referee again found nothing broken.
+
+| `field`, processes | warm sessions in 60 s | median | worst | cold session | cores busy | memory a process (PSS) |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sim` | 12 of 12 | 30.7 s | 35.9 s | 52.4 s | | |
+| 32, held to 12 cores while other work had the rest | 12 of 12 | 31.7 s | 35.9 s | 52.3 s | 2.2 | 24 MB |
+| 12,000 | 4 of 4 | 43.2 s | 46.8 s | failed | 9.7 | 0.9 MB, at most 1.0 |
+| 32 with `--solver plain`, held to 20 cores | 0 of 2 | failed | failed | failed | 12.2 | 35 MB |
+
+No session differs from `sim` by more than 1 s. On `lan`, with a period of 6 s and on idle EPYC cores, `775fd35` and `1834384` ran three
+times each, in turn, from 11:00. Their worst warm sessions took 1.02, 0.85 and 0.94 s against 0.87, 0.90 and 0.97 s, and the cold ones 1.1 to 1.4 s.
+
 ## Two threads
 
 `pid_max` is 32,768 and counts threads, so 12,000 processes get two each. One syncs the store. The other runs the
@@ -49,7 +62,8 @@ kills the nodes when their parent dies (`PR_SET_PDEATHSIG`), which also works fo
 3. **The test bench starved itself.** Forecasts took 20 s to reach the last of 12,000 nodes, since those that had theirs
    took every core. From 1,000 processes on, nodes now run at the lowest priority, and 8,192 requests may be in flight
    (`22328a1`). With fix 2 and an idle machine the spread is 2 to 6 s, and warm sessions commit.
-4. **What is left at 12,000** is three quarters kernel time: 22 million datagrams and 200,000 syncs a session. The centre
+4. **The solver's own clock**, once `lan` had nothing else to wait for. [The tempo](tempo.md) took its worst session from 8.2 s to 1 s.
+5. **What is left at 12,000** is three quarters kernel time: 22 million datagrams and 200,000 syncs a session. The centre
    decides after 39 s instead of 16; the commit wave then takes its usual 14 s. Sending a train's copies in one system
    call would help, but only the emulation, since on a real link copies must be spread out. We left it.
 

@@ -1,40 +1,64 @@
 # On many machines
 
-The reference case from 11:30, with the daemon of `9757330`, a period of 65 s and an MTU of 1,500, as
-[the guide](../docs/many-machines.md) describes. Each machine is a virtual one with one core (AMD EPYC, where we looked)
-and 4 GiB, and their traffic goes through tunnels that use that core. Each figure is one run. The referee, allowing the
-clocks 0.1 s, found nothing broken in any.
+The reference case from 11:30, with a period of 62 s and an MTU of 1,500, as [the guide](../docs/many-machines.md) describes.
+Each machine is a virtual one with one core (AMD EPYC) and 4 GiB, and their traffic goes through tunnels that use that
+core, so it is slower than a real network's and varies more. Each row is one run. The referee, allowing the clocks 0.1 s,
+found nothing broken in any session that was run.
 
 ## `field` links, emulated on every link
-| machines | buses on each | cold session | warm sessions | the node's processor time | its resident memory |
-| --- | --- | --- | --- | --- | --- |
-| 20 | 514 to 911 | 53.9 s | 29.3, 34.8, 29.3 s | 16 s in 394 s (one machine, with 818 buses) | 36 MB (the same) |
-| 100 | 100 to 229 | 53.0 s | 29.0, 34.6, 29.1 s | 5 to 11 s in 304 s (three sampled) | 15 to 24 MB, median 17 |
+| machines | at | buses on each | cold session | warm sessions, s | a node's processor time | its resident memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | `af8fae3` | 514 to 911 | 53.9 s | 29.5, 34.8 | 17 s in 225 s (one, with 651 buses) | 41 MB (the same) |
+| 20 | `9757330` | 514 to 911 | 53.9 s | 29.3, 34.8, 29.3 | 16 s in 394 s (one, with 818 buses) | 36 MB (the same) |
+| 100 | `9757330` | 100 to 229 | 53.0 s | 29.0, 34.6, 29.1 | 5 to 11 s in 304 s (three sampled) | 15 to 24 MB, median 17 |
+| 300 | `775fd35` | 32 to 89 | 54.1 s | 29.6, 34.9, 29.2, 29.5, 29.6, 34.4 | 2 to 17 s in 503 s, median 6 | 12 to 17 MB, median 13 |
+| `sim` | `775fd35` | | 53.9 s | 29.4, 35.6, 29.5, 29.8, 29.3, 35.4 | | |
 
-Measured from outside during the run on 100, the median machine used 13% of its core and 13% of its memory, tunnels, feeder
-and operating system included. The two runs agree to 0.3 s in every warm session: time is hops, and does not depend on how
-the buses are spread. We expected one core to be too little for 900 controllers at the peak. It was not.
+The runs at `9757330` had a period of 65 s. All agree with each other to 0.6 s in every warm session, and with `sim` to 1 s:
+time is hops, and does not depend on how the buses are spread. We expected one core to be too little for 900 controllers at
+the peak. It was not.
+
+Measured from outside the 300 machines, over half a minute each, with tunnels, feeder and operating system included:
+
+| during | the median machine's core | the busiest | memory, median and most |
+| --- | --- | --- | --- |
+| the cold session | 14% | 31% | 8% and 9% of 4 GiB |
+| session 3 | 7% | 20% | the same |
+| session 6 | 6% | 15% | the same |
+
+A machine with nothing running showed 5% and 7%.
 
 ## Real delay, loss and faults, on 100 machines
-No emulation, so links inside a machine are instant. Everything that a machine sent was delayed by 50 to 200 ms, with 2%
-lost, 1% duplicated and 10% reordered.
+At `c82231b`, with no emulation, so links inside a machine are instant and their buses keep a fast [tempo](tempo.md). A round
+trip between machines took 100 to 400 ms, and each way 2% of packets were lost, 1% duplicated and 10% reordered.
 
 | session | fault | applied everywhere after |
 | --- | --- | --- |
-| 1, cold | | 15.4 s |
-| 2 | one machine loses power at 5 s, and restarts 3 s later | 7.0 s |
-| 3 | ten machines are cut off from the rest at 6 s | 7.6 s |
-| 4 | the cut heals at 11 s; the source's machine loses power at 19 s | 17.3 s |
-| 5 | a machine loses power at 1 s, for good | failed, with 392 buses in doubt for a time |
-| 6 | its replacement starts with an empty disk at 35 s | 41.3 s |
-| 7 | | 9.3 s |
+| 1, cold | | 12.1 s |
+| 2 | a machine loses power at 2 s, and restarts at 10 s | 10.8 s |
+| 3 | the centre's machine loses power at 3 s, and restarts at 11 s | lost; 11,980 buses in doubt |
+| 4 | ten machines are cut off from the rest at 1 s | failed; 2,019 buses in doubt until it healed |
+| 5 | the cut heals at 16 s | 25.5 s |
+| 6 | ten machines stop hearing the rest just as the centre decides, for 20 s | 26.9 s |
+| 7 | the source's machine loses power at 2 s, for good | failed; 9,246 buses in doubt for a time |
+| 8 | its replacement starts with an empty disk at 9 s | 18.2 s |
+| 9 to 11 | | 10.1, 9.3, 7.3 s |
 
-Both sessions that were running when a fault healed committed about 6 s later. The times of faults are those at which
-they were ordered. Sessions were faster than we had planned for, so the faults in sessions 2 and 3 and the second one in
-session 4 came too late to delay anything. Faults aimed at the commit itself are covered by the simulator and the audit.
+After every fault but that of session 3, the session that was running when it healed committed, within 10 s. Session 3 is the
+price of [trusting no disk](recovery.md): the centre and both its neighbours share a machine, and the buses on both sides
+voted while it was down, so nobody could rule out a forgotten commit. The 20 buses there that had not voted recorded no outcome.
+Session 4 was the next, and was itself cut; session 5 committed. In session 6 the devices next to the cut were under local control for 20 s.
+
 The replaced machine's logbook was kept on a disk that the power loss spared, and copied off first.
 
+An earlier run, at `9757330`, also broke nothing. But we had planned its faults for sessions of 30 s, and without emulation they
+take 7 to 10 s, so three of the faults came too late to delay anything.
+
 ## Not done: 1,000 machines
-`provision` divides the case into 1,000 bundles of 7 to 31 buses, but our one attempt to get that many machines at once
-failed, so nothing has run there. Nearly every link on the long paths would then cross a real socket. The closest evidence is
-[12,000 processes on one machine](daemon.md), where all do.
+`provision` divides the case into 1,000 bundles of 7 to 31 buses, but we could not get that many machines: two requests for 1,000 and one
+for 500 failed. Nothing has run on more than 300.
+
+From 20 to 300 machines the times did not move. On 1,000, more of the links on the long paths would cross a real network. Even
+if all 450 did, at the 1 ms that we saw, that would add half a second. That is an estimate, and it leaves out the likelier risk: one
+machine in 1,000 that stalls or is lost fails the session for all. The other evidence is
+[12,000 processes on one machine](daemon.md), where every link crosses a socket.
