@@ -1,6 +1,6 @@
 # The deadline: where it is met, and where not
 
-Everything here is from `sim` at `515f060`, with one configuration and one seed. No promise was broken and no commit was late.
+Everything here is from `sim` at `515f060` unless another commit is named, with one configuration and one seed. No promise was broken and no commit was late.
 
 ## The reference case, judged from outside
 The *referee* is a case generator and a checker of records, written apart from this project and sharing no code with it.
@@ -23,18 +23,18 @@ there is nothing left for a better solver to win. A cold start at noon must firs
 just fits.
 
 ## Time to apply against depth
-`feederwide bench depth`: median and worst seconds of 11 warm noon sessions, with 40 buses for each hop of depth.
+`feederwide bench depth` at `8684cb6`: median and worst seconds of 11 warm noon sessions, with 40 buses for each hop of depth.
 
 | depth | `lan` | `field` | `uniform` | `bursty` | `radio` |
 | --- | --- | --- | --- | --- | --- |
-| 10 | 0.1, 0.1 | 1.7, 3.3 | 2.0, 2.9 | 4.0, 5.2 | 4.3, 4.6 |
-| 25 | 0.1, 0.1 | 4.0, 4.7 | 4.3, 5.2 | 6.3, 7.1 | 6.6, 7.6 |
-| 50 | 0.1, 0.8 | 7.9, 10.8 | 9.3, 12.6 | 9.7, 12.3 | 11.3, 15.7 |
-| 100 | 0.2, 2.1 | 13.0, 17.0 | 14.0, 18.4 | 16.6, 20.7 | 18.8, 25.1 |
-| 150 | 0.2, 1.2 | 17.9, 22.5 | 19.2, 25.1 | 20.9, 26.7 | 26.1, 32.6 |
-| 200 | 1.0, 4.2 | 23.1, 30.4 | 24.7, 32.7 | 28.9, 34.0 | 32.6, 43.2 |
-| 250 | 1.9, 10.8 | 28.0, 33.2 | 28.8, 36.5 | 32.6, 37.1 | 38.6, 42.6 |
-| 300 | 2.4, 12.2 | 33.4, 46.2 | 35.1, 50.8 | 37.9, one failed | 46.5, four failed |
+| 10 | 0.1, 0.1 | 1.7, 3.3 | 1.8, 3.0 | 3.9, 4.8 | 4.4, 4.8 |
+| 25 | 0.1, 0.1 | 4.0, 4.6 | 4.3, 4.9 | 6.3, 7.3 | 6.8, 7.9 |
+| 50 | 0.1, 0.1 | 8.4, 10.8 | 8.8, 12.0 | 9.7, 12.2 | 12.1, 15.4 |
+| 100 | 0.2, 0.2 | 12.8, 16.9 | 14.0, 18.2 | 17.2, 20.8 | 20.0, 24.7 |
+| 150 | 0.2, 0.3 | 17.8, 23.3 | 19.2, 24.9 | 20.9, 28.7 | 26.2, 32.2 |
+| 200 | 0.3, 0.3 | 23.1, 30.2 | 25.1, 32.7 | 28.3, 34.0 | 32.4, 44.7 |
+| 250 | 0.3, 0.4 | 27.0, 34.2 | 29.8, 36.3 | 32.6, 36.1 | 38.7, 47.0 |
+| 300 | 0.4, 0.5 | 32.5, 46.0 | 35.8, 50.3 | 37.6, 46.5 | 46.6, four failed |
 
 ## Other networks, on `field`
 | sessions applied in 60 s | 89 real networks | the family, used in development | a fresh family (`--first 1000`) |
@@ -49,6 +49,9 @@ just fits.
 a shock makes a slack limit bind. [The solver](solver.md) and [deep networks](deep-networks.md) list what we tried. Two
 ideas that might save the round trip are still untried: a piecewise response in the upward message, and the nearest slack
 limit in the downward one.
+
+At `8684cb6`, with [walls that retreat](wall-retreat.md), the fresh family applies 1,181 of 1,197 (98.7%) and 100 of 122 (82%). Of the 16
+misses under a diameter of 500, eight are on three shallow members (1017, 1106 and 1131) whose cost is not proved. We have not traced those.
 
 **Beyond a diameter of 600.** The twin case at noon, four warm sessions each: at a diameter of 680 all applied (median 44.1 s),
 and at 800 too (52.5 s, worst 54.9 s). At 900 all failed safely, because the votes could not reach the centre in time.
