@@ -1,31 +1,10 @@
 //! What a bus makes of a new energy price before it has heard from anyone.
 
+mod chain;
+
+use chain::chain;
 use feederwide_model::*;
 use feederwide_solver::{Method, Solver};
-
-/// A source, a line rated at `rating`, and then two buses in a row with a generator each.
-fn chain(rating: f64) -> [Site; 3] {
-    let site = |bus: u64, i_max_pu, neighbours: &[u64]| {
-        let generator = Device {
-            id: DeviceId(bus),
-            kind: DeviceKind::Battery,
-            s_max_mva: 2.0,
-            q_per_p: None,
-            cost_p: 0.0,
-            cost_pp: 50.0,
-            cost_qq: 50.0,
-        };
-        Site {
-            bus: BusId(bus),
-            line: (bus > 0).then_some(Line { r_pu: 1e-3, x_pu: 1e-3, i_max_pu }),
-            neighbours: neighbours.iter().copied().map(BusId).collect(),
-            v_min_pu: 0.9,
-            v_max_pu: 1.1,
-            devices: vec![generator],
-        }
-    };
-    [site(0, None, &[1]), site(1, Some(rating), &[0, 2]), site(2, None, &[1])]
-}
 
 fn forecast(session: u32, energy_price: f64) -> Forecast {
     let ranges = vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 2.0 }];
@@ -34,7 +13,7 @@ fn forecast(session: u32, energy_price: f64) -> Forecast {
 
 /// The last bus's output when settled at a price of 60, and after its first step at 120.
 fn outputs_across_a_jump(rating: f64) -> [f64; 2] {
-    let sites = chain(rating);
+    let sites = chain::<3>(Some(rating));
     let mut solvers = sites.each_ref().map(|site| Solver::new(Method::Curvature, site));
     let mut now = Instant::default();
     solvers.iter_mut().for_each(|solver| solver.pose(&forecast(1, 60.0), now));

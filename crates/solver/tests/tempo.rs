@@ -1,27 +1,13 @@
 //! A solver at a fast tempo takes the same steps, sooner.
 
+mod chain;
+
+use chain::chain;
 use feederwide_model::*;
 use feederwide_solver::{Method, Solver};
 
 /// The time and output of each step that a generator takes by itself, behind a line that is too weak for it.
 fn steps(tempo: u32) -> Vec<(u128, f64)> {
-    let generator = Device {
-        id: DeviceId(1),
-        kind: DeviceKind::Battery,
-        s_max_mva: 2.0,
-        q_per_p: None,
-        cost_p: 0.0,
-        cost_pp: 50.0,
-        cost_qq: 50.0,
-    };
-    let site = |bus: u64| Site {
-        bus: BusId(bus),
-        line: (bus > 0).then_some(Line { r_pu: 1e-3, x_pu: 1e-3, i_max_pu: Some(0.25) }),
-        neighbours: vec![BusId(1 - bus)],
-        v_min_pu: 0.9,
-        v_max_pu: 1.1,
-        devices: vec![generator],
-    };
     let forecast = Forecast {
         session: Session(1),
         energy_price: 60.0,
@@ -29,7 +15,7 @@ fn steps(tempo: u32) -> Vec<(u128, f64)> {
         load: Power::default(),
         ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 2.0 }],
     };
-    let (sites, start) = ([site(0), site(1)], Instant::default());
+    let (sites, start) = (chain::<2>(Some(0.25)), Instant::default());
     let mut solvers = sites.each_ref().map(|site| Solver::new(Method::Curvature, site));
     solvers.iter_mut().for_each(|solver| solver.pose(&forecast, start));
     let (mut now, mut steps) = (start, Vec::new());

@@ -1,32 +1,15 @@
 //! A saved iterate that is resumed on a line which has lost its rating.
 
-use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Forecast, Instant, Line, Power, Session, Site,
-};
+mod chain;
+
+use chain::chain;
+use feederwide_model::*;
 use feederwide_solver::{Method, Solver};
 use std::time::Duration;
 
 #[test]
 fn a_rating_that_is_removed_after_an_infeasible_session_is_forgotten() {
-    let device = Device {
-        id: DeviceId(1),
-        kind: DeviceKind::Battery,
-        s_max_mva: 2.0,
-        q_per_p: None,
-        cost_p: 0.0,
-        cost_pp: 50.0,
-        cost_qq: 50.0,
-    };
-    let sites = |i_max_pu| {
-        [0, 1].map(|bus: u64| Site {
-            bus: BusId(bus),
-            line: (bus > 0).then_some(Line { r_pu: 1e-3, x_pu: 1e-3, i_max_pu }),
-            neighbours: vec![BusId(1 - bus)],
-            v_min_pu: 0.9,
-            v_max_pu: 1.1,
-            devices: vec![device],
-        })
-    };
+    let sites = chain::<2>;
     let mut now = Instant::default();
     // Returns the output just after the forecast is posed, and at the end.
     let mut run = |solvers: &mut [Solver; 2], sites: &[Site; 2], session, p_max| {
