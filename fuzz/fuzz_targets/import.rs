@@ -7,8 +7,8 @@ use feederwide_grid::Case;
 use feederwide_import::{Options, import};
 
 const FILES: [(&str, &[u8]); 2] = [
-    ("lane.m", include_bytes!("../../crates/import/tests/data/lane.m")),
-    ("town.json", include_bytes!("../../crates/import/tests/data/town.json")),
+    ("lane.m", include_bytes!("../../crates/tools/import/tests/data/lane.m")),
+    ("town.json", include_bytes!("../../crates/tools/import/tests/data/town.json")),
 ];
 
 libfuzzer_sys::fuzz_target!(|input: (bool, Vec<TextEdit>)| {
