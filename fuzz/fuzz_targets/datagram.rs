@@ -8,7 +8,7 @@ use feederwide_link::{Address, Key, LANES, Link, Received, addressee};
 use feederwide_model::{BusId, Instant};
 use std::time::Duration;
 
-const THEIR_LIFE: [u8; 16] = [9; 16];
+const THEIR_INCARNATION: [u8; 16] = [9; 16];
 /// To bus 1, from bus 2.
 const INBOUND: [u8; 2] = [1, 2];
 
@@ -17,7 +17,7 @@ enum Step<'a> {
     Stranger(&'a [u8]),
     Hello(&'a [u8]),
     Data(&'a [u8]),
-    Offer { lane: u8, patience_ms: u8 },
+    Offer { lane: u8, latency_budget_ms: u8 },
     Wait { millis: u16 },
 }
 
@@ -32,11 +32,11 @@ fn hello(body: &[u8]) -> Vec<u8> {
 /// Answers the link's first hello, and returns the context of the key for data.
 fn shake_hands(link: &mut Link, now: Instant) -> Vec<u8> {
     let first = link.poll(now).expect("a link begins with a hello").datagram;
-    // After the life come one byte of attempt and four of stamp; at the end, two absent options and the tag.
-    let (life, challenge) = (&first[3..19], &first[24..first.len() - 10]);
-    let answer = [&THEIR_LIFE[..], &[1], &[0; 4], &[0], &[1], challenge, &[0; 4], &[1], life].concat();
-    assert_eq!(link.receive(&hello(&answer), now), Some(Received::NewLife));
-    [&b"\x04data"[..], &INBOUND, &THEIR_LIFE, life].concat()
+    // After the incarnation come one byte of attempt and four of stamp; at the end, two absent options and the tag.
+    let (incarnation, challenge) = (&first[3..19], &first[24..first.len() - 10]);
+    let answer = [&THEIR_INCARNATION[..], &[1], &[0; 4], &[0], &[1], challenge, &[0; 4], &[1], incarnation].concat();
+    assert_eq!(link.receive(&hello(&answer), now), Some(Received::NewIncarnation));
+    [&b"\x04data"[..], &INBOUND, &THEIR_INCARNATION, incarnation].concat()
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
@@ -54,11 +54,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             }
             Step::Hello(body) => drop(link.receive(&hello(body), now)),
             Step::Data(body) => drop(link.receive(&sealed(0x11, body, &context), now)),
-            Step::Offer { lane, patience_ms } => {
+            Step::Offer { lane, latency_budget_ms } => {
                 link.offer(
                     usize::from(lane) % LANES,
                     b"value",
-                    Duration::from_millis(patience_ms.into()),
+                    Duration::from_millis(latency_budget_ms.into()),
                     now,
                 );
             }

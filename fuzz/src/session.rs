@@ -93,19 +93,19 @@ fn record() -> Recording {
     let mut now = Instant::default();
     let mut buses: [_; BUSES] =
         std::array::from_fn(|bus| Controller::boot(config(bus), Vec::new(), [0; 16], now));
-    let (mut recording, mut lives) = (Recording::default(), [[[0; 16]; BUSES]; BUSES]);
+    let (mut recording, mut incarnations) = (Recording::default(), [[[0; 16]; BUSES]; BUSES]);
     for session in 0..=2 {
         for bus in buses.iter_mut().filter(|_| session > 0) {
             bus.on_forecast(now, forecast(session)).expect("the forecast is sound");
         }
         for _ in 0..100 {
             now = now + Duration::from_millis(10);
-            let mut stirred: VecDeque<_> = (0..BUSES).collect();
-            while let Some(from) = stirred.pop_front() {
+            let mut dirty: VecDeque<_> = (0..BUSES).collect();
+            while let Some(from) = dirty.pop_front() {
                 for action in settle(&mut buses[from], now) {
                     match action {
                         Action::Transmit { datagram, .. } => {
-                            stirred.push_back(recording.deliver(&mut buses, &mut lives, datagram, now));
+                            dirty.push_back(recording.deliver(&mut buses, &mut incarnations, datagram, now));
                         }
                         Action::Save { slot, record, .. } => recording.records[from].push((slot, record)),
                         _ => {}
@@ -121,11 +121,11 @@ fn record() -> Recording {
 }
 
 impl Recording {
-    /// Notes the lives that hellos name, and the data. Returns the receiving bus.
+    /// Notes the incarnations that hellos name, and the data. Returns the receiving bus.
     fn deliver(
         &mut self,
         buses: &mut [Controller],
-        lives: &mut [[[u8; 16]; BUSES]; BUSES],
+        incarnations: &mut [[[u8; 16]; BUSES]; BUSES],
         datagram: Vec<u8>,
         at: Instant,
     ) -> usize {
@@ -133,9 +133,9 @@ impl Recording {
         let (controller, port) = (buses[to].clone(), usize::from(to > 0 && from > to));
         buses[to].on_datagram(at, port, &datagram);
         if datagram[0] == 0x10 {
-            lives[from][to].copy_from_slice(&datagram[3..19]);
+            incarnations[from][to].copy_from_slice(&datagram[3..19]);
         } else {
-            let context = [b"\x04data", &datagram[1..3], &lives[from][to], &lives[to][from]].concat();
+            let context = [b"\x04data", &datagram[1..3], &incarnations[from][to], &incarnations[to][from]].concat();
             assert_eq!(crate::sealed(&datagram[..datagram.len() - 8], &context), datagram);
             self.arrivals[to].push(Arrival { controller, at, port, datagram, context });
         }

@@ -27,7 +27,7 @@ pub struct Boot<P: Payload> {
     pub saved: Vec<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     /// The session of the forecast that the controller found on its disk.
     pub forecast: Option<Session>,
-    /// A fresh random number, which keeps this life's votes apart from those of former lives.
+    /// A fresh random number, which keeps this incarnation's votes apart from those of former incarnations.
     pub entropy: u32,
     /// How often to vote.
     pub pace: Pace,

@@ -11,18 +11,18 @@
 //! 3. The centre commits its first sound vote if enough time is left (`timing`), and otherwise closes the
 //!    session. Either fact floods the tree (`outcomes`).
 //! 4. A bus releases its old setpoints, and applies the new ones once every neighbour has released (`switch`).
-//! 5. At the deadline, a bus that has not released reports the session as failed or in doubt (`docket`).
+//! 5. At the deadline, a bus that has not released reports the session as failed or in doubt (`open_sessions`).
 //!
 //! # What the links must do
 //! Each direction of a link carries one [`Message`], a state that supersedes all before it. The link layer
-//! repeats it until it arrives, and sends it again to each new life of the neighbour. It never delivers an older
-//! message after a newer one, nor one that was meant for a former life of this bus. Once it has sent to a
-//! neighbour's new life, it accepts nothing more from the former one.
+//! repeats it until it arrives, and sends it again to each new incarnation of the neighbour. It never delivers an older
+//! message after a newer one, nor one that was meant for a former incarnation of this bus. Once it has sent to a
+//! neighbour's new incarnation, it accepts nothing more from the former one.
 
-mod docket;
 mod interface;
 mod machine;
 mod message;
+mod open_sessions;
 mod outcomes;
 mod peer;
 mod recovery;
@@ -38,8 +38,8 @@ pub use interface::{
 pub use machine::Agreement;
 pub use message::{Ballot, Message};
 pub use outcomes::{Commit, Failure, Outcomes, Reason};
-pub use recovery::Testimony;
+pub use recovery::RecoveryReply;
 pub use store::{Ledger, Record, SLOTS};
 pub use survey::Side;
 pub use timing::{Link, Timing};
-pub use votes::{Citation, Pace, Vote, VoteId};
+pub use votes::{Pace, Vote, VoteId, VoteRef};

@@ -1,6 +1,6 @@
 //! All that one bus has to say to a neighbour.
 
-use crate::{Citation, Outcomes, Reason, Side, Testimony};
+use crate::{Outcomes, Reason, RecoveryReply, Side, VoteRef};
 use feederwide_model::Session;
 use serde::{Deserialize, Serialize};
 
@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 /// Only the ballot is large, and only inward messages of an open session have one. A commit is therefore small.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message<S, O> {
-    /// Whether the sender has caught up since its boot. If not, it is asking for testimony.
+    /// Whether the sender has caught up since its boot. If not, it is asking for a recovery reply.
     pub caught_up: bool,
     /// The shape of the sender's side of the link, once its other neighbours have answered.
     pub side: Option<Side>,
     /// What the sender's side can tell a receiver that is catching up.
-    pub testimony: Option<Testimony>,
+    pub recovery_reply: Option<RecoveryReply>,
     /// The newest session the sender has heard of.
     pub session: Session,
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
@@ -22,7 +22,7 @@ pub struct Message<S, O> {
     /// How sessions ended.
     pub outcomes: Outcomes<O>,
     /// Outward: which of the receiver's votes is part of the commit in `outcomes`.
-    pub chosen: Option<Citation>,
+    pub chosen: Option<VoteRef>,
     /// The sender's devices follow no session older than this, and never will again.
     pub released: Session,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
@@ -35,7 +35,7 @@ pub struct Message<S, O> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ballot<S> {
     /// The vote.
-    pub vote: Citation,
+    pub vote: VoteRef,
     /// What it says about the sender and all behind it.
     pub summary: S,
 }
@@ -45,7 +45,7 @@ impl<S, O> Default for Message<S, O> {
         Self {
             caught_up: false,
             side: None,
-            testimony: None,
+            recovery_reply: None,
             session: Session(0),
             dated: false,
             outcomes: Outcomes::default(),

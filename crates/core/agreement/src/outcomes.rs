@@ -139,8 +139,8 @@ impl<O: Copy + Ord> Outcomes<O> {
         session > self.committed().max(self.forgotten) && session <= self.closed
     }
 
-    /// Whether it is known that no session above the newest commit, up to `horizon`, was committed.
-    pub(crate) fn commit_is_newest_up_to(&self, horizon: Session) -> bool {
-        horizon <= self.committed() || (horizon <= self.closed && self.forgotten <= self.committed())
+    /// Whether it is known that no session above the newest commit, up to `watermark`, was committed.
+    pub(crate) fn commit_is_newest_up_to(&self, watermark: Session) -> bool {
+        watermark <= self.committed() || (watermark <= self.closed && self.forgotten <= self.committed())
     }
 }

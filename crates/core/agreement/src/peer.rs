@@ -1,7 +1,7 @@
 //! What a bus remembers of one neighbour.
 
 use crate::timing::{Reach, Start};
-use crate::{Ballot, Link, Message, Reason, Side, Testimony};
+use crate::{Ballot, Link, Message, Reason, RecoveryReply, Side};
 use feederwide_model::{BusId, Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
@@ -9,13 +9,13 @@ use feederwide_model::{BusId, Session};
 pub(crate) struct Peer<S, O> {
     pub bus: BusId,
     pub link: Link,
-    /// Whether it has caught up in its current life.
+    /// Whether it has caught up in its current incarnation.
     pub caught_up: bool,
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: Session,
     pub side: Option<Side>,
     /// Its answer, kept only while this bus is catching up.
-    pub testimony: Option<Testimony>,
+    pub recovery_reply: Option<RecoveryReply>,
     /// The newest session it has spoken of.
     pub session: Session,
     /// The newest session in which it has sent a ballot.
@@ -39,7 +39,7 @@ impl<S, O: Copy> Peer<S, O> {
             caught_up: false,
             restarted_in: Session(0),
             side: None,
-            testimony: None,
+            recovery_reply: None,
             session: Session(0),
             voted: Session(0),
             released: Session(0),
@@ -52,17 +52,17 @@ impl<S, O: Copy> Peer<S, O> {
     }
 
     /// Notes whether it has `caught_up`, during `session`.
-    pub fn note_life(&mut self, caught_up: bool, session: Session) {
+    pub fn note_incarnation(&mut self, caught_up: bool, session: Session) {
         self.caught_up = caught_up;
         if !caught_up {
             self.restarted_in = session;
         }
     }
 
-    /// A witness's answer stays true when the witness restarts, and its next life may know less.
-    pub fn hear_testimony(&mut self, newer: Option<Testimony>) {
-        let answers = [self.testimony, newer].into_iter().flatten();
-        self.testimony = answers.max_by_key(|answer| answer.blind.is_some());
+    /// A witness's answer stays true when the witness restarts, and its next incarnation may know less.
+    pub fn hear_recovery_reply(&mut self, newer: Option<RecoveryReply>) {
+        let answers = [self.recovery_reply, newer].into_iter().flatten();
+        self.recovery_reply = answers.max_by_key(|answer| answer.blind.is_some());
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.

@@ -5,8 +5,8 @@
 //! answers therefore come from *witnesses*: the nearest buses that stayed up.
 //!
 //! A commit needs a vote of every bus. One witness that has not voted in a session thus proves that the session
-//! has no commit, and that no vote from the restarted bus's former lives can still become part of one. The newest
-//! session for which there is no such proof is the bus's *horizon*. Above it, the bus has forgotten nothing.
+//! has no commit, and that no vote from the restarted bus's former incarnations can still become part of one. The newest
+//! session for which there is no such proof is the bus's *watermark*. Above it, the bus has forgotten nothing.
 //!
 //! If the whole tree has restarted there is no witness, and any session so far may have been committed. A bus is
 //! then *blind* to all sessions before the first whose age it knows, for only that is sure to be new. It neither
@@ -18,39 +18,42 @@ use serde::{Deserialize, Serialize};
 
 /// One side's answer to a bus that is catching up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Testimony {
+pub struct RecoveryReply {
     /// The newest session in which this side has voted, or has had a vote from the asking bus.
     pub voted: Session,
     /// The newest session that the witness is blind to. With no witness, `voted` is only what the disks say.
     pub blind: Option<Session>,
-    /// The sender's own horizon, if it has caught up.
-    pub horizon: Option<Session>,
+    /// The sender's own watermark, if it has caught up.
+    pub watermark: Option<Session>,
 }
 
-impl Testimony {
+impl RecoveryReply {
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
-    pub(crate) fn hearsay(saved_vote: Session, other: impl Iterator<Item = Self> + Clone) -> Self {
+    pub(crate) fn relayed(saved_vote: Session, other: impl Iterator<Item = Self> + Clone) -> Self {
         let witnessed = other.clone().filter(|side| side.blind.is_some()).min_by_key(|side| side.voted);
         let on_disks = other.map(|side| side.voted).fold(saved_vote, Session::max);
-        Self { horizon: None, ..witnessed.unwrap_or(Self { voted: on_disks, blind: None, horizon: None }) }
+        Self {
+            watermark: None,
+            ..witnessed.unwrap_or(Self { voted: on_disks, blind: None, watermark: None })
+        }
     }
 }
 
 /// What a bus that has caught up may have forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Horizon {
-    /// The newest session in which, by the answers, a former life's vote may count.
+pub(crate) struct Watermark {
+    /// The newest session in which, by the answers, a former incarnation's vote may count.
     voted: Session,
     forgettable: Session,
     /// The newest session that the answers cannot speak for; `None` for all.
     blind: Option<Session>,
 }
 
-impl Horizon {
+impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: Session, sides: &[Testimony]) -> Self {
-        let Testimony { voted, blind, .. } = Testimony::hearsay(saved_vote, sides.iter().copied());
-        let unrecalled = sides.iter().map(|side| side.horizon.unwrap_or(voted)).max().unwrap_or_default();
+    pub fn new(saved_vote: Session, sides: &[RecoveryReply]) -> Self {
+        let RecoveryReply { voted, blind, .. } = RecoveryReply::relayed(saved_vote, sides.iter().copied());
+        let unrecalled = sides.iter().map(|side| side.watermark.unwrap_or(voted)).max().unwrap_or_default();
         Self { voted, forgettable: unrecalled.min(voted), blind }
     }
 
@@ -64,27 +67,27 @@ impl Horizon {
         self.blind.is_some_and(|blind| session > blind)
     }
 
-    /// Whether the answers rule out that a former life's vote counts in `session`.
+    /// Whether the answers rule out that a former incarnation's vote counts in `session`.
     pub fn is_below(self, session: Session) -> bool {
         self.voted < session
     }
 
-    /// Whether no former life can have acted on a commit newer than the one in `outcomes`.
+    /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
     pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
         self.blind.is_some_and(|blind| blind <= outcomes.committed())
             && outcomes.commit_is_newest_up_to(self.forgettable)
     }
 
-    /// The newest session whose commit a former life may have acted on with no neighbour recalling it.
+    /// The newest session whose commit a former incarnation may have acted on with no neighbour recalling it.
     ///
     /// No bus acts on a commit that no neighbour has heard, not even the centre. Each neighbour recalls all that
-    /// it heard of sessions above its own horizon, and has by now passed that on.
+    /// it heard of sessions above its own watermark, and has by now passed that on.
     pub fn forgettable(self) -> Session {
         self.forgettable
     }
 
     /// The answer to a neighbour, from a bus whose own newest vote, or that neighbour's, was in `voted`.
-    pub fn testify(self, voted: Session) -> Testimony {
-        Testimony { voted: self.voted.max(voted), blind: self.blind, horizon: Some(self.voted) }
+    pub fn reply(self, voted: Session) -> RecoveryReply {
+        RecoveryReply { voted: self.voted.max(voted), blind: self.blind, watermark: Some(self.voted) }
     }
 }

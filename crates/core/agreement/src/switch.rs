@@ -14,13 +14,13 @@ pub(crate) struct Switch {
     released: Session,
     /// Whether an order to release awaits confirmation.
     releasing: bool,
-    /// This life has told the devices to follow this session.
+    /// This incarnation has told the devices to follow this session.
     ordered: Session,
 }
 
 impl Switch {
     /// Devices carry on through a restart, so they need no release for what they had `applied`. But the disk may be
-    /// old, so that session is not taken to be in force until this life has ordered it again.
+    /// old, so that session is not taken to be in force until this incarnation has ordered it again.
     pub fn restore(applied: Session) -> Self {
         Self { released: applied, releasing: false, ordered: Session(0) }
     }
@@ -29,7 +29,7 @@ impl Switch {
         self.released
     }
 
-    /// The session that this life has told the devices to follow, unless they have released it.
+    /// The session that this incarnation has told the devices to follow, unless they have released it.
     pub fn applying(&self) -> Option<Session> {
         (self.ordered == self.released && self.ordered > Session(0)).then_some(self.ordered)
     }

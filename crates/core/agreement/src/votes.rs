@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
 
-/// Names one of a bus's votes. Each life counts on from a random number, so lives do not share names.
+/// Names one of a bus's votes. Each incarnation counts on from a random number, so incarnations do not share names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct VoteId(pub u32);
@@ -24,7 +24,7 @@ impl fmt::Display for VoteId {
 
 /// A vote as the next bus inward remembers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Citation {
+pub struct VoteRef {
     /// The vote.
     pub id: VoteId,
     /// The vote of the voter's tallest outer neighbour that it stands on. If the voter loses its disk, this copy
@@ -42,7 +42,7 @@ pub struct Vote<S, V> {
     /// Its slot on the disk, which is also its place among the session's votes.
     pub slot: u16,
     /// The outer neighbours' votes that it stands on, in the order of their bus numbers.
-    pub used: Vec<(BusId, Citation)>,
+    pub used: Vec<(BusId, VoteRef)>,
     /// What the devices are to do if it is committed.
     pub setpoints: V,
     /// What the next bus inward is told; `None` at the centre.
@@ -51,7 +51,7 @@ pub struct Vote<S, V> {
 
 impl<S, V> Vote<S, V> {
     /// The vote of `neighbour` that this one stands on.
-    pub(crate) fn vote_of(&self, neighbour: BusId) -> Option<Citation> {
+    pub(crate) fn vote_of(&self, neighbour: BusId) -> Option<VoteRef> {
         let place = self.used.binary_search_by_key(&neighbour, |&(bus, _)| bus).ok()?;
         Some(self.used[place].1)
     }
@@ -144,7 +144,7 @@ impl<S: Clone, V> Votes<S, V> {
     pub fn ballot(&self, session: Session, tallest: Option<BusId>) -> Option<Ballot<S>> {
         let vote = self.latest().filter(|vote| self.standing && vote.session == session)?;
         let onward = tallest.and_then(|bus| vote.vote_of(bus)).map(|cited| cited.id);
-        Some(Ballot { vote: Citation { id: vote.id, onward }, summary: vote.summary.clone()? })
+        Some(Ballot { vote: VoteRef { id: vote.id, onward }, summary: vote.summary.clone()? })
     }
 
     /// Takes the latest vote off offer. It is kept, since it may have been committed already.
@@ -191,7 +191,7 @@ impl<S: Clone, V> Votes<S, V> {
         &mut self,
         now: Instant,
         session: Session,
-        mut used: Vec<(BusId, Citation)>,
+        mut used: Vec<(BusId, VoteRef)>,
         (setpoints, summary): (V, Option<S>),
     ) -> Vote<S, V> {
         let id = self.next_id;

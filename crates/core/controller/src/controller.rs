@@ -1,10 +1,10 @@
 //! The controller as its hosts see it.
 
-use crate::errands::{Errand, Errands};
+use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
+use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{ITERATE_SLOT, Records};
 use crate::voting::Voting;
-use crate::word::Word;
 use crate::{Action, ForecastError, LinkKeys, Method, Phase, Slot, Status, Ticket, forecast};
 use feederwide_link::{Address, Link, Received, Train};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
@@ -27,7 +27,7 @@ pub struct Config {
     pub link_rate_bit_s: Option<u64>,
 }
 
-/// The controller of one bus, for one life.
+/// The controller of one bus, for one incarnation.
 ///
 /// Call [`poll`](Self::poll) after the boot, after any batch of `on_` calls, and at the time it last returned.
 #[derive(Clone, Debug)]
@@ -36,7 +36,7 @@ pub struct Controller {
     links: Vec<Link>,
     iteration: Iteration,
     voting: Voting,
-    errands: Errands,
+    pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
     checkpoint_due: Option<Instant>,
@@ -46,7 +46,7 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// Starts a life. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
+    /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
         let Config { site, method, keys, link_rate_bit_s } = config;
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
@@ -66,13 +66,13 @@ impl Controller {
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
         let voting = Voting::boot(&site, votes, session, first_vote, now);
-        let errands = Errands::default();
+        let pending_io = PendingIo::default();
         Self {
             site,
             links,
             iteration,
             voting,
-            errands,
+            pending_io,
             records,
             checkpoint_due: None,
             saved_session: session.unwrap_or_default(),
@@ -98,7 +98,7 @@ impl Controller {
             self.voting.agreement.on_aged_forecast(now, forecast.session, age);
         }
         if is_new? {
-            self.iteration.pose(forecast, now);
+            self.iteration.set_forecast(forecast, now);
             self.checkpoint_due = Some(now);
         }
         Ok(())
@@ -109,13 +109,13 @@ impl Controller {
         let link = &mut self.links[port];
         let is_readable = match link.receive(datagram, now) {
             None => true,
-            Some(Received::NewLife) => {
-                self.voting.on_new_life(port);
+            Some(Received::NewIncarnation) => {
+                self.voting.on_new_incarnation(port);
                 true
             }
-            Some(Received::News(news)) if news.lane == ITERATE_LANE => {
-                Word::decode(news.bytes).map(|word| self.iteration.hear(port, word, news.age, now)).is_some()
-            }
+            Some(Received::News(news)) if news.lane == ITERATE_LANE => IterateMessage::decode(news.bytes)
+                .map(|iterate_message| self.iteration.hear(port, iterate_message, news.age, now))
+                .is_some(),
             Some(Received::News(news)) => self.voting.hear(port, link, news, now),
         };
         if !is_readable {
@@ -134,9 +134,11 @@ impl Controller {
     }
 
     fn finish(&mut self, ticket: Ticket) {
-        match self.errands.finish(ticket) {
-            Some(Errand::Record(receipt) | Errand::Order(receipt)) => self.voting.agreement.on_done(receipt),
-            Some(Errand::Checkpoint(session)) => self.saved_session = session,
+        match self.pending_io.finish(ticket) {
+            Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
+                self.voting.agreement.on_done(receipt)
+            }
+            Some(IoRequest::Checkpoint(session)) => self.saved_session = session,
             None => {}
         }
     }
@@ -158,7 +160,12 @@ impl Controller {
             self.iterate_if_due(now),
             self.checkpoint_if_due(now, out),
             self.voting.watch(&self.links, now),
-            self.voting.advance((&self.site, &self.iteration), (&self.records, &mut self.errands), now, out),
+            self.voting.advance(
+                (&self.site, &self.iteration),
+                (&self.records, &mut self.pending_io),
+                now,
+                out,
+            ),
             self.transmit(now, out),
         ];
         wakes.into_iter().flatten().min()
@@ -176,13 +183,13 @@ impl Controller {
 
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let due = self.checkpoint_due.filter(|_| !self.errands.is_checkpoint_open())?;
+        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_checkpoint_open())?;
         if due > now {
             return Some(due);
         }
         self.checkpoint_due = None;
         let record = self.records.seal(ITERATE_SLOT, &self.iteration.checkpoint()?);
-        let ticket = self.errands.issue(Errand::Checkpoint(self.iteration.session()));
+        let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.iteration.session()));
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
         None
     }
@@ -221,11 +228,11 @@ impl Controller {
     }
 
     /// How many times as fast as the clock the solver's time passed in its last step. Only fast links raise it above 1.
-    pub fn tempo(&self) -> u32 {
-        self.iteration.tempo()
+    pub fn time_scale(&self) -> u32 {
+        self.iteration.time_scale()
     }
 
-    /// How often this life has solved its subproblem.
+    /// How often this incarnation has solved its subproblem.
     pub fn solves(&self) -> u64 {
         self.solves
     }
@@ -235,12 +242,12 @@ impl Controller {
         (self.iteration.session(), self.iteration.solver())
     }
 
-    /// The last iterate that this life took from the neighbour on `port`, with its session.
+    /// The last iterate that this incarnation took from the neighbour on `port`, with its session.
     pub fn heard(&self, port: Port) -> Option<(Session, Message)> {
         self.iteration.heard(port)
     }
 
-    /// The last iterate that this life gave to the link on `port`, with its session.
+    /// The last iterate that this incarnation gave to the link on `port`, with its session.
     pub fn said(&self, port: Port) -> Option<(Session, Message)> {
         self.iteration.said(port)
     }

@@ -7,15 +7,15 @@
 //! **Sessions.** Every iterate is tagged with its sender's session. A bus ignores those from older sessions than
 //! its own, and says nothing to a neighbour that is already in a newer one.
 //!
-//! **Restarts.** A bus cannot tell whether its disk is current. So it first says [`Word::Unknown`], and speaks
-//! on a port only once every neighbour has been heard in this life and every *other* neighbour has given a real
+//! **Restarts.** A bus cannot tell whether its disk is current. So it first says [`IterateMessage::Unknown`], and speaks
+//! on a port only once every neighbour has been heard in this incarnation and every *other* neighbour has given a real
 //! answer. What it then says rests on its neighbours' present values, never on reset ones. Adjacent buses that
 //! lost their disks together thus fill in from the outside. One that resumed from a recent iterate need not wait
 //! for neighbours that are restarting too, since it still has their last values.
 
+use crate::iterate_message::IterateMessage;
 use crate::pace::{Hurry, Pace};
-use crate::tempo::{LinkState, Metronome};
-use crate::word::Word;
+use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Method, Solver};
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::time::Duration;
 
-/// The lane that carries [`Word`]s.
+/// The lane that carries [`IterateMessage`]s.
 pub(crate) const ITERATE_LANE: Lane = 1;
 
 /// The bound on staleness.
@@ -45,12 +45,12 @@ pub(crate) struct Iteration {
     solver: Solver,
     method: Method,
     forecast: Option<Forecast>,
-    /// The session of the checkpoint that this life began from.
+    /// The session of the checkpoint that this incarnation began from.
     resumed: Option<Session>,
     sides: Vec<Side>,
-    metronome: Metronome,
+    time_scaler: TimeScaler,
     /// Of the last step for this forecast.
-    tempo: u32,
+    time_scale: u32,
     /// Whether anything has been heard or posed since the last step.
     needs_step: bool,
     /// Whether the solver has stepped since it was last posed.
@@ -60,9 +60,9 @@ pub(crate) struct Iteration {
 
 #[derive(Clone, Debug)]
 struct Side {
-    /// The most that the neighbour has told this life: a later `Unknown` takes nothing back.
-    heard: Option<Word>,
-    said: Word,
+    /// The most that the neighbour has told this incarnation: a later `Unknown` takes nothing back.
+    heard: Option<IterateMessage>,
+    said: IterateMessage,
     said_at: Instant,
     /// Before this the port takes no iterate, however large its news.
     free_at: Instant,
@@ -78,15 +78,15 @@ impl Iteration {
         links: &mut [Link],
         now: Instant,
     ) -> Self {
-        let side = Side { heard: None, said: Word::Unknown, said_at: now, free_at: now, due: None };
+        let side = Side { heard: None, said: IterateMessage::Unknown, said_at: now, free_at: now, due: None };
         let mut iteration = Self {
             solver: Solver::new(method, site),
             method,
             forecast: None,
             resumed: None,
             sides: vec![side; links.len()],
-            metronome: Metronome::new(links.len(), now),
-            tempo: 1,
+            time_scaler: TimeScaler::new(links.len(), now),
+            time_scale: 1,
             needs_step: true,
             is_current: false,
             stepped_at: None,
@@ -96,10 +96,10 @@ impl Iteration {
                 (iteration.solver, iteration.resumed) =
                     (saved.solver.into_owned(), Some(saved.forecast.session));
             }
-            iteration.pose(saved.forecast.into_owned(), now);
+            iteration.set_forecast(saved.forecast.into_owned(), now);
         }
         for (side, link) in iteration.sides.iter_mut().zip(links) {
-            side.say(Word::Unknown, link, Duration::ZERO, now);
+            side.say(IterateMessage::Unknown, link, Duration::ZERO, now);
         }
         iteration
     }
@@ -109,35 +109,37 @@ impl Iteration {
         Some(Checkpoint { method: self.method, forecast, solver: Cow::Borrowed(&self.solver) })
     }
 
-    pub fn pose(&mut self, forecast: Forecast, now: Instant) {
-        self.solver.pose(&forecast, now);
-        self.metronome.pose(now);
+    pub fn set_forecast(&mut self, forecast: Forecast, now: Instant) {
+        self.solver.set_forecast(&forecast, now);
+        self.time_scaler.set_forecast(now);
         for (port, side) in self.sides.iter_mut().enumerate() {
             (side.free_at, side.due) = (now, None);
             // Posing can go back to an earlier iterate, which must not lose a message that came ahead.
             match side.heard {
-                Some(Word::Iterate(theirs, message)) if theirs >= forecast.session => {
+                Some(IterateMessage::Iterate(theirs, message)) if theirs >= forecast.session => {
                     self.solver.hear(port, message)
                 }
                 _ => {}
             }
         }
         self.forecast = Some(forecast);
-        (self.needs_step, self.is_current, self.tempo) = (true, false, 1);
+        (self.needs_step, self.is_current, self.time_scale) = (true, false, 1);
     }
 
     /// Takes a word that was said `age` ago.
-    pub fn hear(&mut self, port: Port, word: Word, age: Duration, now: Instant) {
+    pub fn hear(&mut self, port: Port, iterate_message: IterateMessage, age: Duration, now: Instant) {
         let session = self.session();
         let heard = &mut self.sides[port].heard;
-        match (word, *heard) {
-            (Word::Iterate(theirs, message), _) if theirs >= session => {
+        match (iterate_message, *heard) {
+            (IterateMessage::Iterate(theirs, message), _) if theirs >= session => {
                 self.solver.hear(port, message);
-                self.metronome.time(port, age, now);
-                *heard = Some(word);
+                self.time_scaler.time(port, age, now);
+                *heard = Some(iterate_message);
             }
-            (Word::Cold, None | Some(Word::Unknown)) => *heard = Some(Word::Cold),
-            (_, None) => *heard = Some(Word::Unknown),
+            (IterateMessage::Cold, None | Some(IterateMessage::Unknown)) => {
+                *heard = Some(IterateMessage::Cold)
+            }
+            (_, None) => *heard = Some(IterateMessage::Unknown),
             (_, Some(_)) => return,
         }
         self.needs_step = true;
@@ -161,7 +163,12 @@ impl Iteration {
                 && let Some(message) = self.solver.message(port)
             {
                 let pace = Pace::of(link);
-                side.say(Word::Iterate(session, message), link, pace.iterate_patience(news, hurry), now);
+                side.say(
+                    IterateMessage::Iterate(session, message),
+                    link,
+                    pace.iterate_latency_budget(news, hurry),
+                    now,
+                );
                 side.free_at = now + pace.iterate_interval(f64::INFINITY, hurry);
             }
         }
@@ -188,8 +195,8 @@ impl Iteration {
             self.pass_on_cold(links, now);
             return false;
         }
-        self.tempo = self.metronome.tempo(links.iter().map(link_state), hurry, now);
-        self.solver.step_at_tempo(site, self.tempo, now);
+        self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), hurry, now);
+        self.solver.step_at_time_scale(site, self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));
         for (port, link) in links.iter().enumerate() {
             if awaited == 0 || self.awaits(&self.sides[port]) {
@@ -203,26 +210,26 @@ impl Iteration {
     fn awaits(&self, side: &Side) -> bool {
         let has_recent_values =
             self.resumed.is_some_and(|saved| self.session().0.saturating_sub(saved.0) <= 1);
-        side.heard.is_none_or(|heard| heard == Word::Unknown && !has_recent_values)
+        side.heard.is_none_or(|heard| heard == IterateMessage::Unknown && !has_recent_values)
     }
 
     fn pass_on_cold(&mut self, links: &mut [Link], now: Instant) {
-        let is_warm = |side: &Side| side.heard != Some(Word::Cold);
+        let is_warm = |side: &Side| side.heard != Some(IterateMessage::Cold);
         let warm = self.sides.iter().filter(|side| is_warm(side)).count();
         for (side, link) in self.sides.iter_mut().zip(links) {
-            if side.said == Word::Unknown && warm == usize::from(is_warm(side)) {
-                side.say(Word::Cold, link, Duration::ZERO, now);
+            if side.said == IterateMessage::Unknown && warm == usize::from(is_warm(side)) {
+                side.say(IterateMessage::Cold, link, Duration::ZERO, now);
             }
         }
     }
 
     fn schedule(&self, port: Port, link: &Link, hurry: Hurry, now: Instant) -> Option<(Instant, f64)> {
         let (side, session) = (&self.sides[port], self.session());
-        if side.heard.and_then(Word::iterate).is_some_and(|(theirs, _)| theirs > session) {
+        if side.heard.and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session) {
             return None;
         }
         match side.said {
-            Word::Iterate(tag, said) if tag == session => {
+            IterateMessage::Iterate(tag, said) if tag == session => {
                 let news = self.solver.news(port, &said);
                 (news >= 1.0).then(|| (side.said_at + Pace::of(link).iterate_interval(news, hurry), news))
             }
@@ -230,7 +237,7 @@ impl Iteration {
         }
     }
 
-    /// Whether every neighbour has given this life a real answer.
+    /// Whether every neighbour has given this incarnation a real answer.
     pub fn has_caught_up(&self) -> bool {
         !self.sides.iter().any(|side| self.awaits(side))
     }
@@ -248,8 +255,8 @@ impl Iteration {
         self.forecast.as_ref().map_or(Session(0), |forecast| forecast.session)
     }
 
-    pub fn tempo(&self) -> u32 {
-        self.tempo
+    pub fn time_scale(&self) -> u32 {
+        self.time_scale
     }
 
     pub fn solver(&self) -> &Solver {
@@ -266,11 +273,17 @@ impl Iteration {
 }
 
 impl Side {
-    fn say(&mut self, word: Word, link: &mut Link, patience: Duration, now: Instant) {
-        let mut bytes = [0; Word::MAX_BYTES];
-        let length = word.encode(&mut bytes);
-        link.offer(ITERATE_LANE, &bytes[..length], patience, now);
-        (self.said, self.said_at) = (word, now);
+    fn say(
+        &mut self,
+        iterate_message: IterateMessage,
+        link: &mut Link,
+        latency_budget: Duration,
+        now: Instant,
+    ) {
+        let mut bytes = [0; IterateMessage::MAX_BYTES];
+        let length = iterate_message.encode(&mut bytes);
+        link.offer(ITERATE_LANE, &bytes[..length], latency_budget, now);
+        (self.said, self.said_at) = (iterate_message, now);
     }
 }
 

@@ -13,19 +13,19 @@
 //! ```
 //!
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how much
-//! hurry each link is in, and `tempo` how fast the solver's time passes.
+//! hurry each link is in, and `time_scale` how fast the solver's time passes.
 
 mod action;
 mod controller;
-mod errands;
 mod forecast;
+mod iterate_message;
 mod iteration;
 mod pace;
+mod pending_io;
 mod status;
 mod store;
-mod tempo;
+mod time_scale;
 mod voting;
-mod word;
 
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};

@@ -1,7 +1,7 @@
 //! How much hurry a link is in. `journal/transport.md` has the measurements behind every constant.
 //!
 //! Times are in *floors*, the least time that a datagram has been seen to take on the link, so no kind of link is
-//! named here. *Patience* is the mean delay above the floor that a value can afford; the link turns it into copies.
+//! named here. *Latency budget* is the mean delay above the floor that a value can afford; the link turns it into copies.
 //!
 //! Votes are paced by slack, since only those on the longest paths hold up the decision. Iterates are not: a limit
 //! on the shortest lateral can be what the whole tree is waiting for. They are paced by how much news they bring.
@@ -14,9 +14,9 @@ use std::time::Duration;
 pub(crate) const LEAST_FLOOR: Duration = Duration::from_millis(2);
 const GREATEST_FLOOR: Duration = Duration::from_millis(60);
 
-/// The least time from one iterate to the next, and the patience of each, for large news in a running session.
+/// The least time from one iterate to the next, and the latency budget of each, for large news in a running session.
 const ITERATE_INTERVAL: f64 = 0.6;
-const ITERATE_PATIENCE: f64 = 0.3;
+const ITERATE_LATENCY_BUDGET: f64 = 0.3;
 /// Smaller news than this multiplies both by `(LARGE_NEWS / news) ^ (1/3)`.
 const LARGE_NEWS: f64 = 30.0;
 /// So does this, between sessions, when the solver is only preparing a warm start.
@@ -25,12 +25,12 @@ const LEISURE: f64 = 6.0;
 /// All the links of a branch share its slack. Giving each `slack / (SHARES * hops beyond it)` uses up
 /// `slack * ln(length) / SHARES`, which leaves most of it for bad luck and for the waits between votes.
 const SHARES: f64 = 16.0;
-/// A vote with less patience than this is simply urgent.
-const LEAST_VOTE_PATIENCE: f64 = 0.03;
-const MOST_VOTE_PATIENCE: f64 = 4.0;
+/// A vote with less latency budget than this is simply urgent.
+const LEAST_VOTE_LATENCY_BUDGET: f64 = 0.03;
+const MOST_VOTE_LATENCY_BUDGET: f64 = 4.0;
 /// No leaf votes before it hears that its neighbour has joined the session, and the centre waits for the unluckiest
 /// of them all. So that news is never left to a single copy, however much slack the link has.
-const JOINING_PATIENCE: f64 = 1.0;
+const JOINING_LATENCY_BUDGET: f64 = 1.0;
 
 /// The pace of one link.
 #[derive(Clone, Copy, Debug)]
@@ -48,18 +48,22 @@ impl Pace {
         self.floors(ITERATE_INTERVAL * calm(news, hurry))
     }
 
-    pub fn iterate_patience(self, news: f64, hurry: Hurry) -> Duration {
-        self.floors(ITERATE_PATIENCE * calm(news, hurry))
+    pub fn iterate_latency_budget(self, news: f64, hurry: Hurry) -> Duration {
+        self.floors(ITERATE_LATENCY_BUDGET * calm(news, hurry))
     }
 
     /// For a link with `slack` hops to spare, and `height` hops out to the farthest bus beyond it.
-    pub fn vote_patience(self, slack: u16, height: u16) -> Duration {
+    pub fn vote_latency_budget(self, slack: u16, height: u16) -> Duration {
         let spare = f64::from(slack) / (SHARES * f64::from(height.max(1)));
-        if spare < LEAST_VOTE_PATIENCE { Duration::ZERO } else { self.floors(spare.min(MOST_VOTE_PATIENCE)) }
+        if spare < LEAST_VOTE_LATENCY_BUDGET {
+            Duration::ZERO
+        } else {
+            self.floors(spare.min(MOST_VOTE_LATENCY_BUDGET))
+        }
     }
 
-    pub fn joining_patience(self) -> Duration {
-        self.floors(JOINING_PATIENCE)
+    pub fn joining_latency_budget(self) -> Duration {
+        self.floors(JOINING_LATENCY_BUDGET)
     }
 
     fn floors(self, count: f64) -> Duration {

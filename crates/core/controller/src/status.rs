@@ -102,7 +102,7 @@ pub enum Cause {
 pub struct Applied {
     /// The session that committed them.
     pub session: Session,
-    /// The time since it began to apply them, or since its boot if a former life did.
+    /// The time since it began to apply them, or since its boot if a former incarnation did.
     pub age_s: f64,
     /// One for each device.
     pub setpoints: Vec<Power>,

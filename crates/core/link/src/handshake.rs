@@ -1,21 +1,21 @@
-//! Finds the neighbour's present life, and fences off its former ones, without trusting any disk.
+//! Finds the neighbour's present incarnation, and fences off its former ones, without trusting any disk.
 //!
-//! Each end has a random name for its life, and a challenge. It accepts a new life of its neighbour only from a
-//! hello that echoes its *current* challenge, and then changes the challenge. So a life that is accepted was
-//! running after the previous one had been accepted: lives are accepted in order, and a replayed hello can never
+//! Each end has a random name for its incarnation, and a challenge. It accepts a new incarnation of its neighbour only from a
+//! hello that echoes its *current* challenge, and then changes the challenge. So an incarnation that is accepted was
+//! running after the previous one had been accepted: incarnations are accepted in order, and a replayed hello can never
 //! bring an old one back.
 //!
 //! ```text
 //! restarted end                        its neighbour
-//!   hello(life b, challenge 1)       ->
-//!                                    <-  hello(life a, challenge 7, echo 1)      b accepts a
-//!   hello(life b, echo 7, accepted a) ->                                         a accepts b
+//!   hello(incarnation b, challenge 1)       ->
+//!                                    <-  hello(incarnation a, challenge 7, echo 1)      b accepts a
+//!   hello(incarnation b, echo 7, accepted a) ->                                         a accepts b
 //!                                    <-  data, under a key for (a, b)
 //! ```
 
 use crate::keys::{Key, Tag};
 use crate::timing::Stamp;
-use crate::wire::{Hello, Life};
+use crate::wire::{Hello, Incarnation};
 use feederwide_model::Instant;
 use std::time::Duration;
 
@@ -26,13 +26,13 @@ const LONGEST_RETRY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Handshake {
-    /// The seed of this life's challenges.
+    /// The seed of this incarnation's challenges.
     secret: Key,
-    life: Life,
-    /// How many lives of the neighbour have been accepted.
+    incarnation: Incarnation,
+    /// How many incarnations of the neighbour have been accepted.
     accepted_count: u64,
-    accepted: Option<Life>,
-    /// Whether the accepted life has accepted this one.
+    accepted: Option<Incarnation>,
+    /// Whether the accepted incarnation has accepted this one.
     mutual: bool,
     echo: Option<(u64, Stamp)>,
     attempt: u32,
@@ -43,20 +43,20 @@ pub(crate) struct Handshake {
     recent: [Tag; 4],
 }
 
-/// A new life of the neighbour, with a first measurement of the link each way.
+/// A new incarnation of the neighbour, with a first measurement of the link each way.
 pub(crate) struct Accepted {
-    pub life: Life,
+    pub incarnation: Incarnation,
     pub lag_in: Stamp,
     pub lag_out: Stamp,
 }
 
 impl Handshake {
-    /// `secret` must be new for each life and link.
+    /// `secret` must be new for each incarnation and link.
     pub fn new(secret: Key, now: Instant) -> Self {
         let name = blake3::keyed_hash(&secret.0, b"life");
         Self {
             secret,
-            life: std::array::from_fn(|index| name.as_bytes()[index]),
+            incarnation: std::array::from_fn(|index| name.as_bytes()[index]),
             accepted_count: 0,
             accepted: None,
             mutual: false,
@@ -69,8 +69,8 @@ impl Handshake {
         }
     }
 
-    pub fn life(&self) -> Life {
-        self.life
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
     pub fn is_mutual(&self) -> bool {
@@ -89,20 +89,20 @@ impl Handshake {
         self.echo = Some((hello.challenge, lag_in));
 
         let answer =
-            hello.echo.filter(|echo| self.accepted != Some(hello.life) && echo.0 == self.challenge());
+            hello.echo.filter(|echo| self.accepted != Some(hello.incarnation) && echo.0 == self.challenge());
         if answer.is_some() {
-            (self.accepted, self.mutual, self.retry) = (Some(hello.life), false, FIRST_RETRY);
+            (self.accepted, self.mutual, self.retry) = (Some(hello.incarnation), false, FIRST_RETRY);
             self.accepted_count += 1;
         }
-        if self.accepted == Some(hello.life) && hello.accepted == Some(self.life) {
+        if self.accepted == Some(hello.incarnation) && hello.accepted == Some(self.incarnation) {
             self.confirm();
         } else {
             self.due = Some(now.max(self.quiet_until));
         }
-        answer.map(|(_, lag_out)| Accepted { life: hello.life, lag_in, lag_out })
+        answer.map(|(_, lag_out)| Accepted { incarnation: hello.incarnation, lag_in, lag_out })
     }
 
-    /// The accepted life has shown that it accepts this one.
+    /// The accepted incarnation has shown that it accepts this one.
     pub fn confirm(&mut self) {
         if !self.mutual {
             (self.mutual, self.due) = (true, None);
@@ -119,8 +119,8 @@ impl Handshake {
         self.quiet_until = now + if self.mutual { FIRST_RETRY } else { SPACING };
         self.due = (!self.mutual).then(|| now + self.retry);
         self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
-        let Self { life, attempt, echo, accepted, .. } = *self;
-        Hello { life, attempt, stamp: Stamp::at(now), challenge: self.challenge(), echo, accepted }
+        let Self { incarnation, attempt, echo, accepted, .. } = *self;
+        Hello { incarnation, attempt, stamp: Stamp::at(now), challenge: self.challenge(), echo, accepted }
     }
 
     fn challenge(&self) -> u64 {

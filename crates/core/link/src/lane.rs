@@ -6,10 +6,10 @@ use std::time::Duration;
 /// How many lanes a link has.
 pub const LANES: usize = 2;
 
-/// A lane's index, below [`LANES`]. When several have something to send, the one whose patience ends first goes first.
+/// A lane's index, below [`LANES`]. When several have something to send, the one whose latency budget ends first goes first.
 pub type Lane = usize;
 
-/// Counts the values that one life has offered on one lane, from 1.
+/// Counts the values that one incarnation has offered on one lane, from 1.
 pub(crate) type Version = u64;
 
 /// The sending side.
@@ -17,9 +17,9 @@ pub(crate) type Version = u64;
 pub(crate) struct Outbox {
     pub bytes: Vec<u8>,
     pub version: Version,
-    pub patience: Duration,
+    pub latency_budget: Duration,
     pub offered_at: Instant,
-    /// How often this version has been sent to the neighbour's present life.
+    /// How often this version has been sent to the neighbour's present incarnation.
     pub tries: u32,
     /// When it is to be sent next; `None` once it is acknowledged.
     pub due: Option<Instant>,
@@ -28,10 +28,10 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn offer(&mut self, bytes: &[u8], patience: Duration, now: Instant) {
+    pub fn offer(&mut self, bytes: &[u8], latency_budget: Duration, now: Instant) {
         bytes.clone_into(&mut self.bytes);
         self.version += 1;
-        (self.patience, self.offered_at) = (patience, now);
+        (self.latency_budget, self.offered_at) = (latency_budget, now);
         self.start_over(now);
     }
 
@@ -45,9 +45,9 @@ impl Outbox {
         }
     }
 
-    /// When its patience runs out, if it is waiting to be sent.
+    /// When its latency budget runs out, if it is waiting to be sent.
     pub fn waiting_until(&self, now: Instant) -> Option<Instant> {
-        self.due.filter(|due| *due <= now).map(|due| due + self.patience)
+        self.due.filter(|due| *due <= now).map(|due| due + self.latency_budget)
     }
 
     pub fn acknowledge(&mut self, version: Version) {
@@ -63,7 +63,7 @@ impl Outbox {
     }
 }
 
-/// The receiving side, for one life of the neighbour.
+/// The receiving side, for one incarnation of the neighbour.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Inbox {
     version: Version,

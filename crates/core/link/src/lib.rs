@@ -1,16 +1,16 @@
 //! One authenticated link between adjacent buses, over which the newest state wins.
 //!
-//! A link carries a few *lanes*. Each holds one value, which is repeated until the neighbour's present life has
+//! A link carries a few *lanes*. Each holds one value, which is repeated until the neighbour's present incarnation has
 //! acknowledged it or a newer value has replaced it. Nothing queues, so a late or lost datagram holds nothing up.
 //! `docs/wire-format.md` gives the bytes and `docs/threat-model.md` what they defend against.
 //!
 //! | module | concern |
 //! | --- | --- |
 //! | `wire`, `keys`, `replay` | the layout of a datagram, its tag, and taking it only once |
-//! | `handshake` | which life of the neighbour is the present one |
+//! | `handshake` | which incarnation of the neighbour is the present one |
 //! | `lane` | versions, acknowledgements and retries |
 //! | `timing`, `pacing` | how long datagrams take, and so how many copies to send |
-//! | `pairing`, `link` | all of that joined, for two lives and then for good |
+//! | `pairing`, `link` | all of that joined, for two incarnations and then for good |
 
 mod handshake;
 mod keys;

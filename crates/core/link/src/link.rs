@@ -27,7 +27,7 @@ const STALL: Duration = Duration::from_millis(500);
 /// so such samples would keep the centre from committing for hours.
 const AFTERMATH: Duration = Duration::from_secs(3);
 
-/// One end of a link, for one life of its controller.
+/// One end of a link, for one incarnation of its controller.
 ///
 /// [`offer`](Self::offer) values and [`receive`](Self::receive) datagrams at any time. Then call
 /// [`poll`](Self::poll) until it returns nothing, and again at [`wake`](Self::wake).
@@ -62,9 +62,9 @@ pub struct Train {
 /// What a datagram brought.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Received<'a> {
-    /// The neighbour has a new life, or its first. Nothing more will be taken from former ones, and every lane's
+    /// The neighbour has a new incarnation, or its first. Nothing more will be taken from former ones, and every lane's
     /// value is sent to it afresh.
-    NewLife,
+    NewIncarnation,
     /// A lane has a newer value.
     News(News<'a>),
 }
@@ -81,7 +81,7 @@ pub struct News<'a> {
 }
 
 impl Link {
-    /// The end that sends to `address`. `entropy` must be new for each life; a bus's links may share it.
+    /// The end that sends to `address`. `entropy` must be new for each incarnation; a bus's links may share it.
     pub fn new(
         address: Address,
         keys: LinkKeys,
@@ -109,15 +109,20 @@ impl Link {
     pub fn set_keys(&mut self, keys: LinkKeys) {
         self.keys = keys;
         if let Some(pairing) = &mut self.pairing {
-            pairing.keys = PairKeys::new(&keys, self.address, self.handshake.life(), pairing.keys.their_life);
+            pairing.keys = PairKeys::new(
+                &keys,
+                self.address,
+                self.handshake.incarnation(),
+                pairing.keys.their_incarnation,
+            );
         }
     }
 
-    /// Replaces a lane's value. `patience` is the mean delay above the link's floor that it can afford; zero
+    /// Replaces a lane's value. `latency_budget` is the mean delay above the link's floor that it can afford; zero
     /// makes it urgent.
-    pub fn offer(&mut self, lane: Lane, bytes: &[u8], patience: Duration, now: Instant) {
+    pub fn offer(&mut self, lane: Lane, bytes: &[u8], latency_budget: Duration, now: Instant) {
         assert!(bytes.len() <= MAX_VALUE_BYTES, "a value of {} bytes does not fit a datagram", bytes.len());
-        self.outboxes[lane].offer(bytes, patience, now);
+        self.outboxes[lane].offer(bytes, latency_budget, now);
         self.schedule();
     }
 
@@ -167,10 +172,11 @@ impl Link {
 
     fn take_hello(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Received<'static>> {
         let accepted = self.handshake.hear(hello, tag, now)?;
-        let keys = PairKeys::new(&self.keys, self.address, self.handshake.life(), accepted.life);
+        let keys =
+            PairKeys::new(&self.keys, self.address, self.handshake.incarnation(), accepted.incarnation);
         self.pairing = Some(Pairing::new(keys, &accepted, now));
         self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
-        Some(Received::NewLife)
+        Some(Received::NewIncarnation)
     }
 
     fn take_data<'a>(&mut self, data: &Data<'a>, now: Instant) -> Option<Received<'a>> {
@@ -230,11 +236,12 @@ impl Link {
 
     fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
         let pairing = self.pairing.as_mut()?;
-        let copies = |pairing: &Pairing, value_bytes: usize, patience: Duration| {
-            let patience = if pairing.owes_urgent_ack { patience.min(BRISK) } else { patience };
+        let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
+            let latency_budget =
+                if pairing.owes_urgent_ack { latency_budget.min(BRISK) } else { latency_budget };
             pacing::copies(
                 &pairing.timing,
-                patience,
+                latency_budget,
                 self.rate.gap(value_bytes + Data::TYPICAL_OVERHEAD_BYTES),
             )
         };
@@ -246,9 +253,10 @@ impl Link {
         };
 
         let outbox = &mut self.outboxes[lane];
-        let urgent = outbox.patience.is_zero();
-        let patience = if outbox.tries == 0 { outbox.patience } else { outbox.patience.max(BRISK) };
-        let copies = copies(pairing, outbox.bytes.len(), patience);
+        let urgent = outbox.latency_budget.is_zero();
+        let latency_budget =
+            if outbox.tries == 0 { outbox.latency_budget } else { outbox.latency_budget.max(BRISK) };
+        let copies = copies(pairing, outbox.bytes.len(), latency_budget);
         outbox.tries = outbox.tries.saturating_add(1);
         outbox.due = Some(now + pacing::retry_wait(&pairing.timing, urgent, outbox.tries));
         let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);

@@ -1,7 +1,7 @@
 //! How many copies a value is worth, and when to try again.
 //!
-//! A sender states its *patience*: the mean delay above the link's floor that it can afford. With scatter `a`
-//! (see `timing`), `n` copies sent together cost about `a / n`, so patience `p` buys `a / p` copies. Copies go
+//! A sender states its *latency budget*: the mean delay above the link's floor that it can afford. With scatter `a`
+//! (see `timing`), `n` copies sent together cost about `a / n`, so latency budget `p` buys `a / p` copies. Copies go
 //! back to back, a gap `g` apart, because an early copy is always worth more than a late one. Even an endless
 //! train leaves `sqrt(pi a g / 2)`, and one of `2 sqrt(a / g)` copies comes within 3% of that: no train is longer.
 
@@ -15,13 +15,13 @@ const NEAR: Duration = Duration::from_millis(10);
 const ASSUMED_RATE_BIT_S: u64 = 2_000_000;
 /// No train holds the link for longer than this, beyond its second copy.
 const LONGEST_TRAIN: Duration = Duration::from_millis(30);
-/// With less patience than this, a second copy is sent against loss even if delays never vary.
+/// With less latency budget than this, a second copy is sent against loss even if delays never vary.
 const LOSS_MATTERS: Duration = Duration::from_millis(100);
 const SHORT_VALUE_BYTES: usize = 48;
 /// What the neighbour may take to handle a datagram.
 const HANDLING: Duration = Duration::from_millis(30);
 
-/// The patience of acknowledgements of urgent news, and of retries.
+/// The latency budget of acknowledgements of urgent news, and of retries.
 pub(crate) const BRISK: Duration = Duration::from_millis(60);
 
 /// The capacity of one direction of a link.
@@ -51,13 +51,14 @@ impl Rate {
     }
 }
 
-pub(crate) fn copies(timing: &Timing, patience: Duration, gap: Duration) -> u16 {
+pub(crate) fn copies(timing: &Timing, latency_budget: Duration, gap: Duration) -> u16 {
     if timing.round_trip() < NEAR {
         return 1;
     }
     let useful = 2.0 * timing.scatter().div_duration_f64(gap).sqrt();
-    let wanted = if patience.is_zero() { useful } else { timing.scatter().div_duration_f64(patience) };
-    let least = if patience < LOSS_MATTERS { 2 } else { 1 };
+    let wanted =
+        if latency_budget.is_zero() { useful } else { timing.scatter().div_duration_f64(latency_budget) };
+    let least = if latency_budget < LOSS_MATTERS { 2 } else { 1 };
     (wanted.min(useful).round() as u16).max(least)
 }
 

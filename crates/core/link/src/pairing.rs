@@ -1,4 +1,4 @@
-//! The state that two lives share. It is dropped whole when either of them ends.
+//! The state that two incarnations share. It is dropped whole when either of them ends.
 
 use crate::handshake::Accepted;
 use crate::keys::LinkKeys;
@@ -6,7 +6,7 @@ use crate::lane::{Inbox, LANES};
 use crate::pacing::{self, Rate};
 use crate::replay::ReplayWindow;
 use crate::timing::{Stamp, Timing};
-use crate::wire::{Address, Data, Life, Value, put};
+use crate::wire::{Address, Data, Incarnation, Value, put};
 use crate::{News, link::HEARTBEAT};
 use feederwide_model::Instant;
 use std::time::Duration;
@@ -25,25 +25,30 @@ pub(crate) struct Pairing {
     sequence: u64,
 }
 
-/// Keys that hold for one direction of one link between two lives, and nowhere else.
+/// Keys that hold for one direction of one link between two incarnations, and nowhere else.
 #[derive(Clone, Debug)]
 pub(crate) struct PairKeys {
     pub outbound: LinkKeys,
     pub inbound: LinkKeys,
-    pub their_life: Life,
+    pub their_incarnation: Incarnation,
 }
 
 impl PairKeys {
-    pub fn new(keys: &LinkKeys, outbound: Address, own_life: Life, their_life: Life) -> Self {
-        let derive = |address: Address, sender: Life, receiver: Life| {
+    pub fn new(
+        keys: &LinkKeys,
+        outbound: Address,
+        own_incarnation: Incarnation,
+        their_incarnation: Incarnation,
+    ) -> Self {
+        let derive = |address: Address, sender: Incarnation, receiver: Incarnation| {
             let mut context = Vec::new();
             put(&mut context, &("data", address, sender, receiver));
             keys.derive(&context)
         };
         Self {
-            outbound: derive(outbound, own_life, their_life),
-            inbound: derive(outbound.reversed(), their_life, own_life),
-            their_life,
+            outbound: derive(outbound, own_incarnation, their_incarnation),
+            inbound: derive(outbound.reversed(), their_incarnation, own_incarnation),
+            their_incarnation,
         }
     }
 }

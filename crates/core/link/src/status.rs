@@ -33,6 +33,6 @@ pub struct Counters {
     pub duplicate: u64,
     /// Dropped as unreadable, or of another version.
     pub malformed: u64,
-    /// Dropped as forged, under an unknown key, or from a former life of either end.
+    /// Dropped as forged, under an unknown key, or from a former incarnation of either end.
     pub unauthentic: u64,
 }

@@ -50,8 +50,8 @@ pub fn version_of(datagram: &[u8]) -> Option<u8> {
     datagram.first().map(|kind| kind >> 4)
 }
 
-/// A number that is used for one life of one end of a link, and never again.
-pub(crate) type Life = [u8; 16];
+/// A number that is used for one incarnation of one end of a link, and never again.
+pub(crate) type Incarnation = [u8; 16];
 
 /// A datagram taken apart, but not yet authenticated.
 pub(crate) struct Envelope<'a> {
@@ -71,19 +71,19 @@ pub(crate) enum Body<'a> {
 /// A step of the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub life: Life,
-    /// Counts the hellos of this life, so that a repeat is not taken for a copy.
+    pub incarnation: Incarnation,
+    /// Counts the hellos of this incarnation, so that a repeat is not taken for a copy.
     pub attempt: u32,
     pub stamp: Stamp,
-    /// To be echoed by a life that wants to be accepted.
+    /// To be echoed by an incarnation that wants to be accepted.
     pub challenge: u64,
     /// The receiver's challenge, and the lag of the hello that brought it.
     pub echo: Option<(u64, Stamp)>,
-    /// The life of the receiver that the sender has accepted.
-    pub accepted: Option<Life>,
+    /// The incarnation of the receiver that the sender has accepted.
+    pub accepted: Option<Incarnation>,
 }
 
-/// What two lives send each other after the handshake.
+/// What two incarnations send each other after the handshake.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Data<'a> {
     pub sequence: u64,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-/// A reading of one host's monotonic clock. Readings from different hosts or lives are not comparable.
+/// A reading of one host's monotonic clock. Readings from different hosts or incarnations are not comparable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant {
     micros: u64,

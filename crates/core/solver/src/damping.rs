@@ -55,7 +55,7 @@ impl Damping {
     }
 
     /// Brings the anchors into a new forecast's ranges.
-    pub fn pose(&mut self, forecast: &Forecast) {
+    pub fn set_forecast(&mut self, forecast: &Forecast) {
         for (anchor, range) in self.anchors.iter_mut().zip(&forecast.ranges) {
             anchor.x = anchor.x.max(range.p_min).min(range.p_max);
         }

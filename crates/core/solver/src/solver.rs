@@ -108,7 +108,7 @@ impl Solver {
 
     /// Starts on a forecast, from the present iterate. If the last session was infeasible, its runaway prices
     /// would only mislead, so the feeder goes back to the iterate from before it.
-    pub fn pose(&mut self, forecast: &Forecast, now: Instant) {
+    pub fn set_forecast(&mut self, forecast: &Forecast, now: Instant) {
         if let Some(fallback) = self.fallback.take().filter(|_| self.infeasible_reports() > 0) {
             *self = *fallback;
         }
@@ -119,7 +119,7 @@ impl Solver {
         if old_price.is_some() {
             self.sides.iter_mut().for_each(|side| side.reprice(change));
         }
-        self.damping.pose(forecast);
+        self.damping.set_forecast(forecast);
         (self.last_step, self.next_step) = (now, Some(now));
     }
 
@@ -130,12 +130,12 @@ impl Solver {
 
     /// Solves this bus's subproblem against what its neighbours last said.
     pub fn step(&mut self, site: &Site, now: Instant) {
-        self.step_at_tempo(site, 1, now);
+        self.step_at_time_scale(site, 1, now);
     }
 
-    /// As [`step`](Self::step), with the solver's own time passing `tempo` times as fast as the clock's.
+    /// As [`step`](Self::step), with the solver's own time passing `time_scale` times as fast as the clock's.
     /// Every rate and memory in this crate is in that time, and suits hops of 50 ms or more.
-    pub fn step_at_tempo(&mut self, site: &Site, tempo: u32, now: Instant) {
+    pub fn step_at_time_scale(&mut self, site: &Site, time_scale: u32, now: Instant) {
         let Some(forecast) = self.forecast.take() else { return };
         self.take_bearings(site, &forecast);
         let load = Response::constant(Triple::new(forecast.load.p, forecast.load.q, 0.0));
@@ -144,7 +144,7 @@ impl Solver {
             forecast: &forecast,
             offers: self.damping.offers(site, &forecast, self.prices),
             below: self.sides[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
-            elapsed_s: ((now - self.last_step) * tempo).min(2 * UPDATE_INTERVAL).as_secs_f64(),
+            elapsed_s: ((now - self.last_step) * time_scale).min(2 * UPDATE_INTERVAL).as_secs_f64(),
         };
         let before = self.point;
         let solved = match &site.line {
@@ -156,7 +156,7 @@ impl Solver {
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
         let moving = self.update_multipliers(&step, &solved) | self.follow_prices(&step);
         (self.last_step, self.next_step) =
-            (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / tempo));
+            (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
         self.forecast = Some(forecast);
     }
 

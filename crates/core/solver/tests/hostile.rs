@@ -29,7 +29,7 @@ fn posed(site: &Site) -> Solver {
         ranges,
     };
     let mut solver = Solver::new(Method::Curvature, site);
-    solver.pose(&forecast, Instant::default());
+    solver.set_forecast(&forecast, Instant::default());
     solver
 }
 

@@ -16,7 +16,7 @@ fn outputs_across_a_jump(rating: f64) -> [f64; 2] {
     let sites = chain::<3>(Some(rating));
     let mut solvers = sites.each_ref().map(|site| Solver::new(Method::Curvature, site));
     let mut now = Instant::default();
-    solvers.iter_mut().for_each(|solver| solver.pose(&forecast(1, 60.0), now));
+    solvers.iter_mut().for_each(|solver| solver.set_forecast(&forecast(1, 60.0), now));
     for tick in 1..200 {
         now = Instant::from_micros(tick * 500_000);
         solvers.iter_mut().zip(&sites).for_each(|(solver, site)| solver.step(site, now));
@@ -27,7 +27,7 @@ fn outputs_across_a_jump(rating: f64) -> [f64; 2] {
     }
     let [.., mut last] = solvers;
     let before = last.setpoints()[0].p;
-    last.pose(&forecast(2, 120.0), now);
+    last.set_forecast(&forecast(2, 120.0), now);
     last.step(&sites[2], now);
     [before, last.setpoints()[0].p]
 }

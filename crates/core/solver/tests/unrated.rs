@@ -20,7 +20,7 @@ fn a_rating_that_is_removed_after_an_infeasible_session_is_forgotten() {
             load: Power { p: 1.0, q: 0.0 },
             ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max }],
         };
-        solvers.iter_mut().for_each(|solver| solver.pose(&forecast, now));
+        solvers.iter_mut().for_each(|solver| solver.set_forecast(&forecast, now));
         let first = solvers[1].setpoints()[0].p;
         for _ in 0..120 {
             now = now + Duration::from_millis(500);

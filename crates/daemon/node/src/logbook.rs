@@ -2,7 +2,7 @@
 //!
 //! An entry reaches the kernel before any datagram or order that follows from it leaves the process, so killing
 //! the process never leaves an effect without its cause. The file is not synced, and grows for as long as it is
-//! configured. Each life starts on a fresh line, and readers skip a line that a crash has torn.
+//! configured. Each incarnation starts on a fresh line, and readers skip a line that a crash has torn.
 
 use crate::devices::Command;
 use crate::unix_micros;
@@ -26,9 +26,9 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Happening {
-    /// The process that keeps the logbook began a life.
+    /// The process that keeps the logbook began an incarnation.
     Started {
-        /// Its name, which is the same in every life.
+        /// Its name, which is the same in every incarnation.
         name: String,
         /// The buses it controls.
         buses: Vec<BusId>,
@@ -84,7 +84,7 @@ pub fn entries(text: &[u8]) -> impl Iterator<Item = Entry> {
 }
 
 impl Logbook {
-    /// Begins a life in the logbook of `name` in `dir`.
+    /// Begins an incarnation in the logbook of `name` in `dir`.
     pub fn open(dir: &Path, name: &str, buses: Vec<BusId>) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         let file = File::options().append(true).create(true).open(path(dir, name))?;

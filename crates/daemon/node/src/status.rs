@@ -28,7 +28,7 @@ pub struct NodeStatus {
     pub devices: BTreeMap<DeviceState, usize>,
     /// How many link ends do not hear their neighbour.
     pub links_down: usize,
-    /// How often its buses have reported each step of a session in this life.
+    /// How often its buses have reported each step of a session in this incarnation.
     pub events: BTreeMap<EventKind, u64>,
     /// Why some bus's session failed or is in doubt.
     pub reason: Option<String>,
@@ -72,7 +72,7 @@ pub struct BusStatus {
 pub struct AppliedSetpoints {
     /// The session that committed them.
     pub session: Session,
-    /// The time since this life of the controller began to apply them.
+    /// The time since this incarnation of the controller began to apply them.
     pub age_s: f64,
     /// One for each device.
     pub setpoints: Vec<Setpoint>,

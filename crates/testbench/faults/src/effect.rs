@@ -66,7 +66,7 @@ pub enum Effect {
     /// Everything the bus sends arrives again and again.
     Duplicate {},
     /// What the bus sends and receives is recorded, and delivered once more when the fault ends. With a kill in
-    /// between, these are datagrams from a former life.
+    /// between, these are datagrams from a former incarnation.
     Replay {},
     /// The forecast of the fault's session reaches the bus wrongly. Only its `for_s` counts, not its trigger.
     Forecast {

@@ -1,6 +1,6 @@
 //! What the hosts tell the outside world.
 
-use crate::host::Utterance;
+use crate::host::IterateDigest;
 use feederwide_controller::{Event, Order};
 use feederwide_grid::Case;
 use feederwide_model::{Instant, Port, Session};
@@ -24,21 +24,21 @@ pub(crate) enum Happening {
     Told(Order),
     /// A battery gave its state of charge for a forecast.
     Metered(ChargeRow),
-    /// The solver ran at this tempo, for the first time in this session.
-    Hastened(Session, u32),
+    /// The solver ran at this time scale, for the first time in this session.
+    SpedUp(Session, u32),
     Down(Outage),
     Up(Outage),
-    Sighting(Sighting),
+    Observation(Observation),
 }
 
 /// What a host saw inside its controller.
 #[derive(Debug)]
-pub(crate) enum Sighting {
+pub(crate) enum Observation {
     Booted {
         resumed: bool,
     },
-    Said(Port, Utterance),
-    Heard(Port, Utterance),
+    Said(Port, IterateDigest),
+    Heard(Port, IterateDigest),
     /// It did this, against the fourth promise.
     Wrong(Session, String),
 }
@@ -56,7 +56,7 @@ impl Entry {
         let mut push = |what| recorder.push(feederwide_record::Entry { time_s, bus: site.bus, what });
         match self.what {
             Happening::Report(event) => push(What::Report(*event)),
-            Happening::Told(Order::Release) | Happening::Hastened(..) | Happening::Sighting(_) => Ok(()),
+            Happening::Told(Order::Release) | Happening::SpedUp(..) | Happening::Observation(_) => Ok(()),
             Happening::Told(Order::Apply { session, setpoints }) => (site.devices.iter().zip(setpoints))
                 .try_for_each(|(device, setpoint)| push(What::Told { session, device: device.id, setpoint })),
             Happening::Metered(row) => push(What::Metered(row)),

@@ -50,9 +50,9 @@ pub struct Outcome {
     pub late_applies: usize,
     /// The longest that a bus went from its release until it applied this session.
     pub changeover_s: f64,
-    /// The fastest tempo at which any bus solved it, if that was faster than usual.
+    /// The fastest time scale at which any bus solved it, if that was faster than usual.
     #[serde(skip)]
-    pub tempo: Option<u32>,
+    pub time_scale: Option<u32>,
     /// Why it failed, in the centre's words if it had any.
     pub reason: Option<String>,
 }
@@ -99,9 +99,9 @@ impl<'a> Tally<'a> {
     pub fn count(&mut self, entry: &Entry) {
         match entry.what {
             Happening::Report(ref event) => self.count_report(entry.at, entry.bus, event),
-            Happening::Hastened(session, tempo) => {
+            Happening::SpedUp(session, time_scale) => {
                 let row = self.rows.entry((session, self.case.network().tree_of(entry.bus))).or_default();
-                row.outcome.tempo = row.outcome.tempo.max(Some(tempo));
+                row.outcome.time_scale = row.outcome.time_scale.max(Some(time_scale));
             }
             _ => {}
         }

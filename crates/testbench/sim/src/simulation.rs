@@ -22,7 +22,7 @@ const HOSTS_PER_REGION: usize = 64;
 const STRETCH: Duration = Duration::from_secs(5);
 
 /// The longest wait for the controllers to find their centres, and for the last outcome to reach them all.
-const PATIENCE: Duration = Duration::from_secs(900);
+const LONGEST_WAIT: Duration = Duration::from_secs(900);
 
 /// What a run shows of itself as it goes. Its times count from the first forecast.
 pub(crate) enum News {
@@ -45,7 +45,7 @@ pub(crate) fn simulate(
         host.boot(Instant::default(), agenda);
     });
     while any_bus(&mut engine, |phase| phase == Phase::Joining)
-        && engine.now() - Instant::default() < PATIENCE
+        && engine.now() - Instant::default() < LONGEST_WAIT
     {
         engine.run_until(engine.now() + STRETCH);
     }
@@ -55,7 +55,7 @@ pub(crate) fn simulate(
         .map(|session| run.session(case, session, options.period))
         .collect::<Result<_, _>>()?;
     run.run_for((DEADLINE + STRETCH).saturating_sub(options.period))?;
-    let give_up = run.engine.now() + PATIENCE;
+    let give_up = run.engine.now() + LONGEST_WAIT;
     let is_open =
         |phase| !matches!(phase, Phase::Idle | Phase::Applied | Phase::LocalControl | Phase::Failed);
     while any_bus(&mut run.engine, is_open) && run.engine.now() < give_up {

@@ -25,7 +25,7 @@ pub struct Totals {
     /// The sessions that were not committed.
     pub failed: u64,
     /// The sessions in which some solver ran faster than usual.
-    pub hastened: u64,
+    pub sped_up: u64,
     /// The times that a bus reported a session as in doubt.
     pub in_doubt: usize,
     /// The times that a bus applied a session after its deadline.
@@ -44,7 +44,7 @@ impl Totals {
                 Verdict::Late => self.late += 1,
                 Verdict::Failed | Verdict::Unheard => self.failed += 1,
             }
-            self.hastened += u64::from(session.tempo.is_some());
+            self.sped_up += u64::from(session.time_scale.is_some());
             self.in_doubt += session.in_doubt;
             self.late_applies += session.late_applies;
             self.longest_changeover_s = self.longest_changeover_s.max(session.changeover_s);

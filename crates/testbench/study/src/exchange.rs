@@ -79,13 +79,13 @@ impl<'a> Exchange<'a> {
         Instant::from_micros(self.hop * HOP_MICROS)
     }
 
-    pub fn pose(&mut self, session: Session) {
+    pub fn set_forecast(&mut self, session: Session) {
         let now = self.now();
         // Like a controller, each bus speaks once in every session, even if it has no news.
         self.last_sent.iter_mut().flatten().for_each(|last_sent| *last_sent = None);
         self.stalled_until = self.hop + self.timing.stall;
         for (solver, bus) in self.solvers.iter_mut().zip(self.tree.buses.clone()) {
-            solver.pose(&self.case.forecast_at(session, bus), now);
+            solver.set_forecast(&self.case.forecast_at(session, bus), now);
         }
     }
 

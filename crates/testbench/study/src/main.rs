@@ -144,7 +144,7 @@ fn study_session(
     let mut votes = Votes::new(case, tree, session);
     let (mut right, mut proved, mut quiet_hops, mut state) = (None, None, 0, String::new());
     let messages_before = exchange.messages;
-    exchange.pose(session);
+    exchange.set_forecast(session);
     for hop in 1..=arguments.hops {
         quiet_hops = if exchange.advance() { 0 } else { quiet_hops + 1 };
         if proved.is_none() && votes.advance(hop, &exchange.solvers).is_some() {

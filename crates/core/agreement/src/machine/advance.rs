@@ -1,7 +1,7 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
-use crate::recovery::Horizon;
+use crate::recovery::Watermark;
 use crate::{
     Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, Request, Vote,
 };
@@ -20,11 +20,11 @@ impl<P: Payload> Agreement<P> {
         for receipt in std::mem::take(&mut self.receipts) {
             self.finish(now, receipt, out);
         }
-        if let Some(horizon) = self.horizon {
+        if let Some(watermark) = self.watermark {
             self.confirm_decision(out);
             self.close_sessions(now);
-            self.report(now, horizon, out);
-            self.change_over(horizon, out);
+            self.report(now, watermark, out);
+            self.change_over(watermark, out);
         }
         if self.saving.is_none() && std::mem::take(&mut self.ledger_unsaved) {
             self.save(Record::Ledger(self.ledger.clone()), out);
@@ -35,23 +35,24 @@ impl<P: Payload> Agreement<P> {
     }
 
     pub(super) fn next_wake(&self, now: Instant) -> Option<Instant> {
-        self.horizon?;
-        let timers = [self.vote_due(now), self.give_up_at(), self.docket.next_deadline(), self.complain_at()];
+        self.watermark?;
+        let timers =
+            [self.vote_due(now), self.give_up_at(), self.open_sessions.next_deadline(), self.complain_at()];
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
 
     fn catch_up(&mut self, out: &mut Vec<Output<P>>) {
-        if self.is_caught_up() || self.peers.iter().any(|peer| peer.testimony.is_none()) {
+        if self.is_caught_up() || self.peers.iter().any(|peer| peer.recovery_reply.is_none()) {
             return;
         }
-        let sides: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.testimony.take()).collect();
-        let horizon = Horizon::new(self.votes.session(), &sides);
-        self.horizon = Some(horizon);
-        let forgotten = horizon.forgettable();
+        let sides: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
+        let watermark = Watermark::new(self.votes.session(), &sides);
+        self.watermark = Some(watermark);
+        let forgotten = watermark.forgettable();
         if self.is_centre() && forgotten > self.outcomes.committed().max(self.outcomes.closed) {
             self.hear_outcomes(&Outcomes { closed: forgotten, forgotten, ..Outcomes::default() }, None);
         }
-        // The former life may have ended between saving its last vote and putting it on record.
+        // The former incarnation may have ended between saving its last vote and putting it on record.
         let is_unfinished =
             |session| session > self.switch.released() && session >= self.outcomes.committed();
         if let Some(vote) = self.votes.latest().filter(|vote| is_unfinished(vote.session)) {
@@ -62,9 +63,9 @@ impl<P: Payload> Agreement<P> {
     fn date_session(&mut self) {
         self.start = self.outer_peers().filter_map(|(_, peer)| peer.start).chain(self.own_start).min();
         let Some(start) = self.start else { return };
-        self.docket.backdate(self.session, start);
-        if let Some(horizon) = &mut self.horizon {
-            horizon.anchor(self.session);
+        self.open_sessions.backdate(self.session, start);
+        if let Some(watermark) = &mut self.watermark {
+            watermark.anchor(self.session);
         }
     }
 
@@ -82,7 +83,7 @@ impl<P: Payload> Agreement<P> {
             },
             Receipt::Released(commit) => {
                 self.switch.on_released(commit.session);
-                self.docket.close(commit.session);
+                self.open_sessions.close(commit.session);
                 let chosen = self.ledger.chosen.as_ref().filter(|vote| vote.session == commit.session);
                 out.push(Output::Report(Event::Released { commit, vote: chosen.map(|vote| vote.id) }));
             }
@@ -163,7 +164,7 @@ impl<P: Payload> Agreement<P> {
     fn put_on_record(&mut self, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
         let Vote { session, id, used, setpoints, .. } = vote;
         let used = used.into_iter().map(|(bus, cited)| (bus, cited.id)).collect();
-        if self.docket.vote(session) {
+        if self.open_sessions.vote(session) {
             out.push(Output::Report(Event::Forecast(session)));
         }
         out.push(Output::Report(Event::Converged { session, vote: id, used, setpoints }));
@@ -184,7 +185,7 @@ impl<P: Payload> Agreement<P> {
     /// It waits for half the deadline at least, since the estimate of the reach improves as votes come in.
     fn give_up_at(&self) -> Option<Instant> {
         let is_undecided =
-            self.may_close() && self.horizon?.sees(self.session) && !self.outcomes.is_over(self.session);
+            self.may_close() && self.watermark?.sees(self.session) && !self.outcomes.is_over(self.session);
         let age = || DEADLINE.saturating_sub(self.reach().lead()).max(DEADLINE / 2);
         is_undecided.then(|| self.start.unwrap_or(self.heard_at).after(age()))
     }
@@ -204,8 +205,8 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn report(&mut self, now: Instant, horizon: Horizon, out: &mut Vec<Output<P>>) {
-        for event in self.docket.report(now, (horizon, self.outcomes.committed()), self.trouble()) {
+    fn report(&mut self, now: Instant, watermark: Watermark, out: &mut Vec<Output<P>>) {
+        for event in self.open_sessions.report(now, (watermark, self.outcomes.committed()), self.trouble()) {
             if let Event::Failed(failure) = event {
                 self.hear_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
                 if self.ledger.failure.is_none_or(|older| older.session < failure.session) {
@@ -216,13 +217,14 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn change_over(&mut self, horizon: Horizon, out: &mut Vec<Output<P>>) {
+    fn change_over(&mut self, watermark: Watermark, out: &mut Vec<Output<P>>) {
         let Some(commit) = self.saved_commit.filter(|&saved| Some(saved) == self.outcomes.commit) else {
             return;
         };
         self.switch.release(commit, out);
-        // A former life may have applied a newer commit that has since been forgotten.
-        if let Some(vote) = self.ledger.chosen.as_ref().filter(|_| horizon.hides_no_commit(&self.outcomes)) {
+        // A former incarnation may have applied a newer commit that has since been forgotten.
+        if let Some(vote) = self.ledger.chosen.as_ref().filter(|_| watermark.hides_no_commit(&self.outcomes))
+        {
             self.switch.apply(commit, vote, self.peers.iter().map(|peer| peer.released), out);
         }
     }

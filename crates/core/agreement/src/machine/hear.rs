@@ -6,7 +6,7 @@ use crate::survey::Survey;
 use crate::timing::Start;
 use crate::votes::News;
 use crate::{
-    Ballot, Citation, Commit, Intake, Link, Message, Outcomes, Payload, Receipt, Side, Timing, Vote, VoteId,
+    Ballot, Commit, Intake, Link, Message, Outcomes, Payload, Receipt, Side, Timing, Vote, VoteId, VoteRef,
 };
 use feederwide_model::{Instant, Port, Session};
 use std::time::Duration;
@@ -19,7 +19,7 @@ impl<P: Payload> Agreement<P> {
 
     /// A forecast has arrived that was issued `age` ago.
     ///
-    /// One from before this life does not date its session: only a bus that has been up since can. So a tree in
+    /// One from before this incarnation does not date its session: only a bus that has been up since can. So a tree in
     /// which every bus has forgotten a session neither commits it a second time nor starts its deadline afresh.
     pub fn on_aged_forecast(&mut self, now: Instant, session: Session, age: Duration) -> Intake {
         let issued = Start::at(now).earlier_by(age);
@@ -29,12 +29,12 @@ impl<P: Payload> Agreement<P> {
             Some(false) => return Intake::Repeated,
             None => return Intake::Outdated,
         }
-        self.stirred = true;
+        self.dirty = true;
         self.hear_of(session, now);
         if session != self.switch.released() {
-            self.docket.open(session, issued);
-            self.docket.receive(session, issued, is_fresh);
-            self.docket.learn(&self.outcomes);
+            self.open_sessions.open(session, issued);
+            self.open_sessions.receive(session, issued, is_fresh);
+            self.open_sessions.learn(&self.outcomes);
         }
         if session == self.session {
             if is_fresh {
@@ -53,17 +53,17 @@ impl<P: Payload> Agreement<P> {
         timing: Timing,
         sent_at: Instant,
     ) {
-        self.stirred = true;
+        self.dirty = true;
         self.hear_of(message.session, sent_at);
         self.hear_outcomes(&message.outcomes, message.chosen);
         self.hear_side(port, message.side);
-        let (catching_up, peer) = (self.horizon.is_none(), &mut self.peers[port]);
-        peer.note_life(message.caught_up, self.session);
+        let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
+        peer.note_incarnation(message.caught_up, self.session);
         peer.session = peer.session.max(message.session);
         peer.released = peer.released.max(message.released);
         peer.trouble = message.trouble;
         if catching_up && message.side.is_some() {
-            peer.hear_testimony(message.testimony);
+            peer.hear_recovery_reply(message.recovery_reply);
         }
         if message.caught_up {
             peer.reach = timing.reach;
@@ -73,7 +73,8 @@ impl<P: Payload> Agreement<P> {
         }
         let is_current = message.session == self.session;
         // An age tells a bus that the session is new, so it must not outlive the witness that it came from.
-        let is_witnessed = message.testimony.is_some_and(|testimony| testimony.blind.is_some());
+        let is_witnessed =
+            message.recovery_reply.is_some_and(|recovery_reply| recovery_reply.blind.is_some());
         let is_vouched_for = if catching_up { is_witnessed } else { message.caught_up };
         if let Some(age_ms) = timing.age_ms.filter(|_| is_current && is_vouched_for) {
             self.hear_start(port, Start::told(age_ms, sent_at));
@@ -83,26 +84,26 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    /// The neighbour has begun a new life. Saying so lets this bus answer it without waiting to be asked.
+    /// The neighbour has begun a new incarnation. Saying so lets this bus answer it without waiting to be asked.
     pub fn on_peer_restarted(&mut self, port: Port) {
-        self.stirred = true;
-        self.peers[port].note_life(false, self.session);
+        self.dirty = true;
+        self.peers[port].note_incarnation(false, self.session);
     }
 
     /// The link layer has new measurements.
     pub fn set_link(&mut self, port: Port, link: Link) {
-        self.stirred |= self.peers[port].link.silent != link.silent;
+        self.dirty |= self.peers[port].link.silent != link.silent;
         self.peers[port].link = link;
     }
 
     /// The solver has moved enough for another vote to be worth casting.
     pub fn on_setpoints_changed(&mut self) {
-        self.stirred |= self.votes.note(News::Own);
+        self.dirty |= self.votes.note(News::Own);
     }
 
     /// The disk or the devices have done as they were told.
     pub fn on_done(&mut self, receipt: Receipt) {
-        self.stirred = true;
+        self.dirty = true;
         self.receipts.push(receipt);
     }
 
@@ -117,14 +118,14 @@ impl<P: Payload> Agreement<P> {
         self.votes.begin_session();
         let reported = self.ledger.failure.map_or(Session(0), |failure| failure.session);
         if session > reported.max(self.switch.released()) {
-            self.docket.open(session, self.heard_at);
+            self.open_sessions.open(session, self.heard_at);
         }
     }
 
     /// Adds to the outcomes, and looks up this bus's `chosen` vote in their commit.
-    pub(super) fn hear_outcomes(&mut self, outcomes: &Outcomes<P::Obstacle>, chosen: Option<Citation>) {
+    pub(super) fn hear_outcomes(&mut self, outcomes: &Outcomes<P::Obstacle>, chosen: Option<VoteRef>) {
         self.outcomes.merge(outcomes);
-        self.docket.learn(&self.outcomes);
+        self.open_sessions.learn(&self.outcomes);
         if self.ledger.commit != self.outcomes.commit {
             (self.ledger.commit, self.ledger.chosen, self.onward) = (self.outcomes.commit, None, None);
             self.ledger_unsaved = true;

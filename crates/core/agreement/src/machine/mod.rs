@@ -5,9 +5,9 @@ mod hear;
 mod status;
 mod tell;
 
-use crate::docket::{Docket, Received};
+use crate::open_sessions::{OpenSessions, Received};
 use crate::peer::Peer;
-use crate::recovery::Horizon;
+use crate::recovery::Watermark;
 use crate::survey::Survey;
 use crate::switch::Switch;
 use crate::timing::{Reach, Start};
@@ -15,7 +15,7 @@ use crate::votes::Votes;
 use crate::{Assessment, Boot, Commit, Ledger, Outcomes, Output, Payload, Receipt, Record, Request, VoteId};
 use feederwide_model::{BusId, Instant, Port, Session};
 
-/// One bus's share of the protocol, for one life.
+/// One bus's share of the protocol, for one incarnation.
 ///
 /// Hand it inputs with [`hear`](Self::hear) and the `on_` and `set_` methods. Call [`poll`](Self::poll) after
 /// the boot, after any batch of inputs, and at the time that it last returned.
@@ -26,11 +26,11 @@ pub struct Agreement<P: Payload> {
     survey: Survey,
     booted_at: Start,
     /// `None` until the bus has caught up.
-    horizon: Option<Horizon>,
+    watermark: Option<Watermark>,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: Session,
-    /// When this life first heard of it.
+    /// When this incarnation first heard of it.
     heard_at: Start,
     /// When it began, by this bus's own forecast or by the account of a neighbour that knew of it first.
     own_start: Option<Start>,
@@ -46,7 +46,7 @@ pub struct Agreement<P: Payload> {
     outcomes: Outcomes<P::Obstacle>,
     /// The tallest outer neighbour's vote in the newest commit, if this bus has had to be reminded of it.
     onward: Option<VoteId>,
-    docket: Docket<P::Obstacle>,
+    open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
 
     ledger: Ledger<P::Summary, P::Setpoints, P::Obstacle>,
@@ -57,12 +57,12 @@ pub struct Agreement<P: Payload> {
     receipts: Vec<Receipt>,
 
     /// Whether an input has arrived since the last poll.
-    stirred: bool,
+    dirty: bool,
     wake_at: Option<Instant>,
 }
 
 impl<P: Payload> Agreement<P> {
-    /// Starts a life. The bus does not vote, drive its devices or report until its neighbours have answered.
+    /// Starts an incarnation. The bus does not vote, drive its devices or report until its neighbours have answered.
     pub fn boot(boot: Boot<P>, now: Instant) -> Self {
         let (mut ledger, mut votes) = (Ledger::default(), Vec::new());
         for record in boot.saved {
@@ -78,7 +78,7 @@ impl<P: Payload> Agreement<P> {
             peers: boot.neighbours.into_iter().map(Peer::new).collect(),
             survey: Survey::default(),
             booted_at: Start::at(now),
-            horizon: None,
+            watermark: None,
             session: Session(0),
             heard_at: Start::at(now),
             own_start: None,
@@ -89,14 +89,14 @@ impl<P: Payload> Agreement<P> {
             decision: None,
             outcomes,
             onward: None,
-            docket: Docket::new(),
+            open_sessions: OpenSessions::new(),
             switch: Switch::restore(ledger.applied),
             saved_commit: ledger.commit,
             ledger,
             ledger_unsaved: false,
             saving: None,
             receipts: Vec::new(),
-            stirred: true,
+            dirty: true,
             wake_at: None,
         };
         let forecast = boot.forecast.unwrap_or_default();
@@ -116,7 +116,7 @@ impl<P: Payload> Agreement<P> {
         certify: impl FnOnce(Request<'_, P::Summary>) -> Assessment<P>,
         out: &mut Vec<Output<P>>,
     ) -> Option<Instant> {
-        if std::mem::take(&mut self.stirred) || self.wake_at.is_some_and(|wake_at| wake_at <= now) {
+        if std::mem::take(&mut self.dirty) || self.wake_at.is_some_and(|wake_at| wake_at <= now) {
             self.advance(now, certify, out);
             self.tell(now, out);
             self.wake_at = self.next_wake(now);
@@ -126,7 +126,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether every neighbour has answered since the boot.
     pub fn is_caught_up(&self) -> bool {
-        self.horizon.is_some()
+        self.watermark.is_some()
     }
 
     /// The newest session that this bus has heard of.

@@ -28,7 +28,7 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    /// The committed setpoints that this life has told the devices to follow.
+    /// The committed setpoints that this incarnation has told the devices to follow.
     pub fn applying(&self) -> Option<(Session, &P::Setpoints)> {
         let vote = self.ledger.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
         Some((vote.session, &vote.setpoints))
@@ -48,7 +48,7 @@ impl<P: Payload> Agreement<P> {
             if self.ledger.chosen.is_some() { Phase::Switching } else { Phase::LocalControl }
         } else if self.outcomes.why_failed(session).is_some() {
             Phase::Failed
-        } else if self.docket.is_overdue(session) {
+        } else if self.open_sessions.is_overdue(session) {
             Phase::InDoubt
         } else if self.votes.session() == session {
             Phase::Voted

@@ -2,7 +2,7 @@
 
 use super::Agreement;
 use crate::timing::Reach;
-use crate::{Citation, Message, Outcomes, Output, Payload, Reason, Side, Testimony, Timing};
+use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Side, Timing, VoteRef};
 use feederwide_model::{Instant, Port};
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ impl<P: Payload> Agreement<P> {
 
     pub(super) fn tell(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
         let unanswered =
-            self.ports_where(|port| !self.is_caught_up() && self.peers[port].testimony.is_none());
+            self.ports_where(|port| !self.is_caught_up() && self.peers[port].recovery_reply.is_none());
         let silent = self.ports_where(|port| self.peers[port].silence().is_some());
         for port in 0..self.peers.len() {
             let mut message = self.compose(port, unanswered.iter().all(|&other| other == port));
@@ -53,7 +53,7 @@ impl<P: Payload> Agreement<P> {
     /// The most telling thing known to be wrong, anywhere in the tree.
     pub(super) fn trouble(&self) -> Option<Reason<P::Obstacle>> {
         let further_in = self.survey.inward().and_then(|port| self.peers[port].silence());
-        let is_seen = self.horizon.is_some_and(|horizon| horizon.sees(self.session));
+        let is_seen = self.watermark.is_some_and(|watermark| watermark.sees(self.session));
         let forgotten = (self.outcomes.forgotten >= self.session || !is_seen).then_some(Reason::Forgotten);
         let waiting = self.trouble_behind().filter(|_| forgotten.is_none());
         [further_in, forgotten, waiting].into_iter().flatten().min()
@@ -78,7 +78,7 @@ impl<P: Payload> Agreement<P> {
         Message {
             caught_up: self.is_caught_up(),
             side: others_have_answered.then(|| Side { height: self.survey.height_from(port), slack }),
-            testimony: (others_have_answered && !peer.caught_up).then(|| self.testimony(port)),
+            recovery_reply: (others_have_answered && !peer.caught_up).then(|| self.recovery_reply(port)),
             session: self.session,
             dated: self.start.is_some(),
             outcomes: Outcomes { commit: self.decision.or(self.outcomes.commit), ..self.outcomes },
@@ -90,7 +90,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// The neighbour's vote in the newest commit. Only one that has restarted since needs more than its number.
-    fn chosen(&self, port: Port) -> Option<Citation> {
+    fn chosen(&self, port: Port) -> Option<VoteRef> {
         let own = match self.decision {
             Some(decision) => self.votes.find(decision.session, decision.candidate),
             None => self.ledger.chosen.as_ref(),
@@ -98,18 +98,21 @@ impl<P: Payload> Agreement<P> {
         let Some(own) = own else {
             let id =
                 self.onward.filter(|_| self.is_caught_up() && self.survey.tallest_outer() == Some(port))?;
-            return Some(Citation { id, onward: None });
+            return Some(VoteRef { id, onward: None });
         };
         let peer = &self.peers[port];
         let cited = own.vote_of(peer.bus)?;
-        Some(Citation { onward: cited.onward.filter(|_| peer.restarted_in >= own.session), ..cited })
+        Some(VoteRef { onward: cited.onward.filter(|_| peer.restarted_in >= own.session), ..cited })
     }
 
-    fn testimony(&self, port: Port) -> Testimony {
-        let Some(horizon) = self.horizon else {
+    fn recovery_reply(&self, port: Port) -> RecoveryReply {
+        let Some(watermark) = self.watermark else {
             let others = self.peers.iter().enumerate().filter(|&(other, _)| other != port);
-            return Testimony::hearsay(self.votes.session(), others.filter_map(|(_, peer)| peer.testimony));
+            return RecoveryReply::relayed(
+                self.votes.session(),
+                others.filter_map(|(_, peer)| peer.recovery_reply),
+            );
         };
-        horizon.testify(self.votes.session().max(self.peers[port].voted))
+        watermark.reply(self.votes.session().max(self.peers[port].voted))
     }
 }

@@ -45,11 +45,11 @@ struct Store {
 pub struct Bus {
     index: usize,
     pub agreement: Agreement<Toy>,
-    life: u8,
+    incarnation: u8,
     setpoints: u8,
-    /// The sessions whose forecast this life has been sent.
+    /// The sessions whose forecast this incarnation has been sent.
     pub forecasts: Vec<Session>,
-    /// The sessions that began before this life.
+    /// The sessions that began before this incarnation.
     missed: Vec<Session>,
     store: Store,
     /// Every earlier state of the store, oldest first, if the scenario may restore one.
@@ -65,7 +65,7 @@ impl Bus {
         Self {
             index,
             agreement: boot(scenario, index, &Store::default(), 0, Instant::default()),
-            life: 0,
+            incarnation: 0,
             setpoints: 1,
             forecasts: Vec::new(),
             missed: Vec::new(),
@@ -78,7 +78,7 @@ impl Bus {
     }
 
     pub fn has_restarted(&self) -> bool {
-        self.life > 0
+        self.incarnation > 0
     }
 
     pub fn is_writing(&self) -> bool {
@@ -110,9 +110,9 @@ impl Bus {
                 self.store = restored;
             }
         }
-        self.life += 1;
-        self.setpoints = 10 * self.life + 1;
-        self.agreement = boot(scenario, self.index, &self.store, self.life, now);
+        self.incarnation += 1;
+        self.setpoints = 10 * self.incarnation + 1;
+        self.agreement = boot(scenario, self.index, &self.store, self.incarnation, now);
         self.forecasts = self.store.forecast.into_iter().collect();
         self.writing = None;
         self.orders.clear();
@@ -126,7 +126,7 @@ impl Bus {
     pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant) {
         self.forecasts.push(session);
         self.forecasts.sort_unstable();
-        // The clock stands still between ticks, yet a forecast from before the boot must be older than this life.
+        // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
         if self.agreement.on_aged_forecast(now, session, age) == Intake::Newest {
             self.back_up(scenario);
@@ -224,14 +224,14 @@ impl Bus {
     }
 }
 
-fn boot(scenario: &Scenario, index: usize, store: &Store, life: u8, now: Instant) -> Agreement<Toy> {
-    let life = if scenario.bug == Some(Bug::ReusedVoteNumbers) { 0 } else { life };
+fn boot(scenario: &Scenario, index: usize, store: &Store, incarnation: u8, now: Instant) -> Agreement<Toy> {
+    let incarnation = if scenario.bug == Some(Bug::ReusedVoteNumbers) { 0 } else { incarnation };
     let boot = Boot {
         bus: BusId(index as u64),
         neighbours: scenario.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),
         saved: store.slots.values().cloned().collect(),
         forecast: store.forecast,
-        entropy: 100 * u32::from(life),
+        entropy: 100 * u32::from(incarnation),
         pace: UNPACED,
     };
     Agreement::boot(boot, now)

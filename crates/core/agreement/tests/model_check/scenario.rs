@@ -88,13 +88,13 @@ pub enum Disk {
 pub enum Bug {
     /// A vote is passed on before its sync.
     UnsyncedWrites,
-    /// Every life numbers its votes from the same start.
+    /// Every incarnation numbers its votes from the same start.
     ReusedVoteNumbers,
     /// A bus says that it has released as soon as it knows of the commit.
     HastyRelease,
     /// A restarted bus believes its disk, and not its neighbours, about which sessions may be committed.
     TrustedDisk,
-    /// Messages from a former life are still accepted after the handshake.
+    /// Messages from a former incarnation are still accepted after the handshake.
     NoFence,
     /// Messages do not say how old the session is.
     NoAges,

@@ -25,7 +25,7 @@ pub enum Step {
         from: usize,
         to: usize,
     },
-    /// The current lives at the two ends of a link meet.
+    /// The current incarnations at the two ends of a link meet.
     Handshake {
         parent: usize,
         child: usize,
@@ -106,7 +106,7 @@ impl World {
             moves_left: scenario.moves,
             restarts_left: scenario.restarts,
         };
-        (0..scenario.buses()).for_each(|bus| world.stir(scenario, bus, |_| {}));
+        (0..scenario.buses()).for_each(|bus| world.mark_dirty(scenario, bus, |_| {}));
         if !scenario.from_boot {
             world.settle(scenario);
         }
@@ -170,22 +170,22 @@ impl World {
                 self.deliver(scenario, from, to, 0);
             }
             Step::Handshake { parent, child } => self.shake_hands(scenario, parent, child),
-            Step::Sync(bus) => self.stir(scenario, bus, |bus| bus.finish_write(scenario)),
-            Step::Confirm(bus) => self.stir(scenario, bus, Bus::confirm_order),
+            Step::Sync(bus) => self.mark_dirty(scenario, bus, |bus| bus.finish_write(scenario)),
+            Step::Confirm(bus) => self.mark_dirty(scenario, bus, Bus::confirm_order),
             Step::Forecast(bus, session) => {
                 let mut history = History::clone(&self.history);
                 history.story(session).began.get_or_insert(now);
                 self.history = Shared::new(history);
-                self.stir(scenario, bus, |bus| bus.take_forecast(scenario, session, now));
+                self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now));
             }
             Step::Move(bus) => {
                 self.moves_left -= 1;
-                self.stir(scenario, bus, Bus::move_setpoints);
+                self.mark_dirty(scenario, bus, Bus::move_setpoints);
             }
             Step::Restart(bus, disk) => self.restart(scenario, bus, disk),
             Step::Tick => {
                 self.ticks += 1;
-                (0..scenario.buses()).for_each(|bus| self.stir(scenario, bus, |_| {}));
+                (0..scenario.buses()).for_each(|bus| self.mark_dirty(scenario, bus, |_| {}));
             }
         }
     }
@@ -205,7 +205,7 @@ impl World {
     }
 
     /// Hands `bus` an input, lets it act, and sends what it has to say.
-    fn stir(&mut self, scenario: &Scenario, index: usize, input: impl FnOnce(&mut Bus)) {
+    fn mark_dirty(&mut self, scenario: &Scenario, index: usize, input: impl FnOnce(&mut Bus)) {
         let (mut bus, mut history) = (Bus::clone(&self.buses[index]), History::clone(&self.history));
         input(&mut bus);
         let ports = bus.run(scenario, self.now(), &mut history);
@@ -244,19 +244,21 @@ impl World {
     fn deliver(&mut self, scenario: &Scenario, from: usize, to: usize, place: usize) {
         let datagram = self.wires[wire(from, to)].queue.drain(..=place).next_back().expect("it was sent");
         let Datagram(mut message, mut timing, sent_at) = Datagram::clone(&datagram);
-        match (scenario.bug, &mut message.testimony) {
+        match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
-            (Some(Bug::TrustedDisk), Some(testimony)) => testimony.voted = Session(0),
+            (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
             (Some(Bug::NoAges), _) => timing = Timing::default(),
             (Some(Bug::UntaggedBallots), _) => {
                 message.session = message.session.max(self.buses[to].agreement.session());
             }
             _ => {}
         }
-        self.stir(scenario, to, |bus| bus.agreement.hear(scenario.port(to, from), message, timing, sent_at));
+        self.mark_dirty(scenario, to, |bus| {
+            bus.agreement.hear(scenario.port(to, from), message, timing, sent_at)
+        });
     }
 
-    /// What the former life sent can still arrive, until the handshake.
+    /// What the former incarnation sent can still arrive, until the handshake.
     fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk) {
         for neighbour in scenario.neighbours(bus) {
             self.wires[wire(bus, neighbour)].joined = false;
@@ -268,9 +270,9 @@ impl World {
         let may_forget_all = scenario.lossy_disks && usize::from(scenario.restarts) >= scenario.buses();
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
         let missed = begun.map(|(session, _)| session).collect();
-        self.stir(scenario, bus, |bus| bus.restart(scenario, disk, now, missed));
+        self.mark_dirty(scenario, bus, |bus| bus.restart(scenario, disk, now, missed));
         if self.restarts_left == 0 {
-            (0..scenario.buses()).for_each(|bus| self.stir(scenario, bus, |_| {}));
+            (0..scenario.buses()).for_each(|bus| self.mark_dirty(scenario, bus, |_| {}));
         }
     }
 
@@ -284,7 +286,7 @@ impl World {
         for (bus, other) in [(parent, child), (child, parent)] {
             if !self.buses[other].agreement.is_caught_up() {
                 let port = scenario.port(bus, other);
-                self.stir(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
+                self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }
         }
     }

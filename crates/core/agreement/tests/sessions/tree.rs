@@ -24,7 +24,7 @@ pub type Report = Event<(), &'static str>;
 #[derive(Default)]
 pub struct Bus {
     /// `None` while it is down.
-    life: Option<Agreement<Count>>,
+    incarnation: Option<Agreement<Count>>,
     neighbours: Vec<usize>,
     disk: BTreeMap<u16, Record<usize, (), &'static str>>,
     forecast: Option<Session>,
@@ -48,7 +48,7 @@ pub struct Tree {
     datagrams: VecDeque<Datagram>,
     cut: Option<(usize, usize)>,
     deviation: Duration,
-    lives: u32,
+    incarnations: u32,
     origin: Instant,
     now: Instant,
 }
@@ -67,14 +67,14 @@ impl Tree {
         }
         let (origin, now) = (Instant::default() + HOP * 2 * buses.len() as u32, Instant::default());
         let mut tree =
-            Self { buses, datagrams: VecDeque::new(), cut: None, deviation, lives: 0, origin, now };
+            Self { buses, datagrams: VecDeque::new(), cut: None, deviation, incarnations: 0, origin, now };
         (0..=parents.len()).for_each(|bus| tree.restart(bus));
         tree.run_until(0.0);
         tree
     }
 
     pub fn agreement(&self, bus: usize) -> &Agreement<Count> {
-        self.buses[bus].life.as_ref().expect("the bus is up")
+        self.buses[bus].incarnation.as_ref().expect("the bus is up")
     }
 
     pub fn status(&self, bus: usize) -> Status<&'static str> {
@@ -91,7 +91,7 @@ impl Tree {
 
     pub fn aged_forecast(&mut self, bus: usize, session: u32, age: Duration) -> Intake {
         let now = self.now;
-        let intake = self.buses[bus].life.as_mut().expect("the bus is up").on_aged_forecast(
+        let intake = self.buses[bus].incarnation.as_mut().expect("the bus is up").on_aged_forecast(
             now,
             Session(session),
             age,
@@ -118,7 +118,7 @@ impl Tree {
     }
 
     pub fn crash(&mut self, bus: usize) {
-        (self.buses[bus].life, self.buses[bus].wake_at) = (None, None);
+        (self.buses[bus].incarnation, self.buses[bus].wake_at) = (None, None);
         self.datagrams.retain(|datagram| datagram.from != bus && datagram.to != bus);
         for neighbour in self.buses[bus].neighbours.clone() {
             self.measure(neighbour, bus, true);
@@ -131,18 +131,18 @@ impl Tree {
     }
 
     pub fn restart(&mut self, bus: usize) {
-        self.lives += 1;
+        self.incarnations += 1;
         let Bus { neighbours, disk, forecast, .. } = &self.buses[bus];
         let boot = Boot {
             bus: BusId(bus as u64),
             neighbours: neighbours.iter().map(|&other| BusId(other as u64)).collect(),
             saved: disk.values().cloned().collect(),
             forecast: *forecast,
-            entropy: 1000 * self.lives,
+            entropy: 1000 * self.incarnations,
             pace: Pace::default(),
         };
         let neighbours = neighbours.clone();
-        self.buses[bus].life = Some(Agreement::boot(boot, self.now));
+        self.buses[bus].incarnation = Some(Agreement::boot(boot, self.now));
         self.poll(bus);
         for neighbour in neighbours {
             let port = self.port(neighbour, bus);
@@ -178,7 +178,7 @@ impl Tree {
 
     fn connect(&mut self, a: usize, b: usize) {
         for (from, to) in [(a, b), (b, a)] {
-            self.measure(from, to, self.buses[to].life.is_none());
+            self.measure(from, to, self.buses[to].incarnation.is_none());
             self.send(from, to);
         }
     }
@@ -189,7 +189,9 @@ impl Tree {
     }
 
     fn send(&mut self, from: usize, to: usize) {
-        let (Some(agreement), Some(_)) = (&self.buses[from].life, &self.buses[to].life) else { return };
+        let (Some(agreement), Some(_)) = (&self.buses[from].incarnation, &self.buses[to].incarnation) else {
+            return;
+        };
         let port = self.port(from, to);
         let (message, timing) = (agreement.message(port).clone(), agreement.timing(port, self.now));
         self.datagrams.push_back(Datagram { from, to, sent_at: self.now, message, timing });
@@ -204,7 +206,7 @@ impl Tree {
     }
 
     fn input(&mut self, bus: usize, input: impl FnOnce(&mut Agreement<Count>)) {
-        if let Some(agreement) = &mut self.buses[bus].life {
+        if let Some(agreement) = &mut self.buses[bus].incarnation {
             input(agreement);
             self.poll(bus);
         }
@@ -219,7 +221,7 @@ impl Tree {
                 Assessment::Sound { setpoints: (), summary: request.towards.map(|_| count) }
             }
         };
-        bus.wake_at = bus.life.as_mut().expect("the bus is up").poll(self.now, certify, &mut outputs);
+        bus.wake_at = bus.incarnation.as_mut().expect("the bus is up").poll(self.now, certify, &mut outputs);
         let mut receipts = Vec::new();
         for output in outputs {
             match output {

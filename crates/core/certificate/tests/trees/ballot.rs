@@ -47,7 +47,7 @@ impl Ballot {
         let sites = case.sites();
         let mut solvers: Vec<_> = sites.iter().map(|site| Solver::new(Method::Curvature, site)).collect();
         for (bus, solver) in solvers.iter_mut().enumerate() {
-            solver.pose(&case.forecast_at(SESSION, bus), Instant::default());
+            solver.set_forecast(&case.forecast_at(SESSION, bus), Instant::default());
         }
         for round in 1..=rounds {
             for bus in 0..sites.len() {

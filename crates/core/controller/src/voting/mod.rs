@@ -2,13 +2,13 @@
 
 mod report;
 
-use crate::errands::{Errand, Errands};
 use crate::iteration::Iteration;
 use crate::pace::{Hurry, Pace};
+use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
-use feederwide_agreement::{Agreement, Assessment, Boot, Citation, Outcomes, Output, Request, Timing};
+use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Request, Timing, VoteRef};
 use feederwide_certificate::{Frozen, Obstacle, Summary, conclude, summarise};
 use feederwide_link::{Lane, Link, News, SILENCE};
 use feederwide_model::{Instant, Port, Power, Session, Site};
@@ -48,7 +48,7 @@ struct Side {
     silent: bool,
     /// Whether the link must be given the message afresh.
     needs_telling: bool,
-    headline: Option<Headline>,
+    urgent_part: Option<UrgentPart>,
     is_urgent: bool,
     /// The session of the last message.
     session: Session,
@@ -57,18 +57,18 @@ struct Side {
 /// The part of a message that is urgent on every link, however much slack it has: a session waits for the last
 /// of all its buses to apply, and each of these changes only once or twice.
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Headline {
+struct UrgentPart {
     caught_up: bool,
-    has_testimony: bool,
+    has_recovery_reply: bool,
     outcomes: Outcomes<Obstacle>,
-    chosen: Option<Citation>,
+    chosen: Option<VoteRef>,
     released: Session,
 }
 
-impl Headline {
+impl UrgentPart {
     fn of(message: &Message) -> Self {
         let Message { caught_up, outcomes, chosen, released, .. } = *message;
-        Self { caught_up, has_testimony: message.testimony.is_some(), outcomes, chosen, released }
+        Self { caught_up, has_recovery_reply: message.recovery_reply.is_some(), outcomes, chosen, released }
     }
 }
 
@@ -101,14 +101,14 @@ impl Voting {
             self.sides[port].height = side.height;
         }
         self.measure(port, link);
-        // A message may be older than this life's clock, so its age goes into the timing.
+        // A message may be older than this incarnation's clock, so its age goes into the timing.
         self.agreement.hear(port, message, timing.aged(news.age), now);
         true
     }
 
-    pub fn on_new_life(&mut self, port: Port) {
+    pub fn on_new_incarnation(&mut self, port: Port) {
         self.agreement.on_peer_restarted(port);
-        (self.sides[port].needs_telling, self.sides[port].headline) = (true, None);
+        (self.sides[port].needs_telling, self.sides[port].urgent_part) = (true, None);
     }
 
     fn measure(&mut self, port: Port, link: &Link) {
@@ -138,7 +138,7 @@ impl Voting {
     pub fn advance(
         &mut self,
         (site, iteration): (&Site, &Iteration),
-        (records, errands): (&Records, &mut Errands),
+        (records, pending_io): (&Records, &mut PendingIo),
         now: Instant,
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
@@ -151,11 +151,15 @@ impl Voting {
                 Output::Save { receipt, slot, record } => {
                     let slot = Slot(slot.into());
                     let record = records.seal(slot, &record);
-                    out.push(Action::Save { ticket: errands.issue(Errand::Record(receipt)), slot, record });
+                    out.push(Action::Save {
+                        ticket: pending_io.issue(IoRequest::Record(receipt)),
+                        slot,
+                        record,
+                    });
                 }
                 Output::Command { receipt, order } => {
                     let order = self.order(order, now);
-                    out.push(Action::Command { ticket: errands.issue(Errand::Order(receipt)), order });
+                    out.push(Action::Command { ticket: pending_io.issue(IoRequest::Order(receipt)), order });
                 }
                 Output::Report(event) => out.push(Action::Report(report::event(event, site, self.gap_share))),
             }
@@ -177,28 +181,38 @@ impl Voting {
     pub fn tell(&mut self, links: &mut [Link], now: Instant) {
         for (port, link) in links.iter_mut().enumerate() {
             if std::mem::take(&mut self.sides[port].needs_telling) {
-                let patience = self.patience(port, link);
+                let latency_budget = self.latency_budget(port, link);
                 let content = (self.agreement.timing(port, now), self.agreement.message(port));
-                link.offer(AGREEMENT_LANE, &store::encode(&content, Vec::with_capacity(256)), patience, now);
+                link.offer(
+                    AGREEMENT_LANE,
+                    &store::encode(&content, Vec::with_capacity(256)),
+                    latency_budget,
+                    now,
+                );
             }
         }
     }
 
-    fn patience(&mut self, port: Port, link: &Link) -> Duration {
+    fn latency_budget(&mut self, port: Port, link: &Link) -> Duration {
         let (message, side) = (self.agreement.message(port), &mut self.sides[port]);
-        let headline = Some(Headline::of(message));
-        // A headline stays urgent until it has arrived, whatever else changes meanwhile.
+        let urgent_part = Some(UrgentPart::of(message));
+        // A urgent part stays urgent until it has arrived, whatever else changes meanwhile.
         let is_on_its_way =
             side.is_urgent && message.ballot.is_none() && link.unanswered_since(AGREEMENT_LANE).is_some();
-        side.is_urgent = std::mem::replace(&mut side.headline, headline) != headline || is_on_its_way;
+        side.is_urgent =
+            std::mem::replace(&mut side.urgent_part, urgent_part) != urgent_part || is_on_its_way;
         let is_new_session = std::mem::replace(&mut side.session, message.session) != message.session;
         if side.is_urgent {
             return Duration::ZERO;
         }
         let (pace, is_inward) = (Pace::of(link), self.agreement.inward() == Some(port));
         let height = message.side.filter(|_| is_inward).map_or(side.height, |own| own.height);
-        let patience = pace.vote_patience(self.agreement.slack(port), height);
-        if is_new_session && !is_inward { patience.min(pace.joining_patience()) } else { patience }
+        let latency_budget = pace.vote_latency_budget(self.agreement.slack(port), height);
+        if is_new_session && !is_inward {
+            latency_budget.min(pace.joining_latency_budget())
+        } else {
+            latency_budget
+        }
     }
 
     pub fn hurry(&self) -> Hurry {

@@ -4,4 +4,4 @@ mod feeder;
 mod forecasts;
 mod restarts;
 mod staleness;
-mod tempo;
+mod time_scale;

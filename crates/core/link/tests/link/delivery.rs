@@ -70,7 +70,7 @@ fn a_restarted_end_is_told_the_current_values_again() {
         pair.restart(1, KEY.into());
         pair.run(millis(5000));
         assert_eq!(pair.values(1), [b"current"; 2], "{profile}");
-        assert_eq!(pair.ends[0].lives_seen, 2);
+        assert_eq!(pair.ends[0].incarnations_seen, 2);
     }
 }
 

@@ -28,7 +28,7 @@ fn no_altered_or_shortened_datagram_is_taken() {
 
 /// Each end is played everything that either ever sent, including values that never arrived the first time.
 #[test]
-fn replays_bring_back_no_former_life_and_none_of_its_values() {
+fn replays_bring_back_no_former_incarnation_and_none_of_its_values() {
     let mut pair = Pair::settled(Profile::Field);
     for end in [0, 1, 0, 0, 1] {
         pair.ends[end].channel.set_loss(1.0);
@@ -38,13 +38,13 @@ fn replays_bring_back_no_former_life_and_none_of_its_values() {
         pair.ends[end].channel.set_loss(0.02);
         pair.run(millis(10_000));
     }
-    let lives = |pair: &Pair| pair.ends.each_ref().map(|end| end.lives_seen);
-    let before = lives(&pair);
+    let incarnations = |pair: &Pair| pair.ends.each_ref().map(|end| end.incarnations_seen);
+    let before = incarnations(&pair);
     for datagram in [pair.ends[0].tap.clone(), pair.ends[1].tap.clone()].concat() {
         (0..2).for_each(|end| pair.deliver(end, &datagram));
         pair.run(millis(50));
     }
-    assert_eq!(lives(&pair), before);
+    assert_eq!(incarnations(&pair), before);
 
     (0..2).for_each(|end| pair.offer(end, 0, b"present", URGENT));
     pair.run(millis(3000));
@@ -81,7 +81,7 @@ fn keys_rotate_without_losing_a_datagram() {
 
     pair.restart(0, KEY.into());
     pair.run(millis(10_000));
-    assert_eq!(pair.ends[1].lives_seen, 1, "the old key still opens the link");
+    assert_eq!(pair.ends[1].incarnations_seen, 1, "the old key still opens the link");
 }
 
 #[test]

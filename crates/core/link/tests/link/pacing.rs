@@ -5,13 +5,13 @@ use feederwide_channel::Profile;
 use std::time::Duration;
 
 /// The mean crossing in milliseconds and the bytes spent, for each of many 100-byte values.
-fn cost_of_news(pair: &mut Pair, patience: Duration) -> (f64, u64) {
+fn cost_of_news(pair: &mut Pair, latency_budget: Duration) -> (f64, u64) {
     const VALUES: u32 = 1000;
     let (bytes_before, mut total) = (pair.bytes_sent(), Duration::ZERO);
     for _ in 0..VALUES {
         let offered = pair.now;
         pair.ends[1].deliveries.clear();
-        pair.offer(0, 0, &[0; 100], patience);
+        pair.offer(0, 0, &[0; 100], latency_budget);
         while pair.ends[0].link.unanswered_since(0).is_some() {
             pair.run(millis(1000));
         }
@@ -45,7 +45,7 @@ fn urgent_news_crosses_near_the_floor_and_copies_go_only_where_they_help() {
 }
 
 #[test]
-fn patient_news_costs_about_its_patience_and_far_fewer_bytes() {
+fn patient_news_costs_about_its_latency_budget_and_far_fewer_bytes() {
     for profile in [Profile::Field, Profile::Uniform] {
         let (_, urgent_bytes) = cost_of_news(&mut Pair::settled(profile), URGENT);
         let (mean_ms, bytes) = cost_of_news(&mut Pair::settled(profile), millis(60));

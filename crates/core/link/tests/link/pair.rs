@@ -28,8 +28,8 @@ pub struct End {
     /// How far its clock is ahead of the harness's.
     pub clock_ahead: Duration,
     pub deliveries: Vec<Delivery>,
-    pub lives_seen: usize,
-    /// Every datagram that it has sent, in all its lives.
+    pub incarnations_seen: usize,
+    /// Every datagram that it has sent, in all its incarnations.
     pub tap: Vec<Vec<u8>>,
 }
 
@@ -59,7 +59,7 @@ impl Pair {
                 channel: Channel::new(profile, 1, from, to),
                 clock_ahead,
                 deliveries: Vec::new(),
-                lives_seen: 0,
+                incarnations_seen: 0,
                 tap: Vec::new(),
             }
         });
@@ -78,16 +78,16 @@ impl Pair {
         self.ends[end].link = Link::new(address(end), keys, rate, self.boots.to_le_bytes(), self.clock(end));
     }
 
-    pub fn offer(&mut self, end: usize, lane: Lane, bytes: &[u8], patience: Duration) {
+    pub fn offer(&mut self, end: usize, lane: Lane, bytes: &[u8], latency_budget: Duration) {
         let now = self.clock(end);
-        self.ends[end].link.offer(lane, bytes, patience, now);
+        self.ends[end].link.offer(lane, bytes, latency_budget, now);
     }
 
     pub fn deliver(&mut self, end: usize, datagram: &[u8]) {
         let (at, now) = (self.now, self.clock(end));
         let end = &mut self.ends[end];
         match end.link.receive(datagram, now) {
-            Some(Received::NewLife) => end.lives_seen += 1,
+            Some(Received::NewIncarnation) => end.incarnations_seen += 1,
             Some(Received::News(news)) => {
                 end.deliveries.push(Delivery { at, bytes: news.bytes.to_vec(), age: news.age });
             }
@@ -99,7 +99,7 @@ impl Pair {
         self.ends[end].deliveries.iter().map(|delivery| &delivery.bytes[..]).collect()
     }
 
-    /// The bytes sent so far by both ends' present lives.
+    /// The bytes sent so far by both ends' present incarnations.
     pub fn bytes_sent(&self) -> u64 {
         self.ends.iter().map(|end| end.link.status(self.now).counters.sent_bytes).sum()
     }

@@ -41,7 +41,7 @@ pub struct DeviceStatus {
     pub state: DeviceState,
     /// What went wrong at the last visit.
     pub problem: Option<String>,
-    /// The visits that went wrong in this life.
+    /// The visits that went wrong in this incarnation.
     pub failures: u64,
 }
 

@@ -11,7 +11,7 @@ pub(super) struct Resident {
     pub devices: Vec<DeviceId>,
     controller: Controller,
     wakes: Option<Instant>,
-    is_stirred: bool,
+    is_dirty: bool,
 }
 
 /// Controllers are known by their place among the bundle's sites.
@@ -19,7 +19,7 @@ pub(super) struct Hosted {
     residents: Vec<Resident>,
     places: HashMap<BusId, usize>,
     /// Those that have had an input since they were last polled.
-    stirred: VecDeque<usize>,
+    dirty: VecDeque<usize>,
     timers: BTreeSet<(Instant, usize)>,
 }
 
@@ -41,12 +41,12 @@ impl Hosted {
                 devices: site.devices.iter().map(|device| device.id).collect(),
                 controller: Controller::boot(config, saved, entropy, clock::now()),
                 wakes: None,
-                is_stirred: true,
+                is_dirty: true,
             });
         }
         Ok(Self {
             places: residents.iter().enumerate().map(|(place, resident)| (resident.bus, place)).collect(),
-            stirred: (0..residents.len()).collect(),
+            dirty: (0..residents.len()).collect(),
             residents,
             timers: BTreeSet::new(),
         })
@@ -57,28 +57,28 @@ impl Hosted {
     }
 
     /// Lends a controller for an input, after which it will be polled.
-    pub fn stir(&mut self, place: usize) -> &mut Controller {
+    pub fn mark_dirty(&mut self, place: usize) -> &mut Controller {
         let resident = &mut self.residents[place];
-        if !std::mem::replace(&mut resident.is_stirred, true) {
-            self.stirred.push_back(place);
+        if !std::mem::replace(&mut resident.is_dirty, true) {
+            self.dirty.push_back(place);
         }
         &mut resident.controller
     }
 
-    /// Stirs those whose timers have run out.
+    /// Marks dirty those whose timers have run out.
     pub fn wake(&mut self, now: Instant) {
         while let Some(&(_, place)) = self.timers.first().filter(|(time, _)| *time <= now) {
             self.timers.pop_first();
             self.residents[place].wakes = None;
-            self.stir(place);
+            self.mark_dirty(place);
         }
     }
 
-    /// Polls the controller that was stirred first, if any was.
+    /// Polls the controller that was marked dirty first, if any was.
     pub fn poll_next(&mut self, now: Instant, actions: &mut Vec<Action>) -> Option<usize> {
-        let place = self.stirred.pop_front()?;
+        let place = self.dirty.pop_front()?;
         let resident = &mut self.residents[place];
-        resident.is_stirred = false;
+        resident.is_dirty = false;
         let wakes = resident.controller.poll(now, actions);
         if wakes != resident.wakes {
             if let Some(time) = std::mem::replace(&mut resident.wakes, wakes) {

@@ -104,14 +104,14 @@ impl Engine {
         let now = clock::now();
         self.wire.dispatch(now, |end, datagram| deliver(&mut self.hosted, end, datagram));
         self.hosted.wake(now);
-        self.poll_stirred();
+        self.poll_dirty();
         if let Some(logbook) = &mut self.logbook {
             logbook.flush();
         }
         self.store.submit();
     }
 
-    fn poll_stirred(&mut self) {
+    fn poll_dirty(&mut self) {
         let mut actions = std::mem::take(&mut self.actions);
         while let Some(place) = self.hosted.poll_next(clock::now(), &mut actions) {
             actions.drain(..).for_each(|action| self.carry_out(place, action));
@@ -145,13 +145,15 @@ impl Engine {
 
     fn saved(&mut self, receipt: Receipt) {
         match receipt {
-            Receipt::Controller(place, ticket) => self.hosted.stir(place).on_saved(clock::now(), ticket),
+            Receipt::Controller(place, ticket) => {
+                self.hosted.mark_dirty(place).on_saved(clock::now(), ticket)
+            }
             Receipt::Client(posting) => self.answer_once_saved(posting),
         }
     }
 
     fn answer_once_saved(&mut self, mut posting: Posting) {
-        posting.unsaved.retain(|&(place, session)| self.hosted.stir(place).saved_session() < session);
+        posting.unsaved.retain(|&(place, session)| self.hosted.mark_dirty(place).saved_session() < session);
         if posting.unsaved.is_empty() {
             reply(posting.answer, posting.refusals);
         } else {
@@ -162,7 +164,7 @@ impl Engine {
     fn confirmed(&mut self, commands: Vec<Command>) {
         for command in commands {
             let place = self.hosted.place_of(command.bus);
-            self.hosted.stir(place).on_devices_confirmed(clock::now(), command.ticket);
+            self.hosted.mark_dirty(place).on_devices_confirmed(clock::now(), command.ticket);
         }
     }
 
@@ -170,7 +172,7 @@ impl Engine {
         match request {
             Request::Forecast(forecasts, age, answer) => {
                 let posting = self.take_forecasts(forecasts, age, answer);
-                self.poll_stirred();
+                self.poll_dirty();
                 self.store.ask_receipt(Receipt::Client(posting));
             }
             Request::Status(answer) => reply(answer, self.status()),
@@ -191,7 +193,7 @@ impl Engine {
         let mut posting = Posting { answer, refusals: Refusals::new(), unsaved: Vec::new() };
         for (bus, forecast) in forecasts {
             let (place, session) = (self.hosted.place_of(bus), forecast.session);
-            match self.hosted.stir(place).on_aged_forecast(clock::now(), forecast, age) {
+            match self.hosted.mark_dirty(place).on_aged_forecast(clock::now(), forecast, age) {
                 Ok(()) => posting.unsaved.push((place, session)),
                 Err(refusal) => posting.refusals.push((bus, refusal)),
             }
@@ -235,14 +237,14 @@ impl Engine {
         for (place, keys) in keys.into_iter().enumerate() {
             keys.into_iter()
                 .enumerate()
-                .for_each(|(port, keys)| self.hosted.stir(place).set_keys(port, keys));
+                .for_each(|(port, keys)| self.hosted.mark_dirty(place).set_keys(port, keys));
         }
         Ok(())
     }
 }
 
 fn deliver(hosted: &mut Hosted, end: End, datagram: &[u8]) {
-    hosted.stir(end.controller).on_datagram(clock::now(), end.port, datagram);
+    hosted.mark_dirty(end.controller).on_datagram(clock::now(), end.port, datagram);
 }
 
 /// A client that has hung up needs no answer.

@@ -20,7 +20,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
-/// How the store has fared in this life.
+/// How the store has fared in this incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoreCounters {
     /// Transactions made durable.

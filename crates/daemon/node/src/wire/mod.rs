@@ -29,7 +29,7 @@ const RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 /// The datagrams read in one go, so that a flood cannot hold up the timers.
 const RECEIVE_BATCH: usize = 256;
 
-/// A node's traffic in this life. What its links made of the datagrams is in each bus's status.
+/// A node's traffic in this incarnation. What its links made of the datagrams is in each bus's status.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WireCounters {
     /// Sent over UDP.

@@ -26,13 +26,13 @@ pub(crate) enum Input {
     Forecast(Box<Forecast>, Instant),
     /// The controller's timer may be due.
     Wake,
-    /// The disk has finished a sync begun in this life of the controller.
+    /// The disk has finished a sync begun in this incarnation of the controller.
     Synced {
-        life: u32,
+        incarnation: u32,
     },
-    /// The devices have taken an order given in this life of the controller.
+    /// The devices have taken an order given in this incarnation of the controller.
     Confirmed {
-        life: u32,
+        incarnation: u32,
         ticket: Ticket,
     },
     /// One of the host's strikes begins.

@@ -172,7 +172,7 @@ impl Host {
 
     fn kill(&mut self, damage: DiskDamage) {
         self.controller = None;
-        self.life += 1;
+        self.incarnation += 1;
         self.timer = None;
         self.backlog.clear();
         self.disk.crash(damage, &mut self.random);

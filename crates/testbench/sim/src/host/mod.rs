@@ -7,7 +7,7 @@ mod wire;
 mod witness;
 
 pub(crate) use wire::{Detour, Wire};
-pub(crate) use witness::Utterance;
+pub(crate) use witness::IterateDigest;
 
 use crate::Bug;
 use crate::engine::{Agenda, Event, Input};
@@ -42,20 +42,20 @@ pub(crate) struct Host {
     /// `None` while it is dead.
     controller: Option<Controller>,
     /// Counts the controller's deaths.
-    life: u32,
+    incarnation: u32,
     clock: Clock,
     /// When the controller wants to be polled.
     timer: Option<Instant>,
     /// The earliest [`Input::Wake`] on the agenda. A timer that moves later needs no new one.
     alarm: Option<Instant>,
     /// Whether the controller has had an input since it was last polled.
-    stirred: bool,
+    dirty: bool,
     /// Inputs that came while the controller was paused or busy.
     backlog: Vec<Input>,
     /// The newest forecast, which the forecast client offers again after a restart.
     forecast: Option<(Box<Forecast>, Instant)>,
-    /// The newest session in which the solver ran faster than usual, and its fastest tempo in it.
-    hastened: (Session, u32),
+    /// The newest session in which the solver ran faster than usual, and its fastest time scale in it.
+    sped_up: (Session, u32),
     wires: Vec<Wire>,
     disk: Disk,
     meter: Meter,
@@ -82,14 +82,14 @@ impl Host {
         Self {
             place,
             controller: None,
-            life: 0,
+            incarnation: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),
             timer: None,
             alarm: None,
-            stirred: false,
+            dirty: false,
             backlog: Vec::new(),
             forecast: None,
-            hastened: (Session(0), 1),
+            sped_up: (Session(0), 1),
             wires,
             disk: Disk::default(),
             meter,
@@ -119,7 +119,7 @@ impl Host {
         Some(controller.status(self.clock.read(now)))
     }
 
-    /// Starts a life of the controller, on a clock that has nothing to do with that of the last.
+    /// Starts an incarnation of the controller, on a clock that has nothing to do with that of the last.
     pub fn boot(&mut self, now: Instant, agenda: &mut Agenda) {
         self.clock = Clock::showing(Instant::from_micros(self.random.random_range(0..1 << 36)), now);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
@@ -133,7 +133,7 @@ impl Host {
             witness.booted(&controller, &self.disk.contents(), self.wires.len());
         }
         self.controller = Some(controller);
-        self.stirred = true;
+        self.dirty = true;
         self.set_alarm(now, agenda);
         if let Some((forecast, issued)) = self.forecast.clone() {
             self.schedule(now, Input::Forecast(forecast, issued), agenda);
@@ -167,7 +167,8 @@ impl Host {
                 }
                 self.offer(now, input, agenda);
             }
-            Input::Synced { life } | Input::Confirmed { life, .. } if life != self.life => {}
+            Input::Synced { incarnation } | Input::Confirmed { incarnation, .. }
+                if incarnation != self.incarnation => {}
             Input::Synced { .. } | Input::Confirmed { .. } => self.offer(now, input, agenda),
         }
     }
@@ -175,8 +176,11 @@ impl Host {
     /// Lets the controller act on its inputs and its timer, if it can.
     pub fn react(&mut self, now: Instant, agenda: &mut Agenda) {
         self.run_controller(now, agenda);
-        let sightings = self.witness.as_mut().map(|witness| std::mem::take(&mut witness.sightings));
-        sightings.into_iter().flatten().for_each(|seen| self.log(now, Happening::Sighting(seen), agenda));
+        let observations = self.witness.as_mut().map(|witness| std::mem::take(&mut witness.observations));
+        observations
+            .into_iter()
+            .flatten()
+            .for_each(|seen| self.log(now, Happening::Observation(seen), agenda));
     }
 
     fn run_controller(&mut self, now: Instant, agenda: &mut Agenda) {
@@ -187,7 +191,7 @@ impl Host {
             return self.set_alarm(self.faults.busy_until, agenda);
         }
         std::mem::take(&mut self.backlog).into_iter().for_each(|input| self.deliver(now, input, agenda));
-        if self.stirred || self.timer.is_some_and(|timer| timer <= self.clock.read(now)) {
+        if self.dirty || self.timer.is_some_and(|timer| timer <= self.clock.read(now)) {
             self.poll(now, agenda);
         }
         if let Some(timer) = self.timer {
@@ -214,7 +218,7 @@ impl Host {
     fn deliver(&mut self, now: Instant, input: Input, agenda: &mut Agenda) {
         let Some(controller) = &mut self.controller else { return };
         let reading = self.clock.read(now);
-        self.stirred = true;
+        self.dirty = true;
         match input {
             Input::Datagram { port, bytes } => {
                 controller.on_datagram(reading, port as Port, &bytes);
@@ -245,17 +249,17 @@ impl Host {
         let solves_before = controller.solves();
         self.timer = controller.poll(self.clock.read(now), &mut actions);
         agenda.work.solves += controller.solves() - solves_before;
-        self.stirred = false;
+        self.dirty = false;
         if let Some(Bug::Actions(tamper)) = self.place.bug {
             tamper(&self.config.site, &mut actions);
         }
         if let Some(witness) = &mut self.witness {
             witness.polled(controller, &actions);
         }
-        let (session, tempo) = (controller.iterate().0, controller.tempo());
-        if tempo > 1 && (session, tempo) > self.hastened {
-            self.hastened = (session, tempo);
-            self.log(now, Happening::Hastened(session, tempo), agenda);
+        let (session, time_scale) = (controller.iterate().0, controller.time_scale());
+        if time_scale > 1 && (session, time_scale) > self.sped_up {
+            self.sped_up = (session, time_scale);
+            self.log(now, Happening::SpedUp(session, time_scale), agenda);
         }
         for action in actions.drain(..) {
             // A report can set off the controller's death, which leaves the other actions undone.
@@ -281,7 +285,7 @@ impl Host {
             Action::Command { ticket, order } => {
                 self.meter.order(now.as_secs_f64(), order.setpoints());
                 self.log(now, Happening::Told(order), agenda);
-                let confirmed = Input::Confirmed { life: self.life, ticket };
+                let confirmed = Input::Confirmed { incarnation: self.incarnation, ticket };
                 self.schedule(now + self.slowed(DEVICE_ROUND_TRIP), confirmed, agenda);
             }
             Action::Report(event) => {
@@ -317,7 +321,7 @@ impl Host {
         if !self.faults.now.disk_full && self.disk.begin_sync() {
             let healthy = Duration::from_micros(self.random.random_range(SYNC_MICROS));
             let takes = self.slowed(healthy).max(self.faults.now.sync);
-            self.schedule(now + takes, Input::Synced { life: self.life }, agenda);
+            self.schedule(now + takes, Input::Synced { incarnation: self.incarnation }, agenda);
         }
     }
 

@@ -1,28 +1,28 @@
 //! The fourth promise, as far as one host can see it. [`crate::watch`] joins up both ends of each link.
 
-use crate::log::Sighting;
+use crate::log::Observation;
 use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Slot};
 use feederwide_model::{Beliefs, Port, Session};
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 /// An iterate on a link: its session, and a digest of its values.
-pub(crate) type Utterance = (Session, u64);
+pub(crate) type IterateDigest = (Session, u64);
 
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
 pub(super) struct Witness {
     /// What the controller held when it saved each iterate, by a digest of the saved bytes.
     saved: BTreeMap<u64, (Session, Beliefs)>,
-    /// The newest session that this life has resumed or been given a forecast for.
+    /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
-    /// The newest session that this life has resumed or asked to save.
+    /// The newest session that this incarnation has resumed or asked to save.
     saved_session: Session,
-    /// Whether this life has had a forecast, and not only what was on its disk.
+    /// Whether this incarnation has had a forecast, and not only what was on its disk.
     has_forecast: bool,
-    said: Vec<Option<Utterance>>,
-    heard: Vec<Option<Utterance>>,
-    pub sightings: Vec<Sighting>,
+    said: Vec<Option<IterateDigest>>,
+    heard: Vec<Option<IterateDigest>>,
+    pub observations: Vec<Observation>,
 }
 
 impl Witness {
@@ -37,7 +37,7 @@ impl Witness {
         }
         (self.session, self.saved_session, self.has_forecast) = (session, session, false);
         (self.said, self.heard) = (vec![None; ports], vec![None; ports]);
-        self.sightings.push(Sighting::Booted { resumed: expected.is_some() });
+        self.observations.push(Observation::Booted { resumed: expected.is_some() });
     }
 
     pub fn given_forecast(&mut self, session: Session) {
@@ -48,12 +48,15 @@ impl Witness {
     /// A controller must not take in an iterate from an older session than its own.
     pub fn given_datagram(&mut self, controller: &Controller, port: Port) {
         let heard = controller.heard(port).map(|(session, message)| (session, digest(&message.to_bytes())));
-        if let Some(utterance) = heard.filter(|_| heard != self.heard[port]) {
-            if utterance.0 < controller.iterate().0 {
-                self.accuse(controller.iterate().0, format!("took in an iterate of session {}", utterance.0));
+        if let Some(iterate_digest) = heard.filter(|_| heard != self.heard[port]) {
+            if iterate_digest.0 < controller.iterate().0 {
+                self.accuse(
+                    controller.iterate().0,
+                    format!("took in an iterate of session {}", iterate_digest.0),
+                );
             }
             self.heard[port] = heard;
-            self.sightings.push(Sighting::Heard(port, utterance));
+            self.observations.push(Observation::Heard(port, iterate_digest));
         }
     }
 
@@ -79,18 +82,18 @@ impl Witness {
         }
         for port in 0..self.said.len() {
             let said = controller.said(port).map(|(session, message)| (session, digest(&message.to_bytes())));
-            if let Some(utterance) = said.filter(|_| said != self.said[port]) {
-                if utterance.0 != self.session {
-                    self.accuse(self.session, format!("sent an iterate of session {}", utterance.0));
+            if let Some(iterate_digest) = said.filter(|_| said != self.said[port]) {
+                if iterate_digest.0 != self.session {
+                    self.accuse(self.session, format!("sent an iterate of session {}", iterate_digest.0));
                 }
                 self.said[port] = said;
-                self.sightings.push(Sighting::Said(port, utterance));
+                self.observations.push(Observation::Said(port, iterate_digest));
             }
         }
     }
 
     fn accuse(&mut self, session: Session, deed: String) {
-        self.sightings.push(Sighting::Wrong(session, deed));
+        self.observations.push(Observation::Wrong(session, deed));
     }
 }
 

@@ -1,8 +1,8 @@
 //! The fourth promise across each link: no iterate that a bus takes in is stale, and none that it sends is reset.
 
 use super::Offence;
-use crate::host::Utterance;
-use crate::log::Sighting;
+use crate::host::IterateDigest;
+use crate::log::Observation;
 use feederwide_grid::Network;
 use feederwide_model::{Port, Session};
 use feederwide_record::Promise;
@@ -14,12 +14,12 @@ pub(super) struct Iterates<'a> {
 }
 
 struct Bus {
-    /// Whether its present life has an iterate: one from its disk, or one that it has sent.
+    /// Whether its present incarnation has an iterate: one from its disk, or one that it has sent.
     is_warm: bool,
     /// The ports on which a neighbour could have told it an iterate when it booted without one, and has not.
     owed: Vec<Port>,
     /// For each port, what it has said since, and with, the last that the neighbour took in.
-    said: Vec<VecDeque<Utterance>>,
+    said: Vec<VecDeque<IterateDigest>>,
 }
 
 impl<'a> Iterates<'a> {
@@ -32,31 +32,31 @@ impl<'a> Iterates<'a> {
         Self { network, buses: (0..network.sites().len()).map(bus).collect() }
     }
 
-    pub fn see(&mut self, bus: usize, sighting: &Sighting) -> Result<(), Offence> {
+    pub fn see(&mut self, bus: usize, observation: &Observation) -> Result<(), Offence> {
         let offence = |session: Session, deed: &str| Err((Promise::Recovery, session, deed.to_owned()));
-        match *sighting {
-            Sighting::Booted { resumed } => self.boot(bus, resumed),
-            Sighting::Said(port, utterance) => {
+        match *observation {
+            Observation::Booted { resumed } => self.boot(bus, resumed),
+            Observation::Said(port, iterate_digest) => {
                 let own = &mut self.buses[bus];
                 own.is_warm = true;
-                own.said[port].push_back(utterance);
+                own.said[port].push_back(iterate_digest);
                 if own.owed.iter().any(|&other| other != port) {
                     return offence(
-                        utterance.0,
+                        iterate_digest.0,
                         "sent reset values before it had heard its other neighbours",
                     );
                 }
             }
-            Sighting::Heard(port, utterance) => {
+            Observation::Heard(port, iterate_digest) => {
                 self.buses[bus].owed.retain(|&other| other != port);
                 let (peer, peer_port) = self.network.links(bus)[port];
                 let said = &mut self.buses[peer].said[peer_port];
-                let Some(position) = said.iter().position(|&one| one == utterance) else {
-                    return offence(utterance.0, "took in an iterate that a newer one had replaced");
+                let Some(position) = said.iter().position(|&one| one == iterate_digest) else {
+                    return offence(iterate_digest.0, "took in an iterate that a newer one had replaced");
                 };
                 said.drain(..position);
             }
-            Sighting::Wrong(session, ref deed) => return offence(session, deed),
+            Observation::Wrong(session, ref deed) => return offence(session, deed),
         }
         Ok(())
     }
@@ -76,19 +76,19 @@ impl<'a> Iterates<'a> {
 
 #[cfg(test)]
 mod tests {
-    use super::Sighting::{Booted, Heard, Said};
+    use super::Observation::{Booted, Heard, Said};
     use super::*;
     use feederwide_grid::generate::{Recipe, Shape, generate};
 
-    const OLD: Utterance = (Session(1), 10);
-    const NEW: Utterance = (Session(1), 11);
+    const OLD: IterateDigest = (Session(1), 10);
+    const NEW: IterateDigest = (Session(1), 11);
 
     /// The position of the first offence on a chain of three buses.
-    fn first_offence(sightings: &[(usize, Sighting)]) -> Option<usize> {
+    fn first_offence(observations: &[(usize, Observation)]) -> Option<usize> {
         let case =
             generate(&Recipe { buses: 3, shape: Shape::Chain, sessions: 1, ..Recipe::default() }).unwrap();
         let mut iterates = Iterates::new(case.network());
-        sightings.iter().position(|(bus, sighting)| iterates.see(*bus, sighting).is_err())
+        observations.iter().position(|(bus, observation)| iterates.see(*bus, observation).is_err())
     }
 
     #[test]

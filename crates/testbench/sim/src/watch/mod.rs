@@ -31,7 +31,7 @@ impl<'a> Watch<'a> {
 
     pub fn see(&mut self, entry: &Entry) {
         let checked = match &entry.what {
-            Happening::Sighting(sighting) => self.iterates.see(entry.bus, sighting),
+            Happening::Observation(observation) => self.iterates.see(entry.bus, observation),
             other => self.devices.see(entry.bus, other),
         };
         if let Err((promise, session, deed)) = checked

@@ -7,7 +7,7 @@ mod kept;
 mod planted_bugs;
 mod scripted;
 mod seeds;
-mod tempo;
+mod time_scale;
 
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};

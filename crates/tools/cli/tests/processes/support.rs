@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 
 /// Only ever reached when a test is about to fail.
-const PATIENCE: Duration = Duration::from_secs(120);
+const LONGEST_WAIT: Duration = Duration::from_secs(120);
 
 /// A scratch folder with a small case in `case`. Commands run inside it.
 pub struct Bench(TempDir);
@@ -199,7 +199,7 @@ pub fn curl(arguments: &[&str]) -> (u16, String) {
 pub fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
     let began = Instant::now();
     while !is_so() {
-        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        assert!(began.elapsed() < LONGEST_WAIT, "waited in vain until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

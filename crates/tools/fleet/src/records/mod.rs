@@ -1,6 +1,6 @@
 //! From the logbooks of nodes and plants to the record of a run.
 
-mod lives;
+mod incarnations;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -12,7 +12,7 @@ use feederwide_node::logbook::{Disturbance, Entry, Happening};
 use feederwide_plant::{Plant, StageTotal, totals, write_excursions};
 use feederwide_record::{ChargeRow, Files, Recorder, What};
 use flate2::write::GzEncoder;
-use lives::Life;
+use incarnations::Incarnation;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -25,27 +25,31 @@ const SETTLING_S: f64 = 60.0;
 /// Logbooks in memory, without the votes that no record needs.
 pub struct Logbooks {
     /// By name, and then oldest first.
-    lives: Vec<Life>,
+    incarnations: Vec<Incarnation>,
 }
 
 impl Logbooks {
     /// Reads all the logbooks in or below these places.
     ///
-    /// A life may be there twice, as when a host was collected more than once. The longer copy counts.
+    /// An incarnation may be there twice, as when a host was collected more than once. The longer copy counts.
     pub fn read(places: &[PathBuf]) -> Result<Self> {
-        let files = lives::find(places)?.into_par_iter().map(|path| lives::read(&path));
-        let mut lives: Vec<Life> = files.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
-        ensure!(!lives.is_empty(), "there is no logbook in {places:?}");
-        lives.sort_by_cached_key(|life| (life.name.clone(), life.began_us, std::cmp::Reverse(life.last_us)));
-        lives.dedup_by(|later, earlier| later.name == earlier.name && later.began_us == earlier.began_us);
-        Ok(Self { lives })
+        let files = incarnations::find(places)?.into_par_iter().map(|path| incarnations::read(&path));
+        let mut incarnations: Vec<Incarnation> =
+            files.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        ensure!(!incarnations.is_empty(), "there is no logbook in {places:?}");
+        incarnations.sort_by_cached_key(|incarnation| {
+            (incarnation.name.clone(), incarnation.began_us, std::cmp::Reverse(incarnation.last_us))
+        });
+        incarnations
+            .dedup_by(|later, earlier| later.name == earlier.name && later.began_us == earlier.began_us);
+        Ok(Self { incarnations })
     }
 
     /// Writes them as one small file, which [`read`](Self::read) finds if its name ends in `.jsonl.gz`.
     pub fn pack(&self, out: &Path) -> Result<()> {
         let file = File::create(out).with_context(|| format!("creating {}", out.display()))?;
         let mut packed = BufWriter::new(GzEncoder::new(file, flate2::Compression::default()));
-        for entry in self.lives.iter().flat_map(|life| &life.entries) {
+        for entry in self.incarnations.iter().flat_map(|incarnation| &incarnation.entries) {
             serde_json::to_writer(&mut packed, entry)?;
             packed.write_all(b"\n")?;
         }
@@ -56,7 +60,8 @@ impl Logbooks {
     /// Fails unless they cover exactly the buses of `case`. A record that lacks a host would show promises as
     /// broken that were kept.
     pub fn check_complete(&self, case: &Case) -> Result<()> {
-        let logged: BTreeSet<_> = self.lives.iter().flat_map(|life| life.buses.iter().copied()).collect();
+        let logged: BTreeSet<_> =
+            self.incarnations.iter().flat_map(|incarnation| incarnation.buses.iter().copied()).collect();
         let known: BTreeSet<_> = case.sites().iter().map(|site| site.bus).collect();
         if let Some(bus) = logged.difference(&known).next() {
             anyhow::bail!("the logbooks are not of this case, which has no bus {bus}");
@@ -69,7 +74,7 @@ impl Logbooks {
     /// Writes their record into the folder `out`, with the first forecast at time 0. Returns the plant's
     /// excursions.
     pub fn merge(self, case: &Case, out: &Path) -> Result<Vec<StageTotal>> {
-        let timed = from_first_forecast(in_order(self.lives));
+        let timed = from_first_forecast(in_order(self.incarnations));
         let (excursions, written) =
             rayon::join(|| run_plant(case, &timed), || write_record(case, &timed, out));
         let written = written.and_then(|()| write_excursions(out, &excursions));
@@ -84,13 +89,13 @@ fn from_first_forecast(entries: Vec<Entry>) -> Vec<(f64, Happening)> {
     entries.into_iter().map(|entry| ((entry.unix_us as f64 - origin_us as f64) / 1e6, entry.what)).collect()
 }
 
-/// Where no test bench noted what it did, a node that began a new life is taken to have crashed after the last
+/// Where no test bench noted what it did, a node that began a new incarnation is taken to have crashed after the last
 /// entry of its former one.
-fn in_order(lives: Vec<Life>) -> Vec<Entry> {
+fn in_order(incarnations: Vec<Incarnation>) -> Vec<Entry> {
     let is_disturbance = |entry: &Entry| matches!(entry.what, Happening::Disturbed(..));
     let mut inferred = Vec::new();
-    if !lives.iter().flat_map(|life| &life.entries).any(is_disturbance) {
-        for [former, next] in lives.array_windows().filter(|[former, next]| former.name == next.name) {
+    if !incarnations.iter().flat_map(|incarnation| &incarnation.entries).any(is_disturbance) {
+        for [former, next] in incarnations.array_windows().filter(|[former, next]| former.name == next.name) {
             let at = |unix_us, what| Entry { unix_us, what: Happening::Disturbed(next.buses.clone(), what) };
             inferred.extend([
                 at(former.last_us + 1, Disturbance::Crash),
@@ -98,7 +103,7 @@ fn in_order(lives: Vec<Life>) -> Vec<Entry> {
             ]);
         }
     }
-    inferred.extend(lives.into_iter().flat_map(|life| life.entries));
+    inferred.extend(incarnations.into_iter().flat_map(|incarnation| incarnation.entries));
     inferred.par_sort_by_key(|entry| entry.unix_us);
     inferred
 }

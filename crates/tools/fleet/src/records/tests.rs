@@ -54,7 +54,7 @@ fn collecting_keeps_the_first_vote_and_every_one_that_may_be_committed() {
     read(dir.path()).pack(&packed).unwrap();
 
     let mut kept = [Vec::new(), Vec::new(), Vec::new()];
-    for entry in lives::read(&packed).unwrap().remove(0).entries {
+    for entry in incarnations::read(&packed).unwrap().remove(0).entries {
         if let Happening::Reported(bus, Event { kind: EventKind::Converged, vote, .. }) = entry.what {
             kept[bus.0 as usize].extend(vote);
         }
@@ -65,9 +65,9 @@ fn collecting_keeps_the_first_vote_and_every_one_that_may_be_committed() {
 #[test]
 fn a_replaced_host_shows_as_one_crash_however_often_it_was_collected() {
     let (dir, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let first_life = [started(90, "ash", &[0]), reported(100, 0, EventKind::Forecast, None)];
-    write(dir.path(), "ash-early.jsonl", &first_life[..1]);
-    write(dir.path(), "ash-late.jsonl", &first_life);
+    let first_incarnation = [started(90, "ash", &[0]), reported(100, 0, EventKind::Forecast, None)];
+    write(dir.path(), "ash-early.jsonl", &first_incarnation[..1]);
+    write(dir.path(), "ash-late.jsonl", &first_incarnation);
     write(dir.path(), "ash-replaced.jsonl", &[started(130, "ash", &[0])]);
     write(dir.path(), "elm.jsonl", &[started(95, "elm", &[1]), reported(101, 1, EventKind::Forecast, None)]);
     read(dir.path()).merge(&chain_of_two(), out.path()).unwrap();

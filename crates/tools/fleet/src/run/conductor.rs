@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 const SURVEY_TIME: Duration = Duration::from_secs(900);
 
 /// After the last step, an outcome that has not reached a bus within this time never will.
-const PATIENCE: Duration = DEADLINE.saturating_mul(2);
+const LONGEST_WAIT: Duration = DEADLINE.saturating_mul(2);
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -103,7 +103,7 @@ impl Conductor<'_> {
                 reported = Instant::now();
             }
             let next_step = self.agenda.next_time().map(|time| origin + time);
-            if next_step.is_none() && (self.is_over() || stepped.elapsed() > PATIENCE) {
+            if next_step.is_none() && (self.is_over() || stepped.elapsed() > LONGEST_WAIT) {
                 return Ok(());
             }
             sleep_until(next_step.into_iter().fold(looked + self.look_every(), Instant::min)).await;

@@ -100,7 +100,7 @@ impl<'a> Nodes<'a> {
         Ok(self.settle(node)?.then_some(node))
     }
 
-    /// Puts the process in the state that its faults call for, and says whether that took a new life.
+    /// Puts the process in the state that its faults call for, and says whether that took a new incarnation.
     fn settle(&mut self, node: usize) -> Result<bool> {
         let affliction = &mut self.afflictions[node];
         let wanted = match (affliction.kills, affliction.pauses) {

@@ -21,7 +21,7 @@ pub(super) struct NodeProcess {
     pub client: Client,
     child: Option<Child>,
     spawned_us: u64,
-    /// Whether this life has got far enough to take a SIGHUP, which would have killed it earlier.
+    /// Whether this incarnation has got far enough to take a SIGHUP, which would have killed it earlier.
     has_started: bool,
     has_stale_losses: bool,
 }
@@ -81,7 +81,7 @@ impl NodeProcess {
         Ok(())
     }
 
-    /// Its logbook says that a life began at this time.
+    /// Its logbook says that an incarnation began at this time.
     pub fn note_started(&mut self, unix_us: u64) {
         self.has_started |= unix_us >= self.spawned_us;
         self.reload_if_stale();

@@ -5,7 +5,7 @@ use procfs::process::Process;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-/// What one node's last life had cost by the end of a run.
+/// What one node's last incarnation had cost by the end of a run.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Usage {
     /// The node.

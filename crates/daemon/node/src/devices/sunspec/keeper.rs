@@ -6,7 +6,7 @@
 
 use super::discovery::{Controls, discover};
 use super::modbus::Connection;
-use super::{Errand, Fault};
+use super::{Assignment, Fault};
 use crate::SunSpecUnit;
 use crate::devices::{DeviceState, Roster};
 use feederwide_model::{Device, DeviceId, Power};
@@ -30,7 +30,7 @@ const SLOW_CLOCK: f64 = 1.05;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Goal {
-    /// Keep up whatever a former life of the node left in force. The device knows that better than a disk that
+    /// Keep up whatever a former incarnation of the node left in force. The device knows that better than a disk that
     /// may be old.
     Adopt,
     Hold(Power),
@@ -63,7 +63,7 @@ impl Keeper {
             has_renewed: false,
             has_outstayed: false,
         };
-        // A former life may have written just before it ended.
+        // A former incarnation may have written just before it ended.
         keeper.extend_lease();
         keeper
     }
@@ -71,14 +71,14 @@ impl Keeper {
     /// A visit is never cut short by a new order, so that writes land in the order given.
     pub async fn run(
         mut self,
-        mut errands: watch::Receiver<Option<Errand>>,
-        done: mpsc::UnboundedSender<(DeviceId, Errand)>,
+        mut assignments: watch::Receiver<Option<Assignment>>,
+        done: mpsc::UnboundedSender<(DeviceId, Assignment)>,
     ) {
         let mut unmet = None;
         loop {
-            if errands.has_changed().unwrap_or(false) {
-                unmet = *errands.borrow_and_update();
-                self.goal = unmet.map_or(self.goal, |errand| errand.goal);
+            if assignments.has_changed().unwrap_or(false) {
+                unmet = *assignments.borrow_and_update();
+                self.goal = unmet.map_or(self.goal, |assignment| assignment.goal);
             }
             let began = Instant::now();
             let outcome = timeout(VISIT_TIME, self.visit()).await.unwrap_or(Err(Fault::Silent));
@@ -89,13 +89,13 @@ impl Keeper {
             self.roster.note(self.device.id, state, outcome.as_ref().err().map(Fault::to_string));
             if outcome.is_ok() || (self.goal == Goal::Release && state == DeviceState::Lapsed) {
                 // Nobody listens once the node is shutting down.
-                let _ = unmet.take().map(|errand| done.send((self.device.id, errand)));
+                let _ = unmet.take().map(|assignment| done.send((self.device.id, assignment)));
             }
             if outcome.is_err() {
                 sleep(STRAGGLE_TIME).await;
-            } else if let Ok(changed) = timeout(self.revert / VISITS_PER_LEASE, errands.changed()).await {
+            } else if let Ok(changed) = timeout(self.revert / VISITS_PER_LEASE, assignments.changed()).await {
                 let Ok(()) = changed else { return };
-                errands.mark_changed();
+                assignments.mark_changed();
             }
         }
     }

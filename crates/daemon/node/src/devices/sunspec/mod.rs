@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, watch};
 
 /// What a device is to do, and the order that says so.
 #[derive(Clone, Copy)]
-struct Errand {
+struct Assignment {
     bus: BusId,
     ticket: Ticket,
     goal: Goal,
@@ -32,8 +32,8 @@ struct Errand {
 /// Hands each bus's orders to the keepers of its devices, and confirms those that all of them have met.
 pub(super) struct Driver {
     inbox: Inbox,
-    keepers: BTreeMap<DeviceId, watch::Sender<Option<Errand>>>,
-    done: mpsc::UnboundedReceiver<(DeviceId, Errand)>,
+    keepers: BTreeMap<DeviceId, watch::Sender<Option<Assignment>>>,
+    done: mpsc::UnboundedReceiver<(DeviceId, Assignment)>,
     /// Each bus's newest order, with the devices that have yet to meet it.
     open: BTreeMap<BusId, (Command, BTreeSet<DeviceId>)>,
 }
@@ -45,9 +45,9 @@ impl Driver {
         let revert = Duration::from_secs(config.revert_s.into());
         let start = |device: &Device| {
             let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
-            let (order, errands) = watch::channel(None);
+            let (order, assignments) = watch::channel(None);
             let keeper = Keeper::new(*device, unit, revert, inbox.roster());
-            tokio::spawn(keeper.run(errands, report.clone()));
+            tokio::spawn(keeper.run(assignments, report.clone()));
             (device.id, order)
         };
         let keepers = sites.iter().flat_map(|site| &site.devices).map(start).collect();
@@ -58,7 +58,7 @@ impl Driver {
         loop {
             tokio::select! {
                 commands = self.inbox.take() => commands.into_iter().for_each(|command| self.hand_out(command)),
-                Some((device, errand)) = self.done.recv() => self.tick_off(device, errand),
+                Some((device, assignment)) = self.done.recv() => self.tick_off(device, assignment),
             }
         }
     }
@@ -69,7 +69,7 @@ impl Driver {
                 Order::Release => Goal::Release,
                 Order::Apply { setpoints, .. } => Goal::Hold(setpoints[index]),
             };
-            self.keepers[device].send_replace(Some(Errand {
+            self.keepers[device].send_replace(Some(Assignment {
                 bus: command.bus,
                 ticket: command.ticket,
                 goal,
@@ -79,8 +79,9 @@ impl Driver {
         self.open.insert(command.bus, (command, devices));
     }
 
-    fn tick_off(&mut self, device: DeviceId, errand: Errand) {
-        let open = self.open.get_mut(&errand.bus).filter(|(command, _)| command.ticket == errand.ticket);
+    fn tick_off(&mut self, device: DeviceId, assignment: Assignment) {
+        let open =
+            self.open.get_mut(&assignment.bus).filter(|(command, _)| command.ticket == assignment.ticket);
         if let Some((command, devices)) = open
             && devices.remove(&device)
             && devices.is_empty()

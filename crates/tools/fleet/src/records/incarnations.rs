@@ -1,4 +1,4 @@
-//! Reading logbooks, life by life, without the votes that no record needs.
+//! Reading logbooks, incarnation by incarnation, without the votes that no record needs.
 
 use anyhow::{Context, Result};
 use feederwide_controller::{Event, EventKind};
@@ -11,7 +11,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 /// What one process noted from its start to its end.
-pub(super) struct Life {
+pub(super) struct Incarnation {
     pub name: String,
     pub buses: Vec<BusId>,
     pub began_us: u64,
@@ -37,7 +37,7 @@ pub(super) fn find(places: &[PathBuf]) -> Result<Vec<PathBuf>> {
     Ok(found)
 }
 
-pub(super) fn read(path: &Path) -> Result<Vec<Life>> {
+pub(super) fn read(path: &Path) -> Result<Vec<Incarnation>> {
     let open = || -> io::Result<Box<dyn Read>> {
         let file = File::open(path)?;
         let is_compressed = path.extension().is_some_and(|extension| extension == "gz");
@@ -46,22 +46,28 @@ pub(super) fn read(path: &Path) -> Result<Vec<Life>> {
     open().and_then(|text| split(BufReader::new(text))).with_context(|| format!("reading {}", path.display()))
 }
 
-fn split(text: impl BufRead) -> io::Result<Vec<Life>> {
-    let (mut lives, mut votes) = (Vec::<Life>::new(), Votes::default());
+fn split(text: impl BufRead) -> io::Result<Vec<Incarnation>> {
+    let (mut incarnations, mut votes) = (Vec::<Incarnation>::new(), Votes::default());
     for line in text.split(b'\n') {
         let Some(entry) = logbook::entries(&line?).next() else { continue };
         if let Happening::Started { name, buses } = &entry.what {
-            lives.last_mut().into_iter().for_each(|life| votes.give_back(life));
+            incarnations.last_mut().into_iter().for_each(|incarnation| votes.give_back(incarnation));
             let (name, buses, now_us) = (name.clone(), buses.clone(), entry.unix_us);
-            lives.push(Life { name, buses, began_us: now_us, last_us: now_us, entries: Vec::new() });
+            incarnations.push(Incarnation {
+                name,
+                buses,
+                began_us: now_us,
+                last_us: now_us,
+                entries: Vec::new(),
+            });
         }
-        if let Some(life) = lives.last_mut() {
-            life.last_us = entry.unix_us;
-            votes.sift(entry, life);
+        if let Some(incarnation) = incarnations.last_mut() {
+            incarnation.last_us = entry.unix_us;
+            votes.sift(entry, incarnation);
         }
     }
-    lives.last_mut().into_iter().for_each(|life| votes.give_back(life));
-    Ok(lives)
+    incarnations.last_mut().into_iter().for_each(|incarnation| votes.give_back(incarnation));
+    Ok(incarnations)
 }
 
 /// A bus's votes after its first in a session, held until it learns the outcome. Then only the committed one
@@ -72,7 +78,7 @@ struct Votes(HashMap<(BusId, Session), Vec<NumberedVote>>);
 type NumberedVote = (Option<u64>, Entry);
 
 impl Votes {
-    fn sift(&mut self, entry: Entry, life: &mut Life) {
+    fn sift(&mut self, entry: Entry, incarnation: &mut Incarnation) {
         if let Happening::Reported(bus, Event { kind, session, vote, .. }) = entry.what {
             match (kind, self.0.get_mut(&(bus, session))) {
                 (EventKind::Converged, Some(held)) => return held.push((vote, entry)),
@@ -85,11 +91,11 @@ impl Votes {
                 _ => {}
             }
         }
-        life.entries.push(entry);
+        incarnation.entries.push(entry);
     }
 
-    fn give_back(&mut self, life: &mut Life) {
-        life.entries.extend(self.0.drain().flat_map(|(_, held)| held).map(|(_, entry)| entry));
-        life.entries.sort_by_key(|entry| entry.unix_us);
+    fn give_back(&mut self, incarnation: &mut Incarnation) {
+        incarnation.entries.extend(self.0.drain().flat_map(|(_, held)| held).map(|(_, entry)| entry));
+        incarnation.entries.sort_by_key(|entry| entry.unix_us);
     }
 }

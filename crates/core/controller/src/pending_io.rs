@@ -10,39 +10,39 @@ const MOST_ORDERS: usize = 8;
 
 /// What a ticket stands for.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Errand {
+pub(crate) enum IoRequest {
     Checkpoint(Session),
     Record(Receipt),
     Order(Receipt),
 }
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Errands {
+pub(crate) struct PendingIo {
     issued: u64,
     /// Oldest first.
-    open: Vec<(Ticket, Errand)>,
+    open: Vec<(Ticket, IoRequest)>,
 }
 
-impl Errands {
-    pub fn issue(&mut self, errand: Errand) -> Ticket {
-        let is_order = |(_, errand): &(Ticket, Errand)| matches!(errand, Errand::Order(_));
+impl PendingIo {
+    pub fn issue(&mut self, io_request: IoRequest) -> Ticket {
+        let is_order = |(_, io_request): &(Ticket, IoRequest)| matches!(io_request, IoRequest::Order(_));
         if self.open.iter().filter(|open| is_order(open)).count() > MOST_ORDERS
             && let Some(oldest) = self.open.iter().position(is_order)
         {
             self.open.remove(oldest);
         }
         self.issued += 1;
-        self.open.push((Ticket(self.issued), errand));
+        self.open.push((Ticket(self.issued), io_request));
         Ticket(self.issued)
     }
 
     /// What `ticket` stood for, unless it is unknown or has been handed back before.
-    pub fn finish(&mut self, ticket: Ticket) -> Option<Errand> {
+    pub fn finish(&mut self, ticket: Ticket) -> Option<IoRequest> {
         let place = self.open.iter().position(|(open, _)| *open == ticket)?;
         Some(self.open.remove(place).1)
     }
 
     pub fn is_checkpoint_open(&self) -> bool {
-        self.open.iter().any(|(_, errand)| matches!(errand, Errand::Checkpoint(_)))
+        self.open.iter().any(|(_, io_request)| matches!(io_request, IoRequest::Checkpoint(_)))
     }
 }

@@ -3,7 +3,7 @@
 //! `failed` is never reported before the deadline, even when the centre gave up sooner. By then no commit can be
 //! made any more, so the report stays true even if every bus that knew of the failure loses its disk.
 
-use crate::recovery::Horizon;
+use crate::recovery::Watermark;
 use crate::timing::Start;
 use crate::{Event, Failure, Outcomes, Reason};
 use feederwide_model::tolerance::DEADLINE;
@@ -46,30 +46,30 @@ impl<O: Copy> Entry<O> {
     }
 
     /// Whether the session is newer than the last restart of the whole tree.
-    fn is_seen(&self, horizon: Horizon) -> bool {
-        self.is_fresh || horizon.sees(self.session)
+    fn is_seen(&self, watermark: Watermark) -> bool {
+        self.is_fresh || watermark.sees(self.session)
     }
 
     /// Why the session can never be committed, if that is so once its deadline has passed.
-    fn failure(&self, horizon: Horizon) -> Option<Reason<O>> {
-        let never_voted = !self.voted && horizon.is_below(self.session);
+    fn failure(&self, watermark: Watermark) -> Option<Reason<O>> {
+        let never_voted = !self.voted && watermark.is_below(self.session);
         let inferred = match (self.passed_over, never_voted) {
             (true, _) => Some(Reason::Superseded),
             (_, true) => Some(self.trouble.unwrap_or(Reason::OutOfTime)),
             _ => None,
         };
-        let reason = self.failed.or(inferred.filter(|_| self.is_seen(horizon)))?;
+        let reason = self.failed.or(inferred.filter(|_| self.is_seen(watermark)))?;
         Some(reason.in_hindsight(self.trouble))
     }
 }
 
 /// The open sessions, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Docket<O> {
+pub(crate) struct OpenSessions<O> {
     entries: Vec<Entry<O>>,
 }
 
-impl<O: Copy + Ord> Docket<O> {
+impl<O: Copy + Ord> OpenSessions<O> {
     pub fn new() -> Self {
         Self { entries: Vec::new() }
     }
@@ -125,17 +125,17 @@ impl<O: Copy + Ord> Docket<O> {
         self.entries.iter().any(|entry| entry.session == session && entry.overdue)
     }
 
-    /// Reports what is due, for a bus that has caught up to `horizon` and knows of this `trouble`.
+    /// Reports what is due, for a bus that has caught up to `watermark` and knows of this `trouble`.
     pub fn report<V>(
         &mut self,
         now: Instant,
-        (horizon, committed): (Horizon, Session),
+        (watermark, committed): (Watermark, Session),
         trouble: Option<Reason<O>>,
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
             let session = entry.session;
-            let can_answer = entry.voted || entry.failure(horizon).is_some();
+            let can_answer = entry.voted || entry.failure(watermark).is_some();
             if can_answer && std::mem::take(&mut entry.unannounced) {
                 events.push(Event::Forecast(session));
             }
@@ -146,7 +146,7 @@ impl<O: Copy + Ord> Docket<O> {
             if !was_overdue {
                 entry.trouble = trouble;
             }
-            if let Some(reason) = entry.failure(horizon) {
+            if let Some(reason) = entry.failure(watermark) {
                 events.push(Event::Failed(Failure { session, reason }));
                 return false;
             }

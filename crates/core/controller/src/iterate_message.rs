@@ -5,7 +5,7 @@ use feederwide_solver::Message;
 
 /// The value of the iterate lane.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Word {
+pub(crate) enum IterateMessage {
     /// The sender has just booted, and cannot yet speak for what lies behind it.
     Unknown,
     /// Nothing on the sender's side has an iterate, so there is nothing to wait for.
@@ -14,7 +14,7 @@ pub(crate) enum Word {
     Iterate(Session, Message),
 }
 
-impl Word {
+impl IterateMessage {
     pub fn iterate(self) -> Option<(Session, Message)> {
         match self {
             Self::Iterate(session, message) => Some((session, message)),

@@ -20,53 +20,57 @@ fn delay(session: u32, who: &str, by_s: f64) -> String {
     format!("session = {session}; who = {who}; do = {{ kind = 'delay', by_s = {by_s} }}")
 }
 
-fn tempos(sessions: &[Outcome]) -> Vec<Option<u32>> {
-    sessions.iter().map(|session| session.tempo).collect()
+fn time_scales(sessions: &[Outcome]) -> Vec<Option<u32>> {
+    sessions.iter().map(|session| session.time_scale).collect()
 }
 
-/// At the usual tempo this cold session takes 1.1 s of virtual time.
+/// At the usual time scale this cold session takes 1.1 s of virtual time.
 #[test]
 fn a_hard_session_on_fast_links_does_not_wait_for_the_walls() {
     let sessions = on_lan(&sunny(600, 60, 3), &[]);
-    assert_eq!(tempos(&sessions), [Some(16); 3]);
+    assert_eq!(time_scales(&sessions), [Some(16); 3]);
     assert!(sessions.iter().all(|session| session.applied_s < Some(0.5)), "{sessions:#?}");
 }
 
 #[test]
-fn slow_links_keep_the_usual_tempo() {
+fn slow_links_keep_the_usual_time_scale() {
     for links in Profile::ALL.into_iter().filter(|&links| links != Profile::Lan) {
         let sessions = checked(&sunny(40, 8, 3), &Options { links, ..Options::default() });
-        assert_eq!(tempos(&sessions), [None; 3], "{links}");
+        assert_eq!(time_scales(&sessions), [None; 3], "{links}");
     }
 }
 
 #[test]
-fn the_tempo_follows_the_delay() {
-    for (by_s, tempo) in [(0.01, Some(4)), (0.03, None)] {
+fn the_time_scale_follows_the_delay() {
+    for (by_s, time_scale) in [(0.01, Some(4)), (0.03, None)] {
         assert_eq!(
-            tempos(&on_lan(&sunny(40, 8, 3), &[delay(1, "'all'", by_s)]))[1..],
-            [tempo; 2],
+            time_scales(&on_lan(&sunny(40, 8, 3), &[delay(1, "'all'", by_s)]))[1..],
+            [time_scale; 2],
             "{by_s} s"
         );
     }
 }
 
 #[test]
-fn one_slow_bus_costs_no_session_and_leaves_the_others_their_tempo() {
+fn one_slow_bus_costs_no_session_and_leaves_the_others_their_time_scale() {
     let case = sunny(40, 8, 3);
     for site in case.sites().iter().step_by(13) {
         let who = format!("{{ buses = [{}] }}", site.bus);
         for by_s in [0.02, 0.1] {
-            assert_eq!(tempos(&on_lan(&case, &[delay(1, &who, by_s)])), [Some(16); 3], "{who}, {by_s} s");
+            assert_eq!(
+                time_scales(&on_lan(&case, &[delay(1, &who, by_s)])),
+                [Some(16); 3],
+                "{who}, {by_s} s"
+            );
         }
     }
 }
 
 #[test]
-fn links_that_turn_slow_cost_no_session_and_the_tempo_recovers() {
+fn links_that_turn_slow_cost_no_session_and_the_time_scale_recovers() {
     let sessions = on_lan(&sunny(200, 30, 3), &[delay(2, "'all'", 0.06) + "; for_s = 100"]);
     assert!(sessions[1].applied_s > Some(30.0 * 0.06), "{sessions:#?}");
-    assert_eq!(sessions[2].tempo, Some(16));
+    assert_eq!(sessions[2].time_scale, Some(16));
     assert!(sessions[2].applied_s < Some(0.5), "{sessions:#?}");
 }
 
@@ -93,7 +97,7 @@ fn a_delay_can_be_all_jitter_and_can_spare_all_neighbours_but_one() {
 fn mixed_links_do_not_set_the_solver_swinging() {
     for by_s in [0.05, 0.5] {
         let sessions = on_lan(&sunny(600, 60, 3), &[delay(1, "{ share = 0.1 }", by_s)]);
-        assert_eq!(tempos(&sessions), [Some(16); 3]);
+        assert_eq!(time_scales(&sessions), [Some(16); 3]);
     }
 }
 
@@ -108,7 +112,7 @@ fn one_bus_that_restarts_costs_no_session_with_any_disk() {
                  do = {{ kind = 'kill', disk = '{disk}' }}"
             );
             let sessions = on_lan(&case, std::slice::from_ref(&kill));
-            assert_eq!(tempos(&sessions), [Some(16); 3], "{kill}");
+            assert_eq!(time_scales(&sessions), [Some(16); 3], "{kill}");
             assert!(sessions[1].applied_s > Some(for_s), "{kill}");
         }
     }
@@ -116,32 +120,32 @@ fn one_bus_that_restarts_costs_no_session_with_any_disk() {
 
 /// A restart of the whole tree loses its session, as `docs/guarantees.md` says.
 #[test]
-fn buses_that_restart_find_their_tempo_with_any_disk() {
+fn buses_that_restart_find_their_time_scale_with_any_disk() {
     for disk in ["intact", "old", "empty"] {
         let kill = format!(
             "[[fault]]\nsession = 2\nwho = 'all'\nfor_s = 2\ndo = {{ kind = 'kill', disk = '{disk}' }}"
         );
         let sessions = checked(&sunny(40, 8, 3), &Options { links: Profile::Lan, ..with_script(&kill) });
         assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Unheard, Verdict::Applied], "{disk}");
-        assert_eq!(sessions[2].tempo, Some(16), "{disk}");
+        assert_eq!(sessions[2].time_scale, Some(16), "{disk}");
     }
 }
 
 #[test]
-fn a_tree_that_restarts_at_full_tempo_loses_only_that_session() {
+fn a_tree_that_restarts_at_full_time_scale_loses_only_that_session() {
     for disk in ["intact", "power_loss", "torn", "corrupt", "old", "empty"] {
         let kill = format!(
             "[[fault]]\nsession = 2\nwho = 'all'\nafter_s = 0.005\nfor_s = 2\ndo = {{ kind = 'kill', disk = '{disk}' }}"
         );
         let sessions = checked(&sunny(40, 8, 3), &Options { links: Profile::Lan, ..with_script(&kill) });
         assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Failed, Verdict::Applied], "{disk}");
-        assert_eq!(tempos(&sessions), [Some(16); 3], "{disk}");
+        assert_eq!(time_scales(&sessions), [Some(16); 3], "{disk}");
     }
 }
 
 /// The sweep's own networks and faults, on fast links of which some turn slow for a while in each session.
 #[test]
-fn no_promise_depends_on_the_tempo() {
+fn no_promise_depends_on_the_time_scale() {
     let totals = sweep(0..300, 4, |seed| {
         let (case, options) = small_scenario(seed);
         let (by_s, after_s) = ([0.005, 0.06, 0.5][seed as usize % 3], 0.002 * (seed % 20) as f64);
@@ -157,5 +161,5 @@ fn no_promise_depends_on_the_tempo() {
         Ok(trial)
     });
     let totals = totals.unwrap();
-    assert!(totals.hastened > 500 && totals.failed > 30, "{totals:?}");
+    assert!(totals.sped_up > 500 && totals.failed > 30, "{totals:?}");
 }

@@ -1,15 +1,15 @@
 //! How fast the solver's time passes. `journal/tempo.md` has the measurements behind every constant.
 //!
 //! The solver's rates and memories suit hops of [`USUAL_HOP`] or more. Where hops are `k` times shorter, running its
-//! time `k` times as fast gives the same iterates, sooner. A bus keeps the tempo of the slowest of its own links:
+//! time `k` times as fast gives the same iterates, sooner. A bus keeps the time scale of the slowest of its own links:
 //!
 //! ```text
 //! hop   = max(the link's floor, the age of its last iterate while that is recent, LEAST_FLOOR)
-//! tempo = the greatest power of two up to USUAL_HOP / hop, or 1
+//! time scale = the greatest power of two up to USUAL_HOP / hop, or 1
 //! ```
 //!
 //! Slow links farther off need not be known. What lies behind them is heard as a response and not as a value, so
-//! the fast buses converge against it in the meantime. The tempo is neither sent nor saved, and it moves no fixed point.
+//! the fast buses converge against it in the meantime. The time scale is neither sent nor saved, and it moves no fixed point.
 
 use crate::pace::{Hurry, LEAST_FLOOR};
 use feederwide_model::{Instant, Port};
@@ -19,13 +19,13 @@ use std::time::Duration;
 const USUAL_HOP: Duration = Duration::from_millis(50);
 
 /// A late iterate slows its link until the next comes, or for this many times its age. Otherwise a link that has
-/// fallen quiet would keep the tempo of its last bad moment.
+/// fallen quiet would keep the time scale of its last bad moment.
 const LAPSE_IN_AGES: u32 = 16;
 
 /// An iterate that has gone unacknowledged for this long makes its link's delay unknown.
 const OVERDUE: Duration = Duration::from_secs(1);
 
-/// A session that is still open after this long goes on at the usual tempo. That solves a few which swing for ever
+/// A session that is still open after this long goes on at the usual time scale. That solves a few which swing for ever
 /// at a fast one, and spares the processor in those that cannot be solved.
 const SPRINT: Duration = Duration::from_secs(10);
 
@@ -38,9 +38,9 @@ pub(crate) struct LinkState {
 
 /// Times one bus's links.
 #[derive(Clone, Debug)]
-pub(crate) struct Metronome {
+pub(crate) struct TimeScaler {
     arrivals: Vec<Arrival>,
-    posed_at: Instant,
+    forecast_at: Instant,
 }
 
 /// The last iterate that came over one link.
@@ -50,14 +50,14 @@ struct Arrival {
     at: Instant,
 }
 
-impl Metronome {
+impl TimeScaler {
     pub fn new(ports: usize, now: Instant) -> Self {
-        Self { arrivals: vec![Arrival::default(); ports], posed_at: now }
+        Self { arrivals: vec![Arrival::default(); ports], forecast_at: now }
     }
 
     /// Begins a session.
-    pub fn pose(&mut self, now: Instant) {
-        self.posed_at = now;
+    pub fn set_forecast(&mut self, now: Instant) {
+        self.forecast_at = now;
     }
 
     /// Notes that an iterate took `age` to arrive on `port`.
@@ -66,9 +66,9 @@ impl Metronome {
     }
 
     /// How many times as fast as the clock the solver's time is to pass, given each port's link.
-    pub fn tempo(&self, links: impl Iterator<Item = LinkState>, hurry: Hurry, now: Instant) -> u32 {
+    pub fn time_scale(&self, links: impl Iterator<Item = LinkState>, hurry: Hurry, now: Instant) -> u32 {
         // Between sessions iterates are sent at leisure, so no hop is short.
-        if matches!(hurry, Hurry::BetweenSessions) || now - self.posed_at > SPRINT {
+        if matches!(hurry, Hurry::BetweenSessions) || now - self.forecast_at > SPRINT {
             return 1;
         }
         let hops = self.arrivals.iter().zip(links).map(|(arrival, link)| arrival.hop(link, now));
@@ -98,36 +98,36 @@ mod tests {
         LinkState { floor: Some(Duration::from_millis(floor_ms)), unanswered_since: None }
     }
 
-    /// The tempo of a bus with one fast link and this one, whose iterates came at time 0.
-    fn tempo(other: LinkState, ages_ms: &[u64], now: Instant) -> u32 {
-        let mut metronome = Metronome::new(2, at(0));
-        ages_ms.iter().for_each(|&age| metronome.time(1, Duration::from_millis(age), at(0)));
-        metronome.tempo([link(0), other].into_iter(), Hurry::SessionOpen, now)
+    /// The time scale of a bus with one fast link and this one, whose iterates came at time 0.
+    fn time_scale(other: LinkState, ages_ms: &[u64], now: Instant) -> u32 {
+        let mut time_scaler = TimeScaler::new(2, at(0));
+        ages_ms.iter().for_each(|&age| time_scaler.time(1, Duration::from_millis(age), at(0)));
+        time_scaler.time_scale([link(0), other].into_iter(), Hurry::SessionOpen, now)
     }
 
     #[test]
-    fn a_bus_keeps_the_tempo_of_its_slowest_link() {
-        let tempos = [0, 3, 4, 12, 25, 26, 2000].map(|floor| tempo(link(floor), &[], at(0)));
-        assert_eq!(tempos, [16, 16, 8, 4, 2, 1, 1]);
+    fn a_bus_keeps_the_time_scale_of_its_slowest_link() {
+        let time_scales = [0, 3, 4, 12, 25, 26, 2000].map(|floor| time_scale(link(floor), &[], at(0)));
+        assert_eq!(time_scales, [16, 16, 8, 4, 2, 1, 1]);
     }
 
     #[test]
     fn a_late_iterate_slows_its_link_until_the_next_or_a_lapse() {
-        assert_eq!(tempo(link(0), &[400, 1], at(0)), 16);
-        assert_eq!([799, 800].map(|now| tempo(link(0), &[1, 50], at(now))), [1, 16]);
+        assert_eq!(time_scale(link(0), &[400, 1], at(0)), 16);
+        assert_eq!([799, 800].map(|now| time_scale(link(0), &[1, 50], at(now))), [1, 16]);
     }
 
     #[test]
     fn nobody_hurries_between_sessions() {
-        let tempo = |hurry| Metronome::new(1, at(0)).tempo([link(0)].into_iter(), hurry, at(0));
-        assert_eq!([Hurry::SessionOpen, Hurry::BetweenSessions].map(tempo), [16, 1]);
+        let time_scale = |hurry| TimeScaler::new(1, at(0)).time_scale([link(0)].into_iter(), hurry, at(0));
+        assert_eq!([Hurry::SessionOpen, Hurry::BetweenSessions].map(time_scale), [16, 1]);
     }
 
     #[test]
-    fn an_unmeasured_link_an_unanswered_one_and_a_long_session_keep_the_usual_tempo() {
+    fn an_unmeasured_link_an_unanswered_one_and_a_long_session_keep_the_usual_time_scale() {
         let unanswered = LinkState { unanswered_since: Some(at(0)), ..link(0) };
-        assert_eq!(tempo(LinkState { floor: None, ..link(0) }, &[], at(0)), 1);
-        assert_eq!([900, 1100].map(|now| tempo(unanswered, &[], at(now))), [16, 1]);
-        assert_eq!([9900, 10_100].map(|now| tempo(link(0), &[], at(now))), [16, 1]);
+        assert_eq!(time_scale(LinkState { floor: None, ..link(0) }, &[], at(0)), 1);
+        assert_eq!([900, 1100].map(|now| time_scale(unanswered, &[], at(now))), [16, 1]);
+        assert_eq!([9900, 10_100].map(|now| time_scale(link(0), &[], at(now))), [16, 1]);
     }
 }
