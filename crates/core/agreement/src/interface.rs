@@ -1,6 +1,6 @@
 //! What passes between the protocol and the controller that drives it.
 
-use crate::{Commit, Failure, Pace, Reason, Record, VoteId};
+use crate::{Commit, Failure, Reason, Record, VoteId, VoteRate};
 use feederwide_model::{BusId, Port, Session};
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
@@ -30,7 +30,7 @@ pub struct Boot<P: Payload> {
     /// A fresh random number, which keeps this incarnation's votes apart from those of former incarnations.
     pub entropy: u32,
     /// How often to vote.
-    pub pace: Pace,
+    pub rate: VoteRate,
 }
 
 /// What became of a forecast.

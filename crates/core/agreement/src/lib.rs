@@ -4,7 +4,7 @@
 //! what a vote says and what makes it sound are left to a [`Payload`]. `docs/protocol.md` tells the whole story;
 //! in short:
 //!
-//! 1. After a boot, neighbours exchange heights to find the tree's centre (`survey`), and tell a restarted bus
+//! 1. After a boot, neighbours exchange heights to find the tree's centre (`topology`), and tell a restarted bus
 //!    what it may have forgotten (`recovery`).
 //! 2. Votes start at the leaves and flow *inward*, to the centre. Each freezes a bus's setpoints together with
 //!    the latest vote of every *outer* neighbour (`votes`).
@@ -27,19 +27,19 @@ mod outcomes;
 mod peer;
 mod recovery;
 mod store;
-mod survey;
 mod switch;
 mod timing;
+mod topology;
 mod votes;
 
 pub use interface::{
     Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
 };
 pub use machine::Agreement;
-pub use message::{Ballot, Message};
+pub use message::{Message, OfferedVote};
 pub use outcomes::{Commit, Failure, Outcomes, Reason};
 pub use recovery::RecoveryReply;
-pub use store::{Ledger, Record, SLOTS};
-pub use survey::Side;
+pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, Timing};
-pub use votes::{Pace, Vote, VoteId, VoteRef};
+pub use topology::Subtree;
+pub use votes::{Vote, VoteId, VoteRate, VoteRef};

@@ -1,18 +1,18 @@
 //! All that one bus has to say to a neighbour.
 
-use crate::{Outcomes, Reason, RecoveryReply, Side, VoteRef};
+use crate::{Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
 use feederwide_model::Session;
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
 ///
-/// Only the ballot is large, and only inward messages of an open session have one. A commit is therefore small.
+/// Only the offered vote is large, and only inward messages of an open session have one. A commit is therefore small.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Message<S, O> {
     /// Whether the sender has caught up since its boot. If not, it is asking for a recovery reply.
     pub caught_up: bool,
     /// The shape of the sender's side of the link, once its other neighbours have answered.
-    pub side: Option<Side>,
+    pub subtree: Option<Subtree>,
     /// What the sender's side can tell a receiver that is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// The newest session the sender has heard of.
@@ -26,14 +26,14 @@ pub struct Message<S, O> {
     /// The sender's devices follow no session older than this, and never will again.
     pub released: Session,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
-    pub trouble: Option<Reason<O>>,
+    pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
-    pub ballot: Option<Ballot<S>>,
+    pub offered_vote: Option<OfferedVote<S>>,
 }
 
 /// A durable vote, as the next bus inward sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ballot<S> {
+pub struct OfferedVote<S> {
     /// The vote.
     pub vote: VoteRef,
     /// What it says about the sender and all behind it.
@@ -44,15 +44,15 @@ impl<S, O> Default for Message<S, O> {
     fn default() -> Self {
         Self {
             caught_up: false,
-            side: None,
+            subtree: None,
             recovery_reply: None,
             session: Session(0),
             dated: false,
             outcomes: Outcomes::default(),
             chosen: None,
             released: Session(0),
-            trouble: None,
-            ballot: None,
+            blocker: None,
+            offered_vote: None,
         }
     }
 }

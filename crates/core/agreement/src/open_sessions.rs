@@ -24,7 +24,7 @@ struct Entry<O> {
     voted: bool,
     overdue: bool,
     /// What was known to be wrong at the deadline, which may have mended by the time the failure is known.
-    trouble: Option<Reason<O>>,
+    blocker: Option<Reason<O>>,
     failed: Option<Reason<O>>,
     /// Whether the centre has closed it without a commit.
     passed_over: bool,
@@ -39,15 +39,15 @@ impl<O: Copy> Entry<O> {
             is_fresh: false,
             voted: false,
             overdue: false,
-            trouble: None,
+            blocker: None,
             failed: None,
             passed_over: false,
         }
     }
 
     /// Whether the session is newer than the last restart of the whole tree.
-    fn is_seen(&self, watermark: Watermark) -> bool {
-        self.is_fresh || watermark.sees(self.session)
+    fn is_covered(&self, watermark: Watermark) -> bool {
+        self.is_fresh || watermark.covers(self.session)
     }
 
     /// Why the session can never be committed, if that is so once its deadline has passed.
@@ -55,11 +55,11 @@ impl<O: Copy> Entry<O> {
         let never_voted = !self.voted && watermark.is_below(self.session);
         let inferred = match (self.passed_over, never_voted) {
             (true, _) => Some(Reason::Superseded),
-            (_, true) => Some(self.trouble.unwrap_or(Reason::OutOfTime)),
+            (_, true) => Some(self.blocker.unwrap_or(Reason::OutOfTime)),
             _ => None,
         };
-        let reason = self.failed.or(inferred.filter(|_| self.is_seen(watermark)))?;
-        Some(reason.in_hindsight(self.trouble))
+        let reason = self.failed.or(inferred.filter(|_| self.is_covered(watermark)))?;
+        Some(reason.in_hindsight(self.blocker))
     }
 }
 
@@ -125,12 +125,12 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().any(|entry| entry.session == session && entry.overdue)
     }
 
-    /// Reports what is due, for a bus that has caught up to `watermark` and knows of this `trouble`.
+    /// Reports what is due, for a bus that has caught up to `watermark` and knows of this `blocker`.
     pub fn report<V>(
         &mut self,
         now: Instant,
         (watermark, committed): (Watermark, Session),
-        trouble: Option<Reason<O>>,
+        blocker: Option<Reason<O>>,
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
@@ -144,14 +144,14 @@ impl<O: Copy + Ord> OpenSessions<O> {
             }
             let was_overdue = std::mem::replace(&mut entry.overdue, true);
             if !was_overdue {
-                entry.trouble = trouble;
+                entry.blocker = blocker;
             }
             if let Some(reason) = entry.failure(watermark) {
                 events.push(Event::Failed(Failure { session, reason }));
                 return false;
             }
             if !was_overdue && entry.voted {
-                events.push(Event::InDoubt { session, reason: trouble });
+                events.push(Event::InDoubt { session, reason: blocker });
             }
             session >= committed
         });

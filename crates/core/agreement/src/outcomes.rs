@@ -54,8 +54,8 @@ impl<O: Copy> Reason<O> {
     }
 
     /// Silence takes a while to notice, and by then the centre may have blamed one of its symptoms.
-    pub(crate) fn in_hindsight(self, trouble: Option<Self>) -> Self {
-        trouble.filter(|trouble| trouble.is_silence() && !self.is_silence()).unwrap_or(self)
+    pub(crate) fn in_hindsight(self, blocker: Option<Self>) -> Self {
+        blocker.filter(|blocker| blocker.is_silence() && !self.is_silence()).unwrap_or(self)
     }
 }
 
@@ -69,7 +69,7 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
                 f.write_str("the controllers that could have committed it have restarted since it began")
             }
             Self::Superseded => f.write_str("a newer session began first"),
-            Self::OutOfTime => f.write_str("the votes did not reach the centre in time"),
+            Self::OutOfTime => f.write_str("the votes did not path_delay the centre in time"),
         }
     }
 }

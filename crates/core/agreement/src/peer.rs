@@ -1,7 +1,7 @@
 //! What a bus remembers of one neighbour.
 
-use crate::timing::{Reach, Start};
-use crate::{Ballot, Link, Message, Reason, RecoveryReply, Side};
+use crate::timing::{PathDelay, Start};
+use crate::{Link, Message, OfferedVote, Reason, RecoveryReply, Subtree};
 use feederwide_model::{BusId, Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
@@ -13,20 +13,20 @@ pub(crate) struct Peer<S, O> {
     pub caught_up: bool,
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: Session,
-    pub side: Option<Side>,
+    pub subtree: Option<Subtree>,
     /// Its answer, kept only while this bus is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// The newest session it has spoken of.
     pub session: Session,
-    /// The newest session in which it has sent a ballot.
+    /// The newest session in which it has sent an offered vote.
     pub voted: Session,
     pub released: Session,
-    pub trouble: Option<Reason<O>>,
+    pub blocker: Option<Reason<O>>,
     /// Its vote in this bus's current session.
-    pub ballot: Option<Ballot<S>>,
+    pub offered_vote: Option<OfferedVote<S>>,
     /// When this bus's current session began, by its account.
     pub start: Option<Start>,
-    pub reach: Reach,
+    pub path_delay: PathDelay,
     /// What this bus is telling it.
     pub told: Message<S, O>,
 }
@@ -38,15 +38,15 @@ impl<S, O: Copy> Peer<S, O> {
             link: Link::default(),
             caught_up: false,
             restarted_in: Session(0),
-            side: None,
+            subtree: None,
             recovery_reply: None,
             session: Session(0),
             voted: Session(0),
             released: Session(0),
-            trouble: None,
-            ballot: None,
+            blocker: None,
+            offered_vote: None,
             start: None,
-            reach: Reach::default(),
+            path_delay: PathDelay::default(),
             told: Message::default(),
         }
     }
@@ -59,10 +59,10 @@ impl<S, O: Copy> Peer<S, O> {
         }
     }
 
-    /// A witness's answer stays true when the witness restarts, and its next incarnation may know less.
+    /// A survivor's answer stays true when the survivor restarts, and its next incarnation may know less.
     pub fn hear_recovery_reply(&mut self, newer: Option<RecoveryReply>) {
         let answers = [self.recovery_reply, newer].into_iter().flatten();
-        self.recovery_reply = answers.max_by_key(|answer| answer.blind.is_some());
+        self.recovery_reply = answers.max_by_key(|answer| answer.unknown_up_to.is_some());
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.
@@ -71,18 +71,18 @@ impl<S, O: Copy> Peer<S, O> {
     }
 
     /// What is known to be wrong at or beyond this neighbour.
-    pub fn known_trouble(&self) -> Option<Reason<O>> {
-        if self.link.silent { Some(Reason::Silent(self.bus)) } else { self.trouble }
+    pub fn known_blocker(&self) -> Option<Reason<O>> {
+        if self.link.silent { Some(Reason::Silent(self.bus)) } else { self.blocker }
     }
 
     /// A bus at or beyond this neighbour that has fallen silent.
     pub fn silence(&self) -> Option<Reason<O>> {
-        self.known_trouble().filter(Reason::is_silence)
+        self.known_blocker().filter(Reason::is_silence)
     }
 
     pub fn begin_session(&mut self) {
-        self.ballot = None;
+        self.offered_vote = None;
         self.start = None;
-        self.trouble = self.trouble.filter(Reason::is_silence);
+        self.blocker = self.blocker.filter(Reason::is_silence);
     }
 }

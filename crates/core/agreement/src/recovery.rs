@@ -2,14 +2,14 @@
 //!
 //! An old disk looks just like a current one, so no disk is believed about what did *not* happen. A restarted
 //! bus asks each neighbour instead, and one that has restarted too answers only once its other sides have. The
-//! answers therefore come from *witnesses*: the nearest buses that stayed up.
+//! answers therefore come from *survivors*: the nearest buses that stayed up.
 //!
-//! A commit needs a vote of every bus. One witness that has not voted in a session thus proves that the session
+//! A commit needs a vote of every bus. One survivor that has not voted in a session thus proves that the session
 //! has no commit, and that no vote from the restarted bus's former incarnations can still become part of one. The newest
 //! session for which there is no such proof is the bus's *watermark*. Above it, the bus has forgotten nothing.
 //!
-//! If the whole tree has restarted there is no witness, and any session so far may have been committed. A bus is
-//! then *blind* to all sessions before the first whose age it knows, for only that is sure to be new. It neither
+//! If the whole tree has restarted there is no survivor, and any session so far may have been committed. A bus is
+//! then ignorant of all sessions before the first whose age it knows, for only that is sure to be new. It neither
 //! applies nor reports anything that a commit among them would make wrong, whatever the centre says.
 
 use crate::Outcomes;
@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 pub struct RecoveryReply {
     /// The newest session in which this side has voted, or has had a vote from the asking bus.
     pub voted: Session,
-    /// The newest session that the witness is blind to. With no witness, `voted` is only what the disks say.
-    pub blind: Option<Session>,
+    /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
+    pub unknown_up_to: Option<Session>,
     /// The sender's own watermark, if it has caught up.
     pub watermark: Option<Session>,
 }
@@ -30,11 +30,12 @@ pub struct RecoveryReply {
 impl RecoveryReply {
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
     pub(crate) fn relayed(saved_vote: Session, other: impl Iterator<Item = Self> + Clone) -> Self {
-        let witnessed = other.clone().filter(|side| side.blind.is_some()).min_by_key(|side| side.voted);
-        let on_disks = other.map(|side| side.voted).fold(saved_vote, Session::max);
+        let from_survivor =
+            other.clone().filter(|reply| reply.unknown_up_to.is_some()).min_by_key(|reply| reply.voted);
+        let on_disks = other.map(|reply| reply.voted).fold(saved_vote, Session::max);
         Self {
             watermark: None,
-            ..witnessed.unwrap_or(Self { voted: on_disks, blind: None, watermark: None })
+            ..from_survivor.unwrap_or(Self { voted: on_disks, unknown_up_to: None, watermark: None })
         }
     }
 }
@@ -46,25 +47,27 @@ pub(crate) struct Watermark {
     voted: Session,
     forgettable: Session,
     /// The newest session that the answers cannot speak for; `None` for all.
-    blind: Option<Session>,
+    unknown_up_to: Option<Session>,
 }
 
 impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: Session, sides: &[RecoveryReply]) -> Self {
-        let RecoveryReply { voted, blind, .. } = RecoveryReply::relayed(saved_vote, sides.iter().copied());
-        let unrecalled = sides.iter().map(|side| side.watermark.unwrap_or(voted)).max().unwrap_or_default();
-        Self { voted, forgettable: unrecalled.min(voted), blind }
+    pub fn new(saved_vote: Session, replies: &[RecoveryReply]) -> Self {
+        let RecoveryReply { voted, unknown_up_to, .. } =
+            RecoveryReply::relayed(saved_vote, replies.iter().copied());
+        let unrecalled =
+            replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
+        Self { voted, forgettable: unrecalled.min(voted), unknown_up_to }
     }
 
     /// Notes that the age of `session` is known, so that it began after some bus's boot.
     pub fn anchor(&mut self, session: Session) {
-        self.blind.get_or_insert(Session(session.0.saturating_sub(1)));
+        self.unknown_up_to.get_or_insert(Session(session.0.saturating_sub(1)));
     }
 
     /// Whether `session` is newer than the last restart of the whole tree.
-    pub fn sees(self, session: Session) -> bool {
-        self.blind.is_some_and(|blind| session > blind)
+    pub fn covers(self, session: Session) -> bool {
+        self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
     }
 
     /// Whether the answers rule out that a former incarnation's vote counts in `session`.
@@ -74,7 +77,7 @@ impl Watermark {
 
     /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
     pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
-        self.blind.is_some_and(|blind| blind <= outcomes.committed())
+        self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= outcomes.committed())
             && outcomes.commit_is_newest_up_to(self.forgettable)
     }
 
@@ -88,6 +91,10 @@ impl Watermark {
 
     /// The answer to a neighbour, from a bus whose own newest vote, or that neighbour's, was in `voted`.
     pub fn reply(self, voted: Session) -> RecoveryReply {
-        RecoveryReply { voted: self.voted.max(voted), blind: self.blind, watermark: Some(self.voted) }
+        RecoveryReply {
+            voted: self.voted.max(voted),
+            unknown_up_to: self.unknown_up_to,
+            watermark: Some(self.voted),
+        }
     }
 }

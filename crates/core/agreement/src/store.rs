@@ -1,17 +1,17 @@
-//! What a bus keeps on its disk: one ledger, and the votes of one session.
+//! What a bus keeps on its disk: one commit record, and the votes of one session.
 
 use crate::{Commit, Failure, Vote};
 use feederwide_model::Session;
 use serde::{Deserialize, Serialize};
 
-/// The number of disk slots used. The ledger is in slot 0, and each session's votes fill the rest from 1 up.
+/// The number of disk slots used. The commit record is in slot 0, and each session's votes fill the rest from 1 up.
 pub const SLOTS: u16 = 256;
 
 /// The contents of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Record<S, V, O> {
     /// The outcomes that this bus has acted on.
-    Ledger(Ledger<S, V, O>),
+    Commit(CommitRecord<S, V, O>),
     /// A vote, saved before anyone is told of it.
     Vote(Vote<S, V>),
 }
@@ -19,7 +19,7 @@ pub enum Record<S, V, O> {
 impl<S, V, O> Record<S, V, O> {
     pub(crate) fn slot(&self) -> u16 {
         match self {
-            Self::Ledger(_) => 0,
+            Self::Commit(_) => 0,
             Self::Vote(vote) => vote.slot,
         }
     }
@@ -27,7 +27,7 @@ impl<S, V, O> Record<S, V, O> {
 
 /// The outcomes that a bus has acted on. All of it stays true, however old the disk is that it is read from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Ledger<S, V, O> {
+pub struct CommitRecord<S, V, O> {
     /// The newest commit.
     pub commit: Option<Commit>,
     /// This bus's vote in that commit, if it knows which and still has it.
@@ -38,7 +38,7 @@ pub struct Ledger<S, V, O> {
     pub failure: Option<Failure<O>>,
 }
 
-impl<S, V, O> Default for Ledger<S, V, O> {
+impl<S, V, O> Default for CommitRecord<S, V, O> {
     fn default() -> Self {
         Self { commit: None, chosen: None, applied: Session(0), failure: None }
     }

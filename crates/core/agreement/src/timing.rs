@@ -3,11 +3,11 @@
 //! Clocks are never compared. A message says how long ago the session began, and the receiver counts back from
 //! when the link layer thinks it was sent.
 //!
-//! The *reach* of a bus is the time from its learning of a commit until every bus beyond it has applied. Links
+//! The *path delay* of a bus is the time from its learning of a commit until every bus beyond it has applied. Links
 //! are taken to be independent, so means and variances add along a path. The centre commits only while
 //!
 //! ```text
-//! age + max(mean reach + DEVIATIONS * deviation of reach + ALLOWANCE, LEAST_LEAD) <= DEADLINE
+//! age + max(mean path delay + DEVIATIONS * deviation of path delay + ALLOWANCE, LEAST_LEAD) <= DEADLINE
 //! ```
 //!
 //! `journal/commit.md` has the measurements behind the constants.
@@ -41,8 +41,8 @@ pub struct Link {
 pub struct Timing {
     /// The time since the first forecast of the message's session that the sender knows of.
     pub(crate) age_ms: Option<u32>,
-    /// Inward: the sender's reach.
-    pub(crate) reach: Reach,
+    /// Inward: the sender's path delay.
+    pub(crate) path_delay: PathDelay,
 }
 
 impl Timing {
@@ -55,19 +55,19 @@ impl Timing {
 
 /// The mean and variance of the time that news takes along a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Reach {
+pub(crate) struct PathDelay {
     mean_us: u32,
     variance_ms2: u32,
 }
 
-impl Reach {
-    /// The reach over `link` to a neighbour whose own reach is `beyond`. Its release must also come back.
+impl PathDelay {
+    /// The path delay over `link` to a neighbour whose own path delay is `beyond`. Its release must also come back.
     pub fn over(link: &Link, beyond: Self) -> Self {
         let crossing = Self {
             mean_us: saturate(link.mean.as_micros()),
             variance_ms2: saturate(link.deviation.as_micros().saturating_pow(2).div_ceil(1_000_000)),
         };
-        let rest = std::cmp::max_by_key(crossing, beyond, |reach| reach.bound());
+        let rest = std::cmp::max_by_key(crossing, beyond, |path_delay| path_delay.bound());
         Self {
             mean_us: crossing.mean_us.saturating_add(rest.mean_us),
             variance_ms2: crossing.variance_ms2.saturating_add(rest.variance_ms2),

@@ -5,7 +5,7 @@
 //! for an interval that grows with the session's age.
 
 use crate::timing::Start;
-use crate::{Ballot, SLOTS};
+use crate::{OfferedVote, SLOTS};
 use feederwide_model::{BusId, Instant, Session};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -59,7 +59,7 @@ impl<S, V> Vote<S, V> {
 
 /// How often a bus votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Pace {
+pub struct VoteRate {
     /// The interval between votes in a young session, and between attempts that come to nothing.
     pub shortest: Duration,
     /// The interval between votes in an old session.
@@ -70,7 +70,7 @@ pub struct Pace {
     pub refill: Duration,
 }
 
-impl Default for Pace {
+impl Default for VoteRate {
     fn default() -> Self {
         Self {
             shortest: Duration::from_millis(20),
@@ -81,7 +81,7 @@ impl Default for Pace {
     }
 }
 
-impl Pace {
+impl VoteRate {
     /// Waiting an eighth of the time already spent costs a session at most that share.
     fn interval(&self, age: Duration) -> Duration {
         (age / 8).clamp(self.shortest, self.longest)
@@ -90,7 +90,7 @@ impl Pace {
 
 /// How much has changed since a bus last tried to vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum News {
+pub(crate) enum Change {
     None,
     /// The bus's own setpoints.
     Own,
@@ -108,19 +108,26 @@ pub(crate) struct Votes<S, V> {
     /// Whether the last of them is on offer to the next bus inward.
     standing: bool,
     next_id: VoteId,
-    news: News,
+    change: Change,
     /// When the bus last tried to vote in this session, and whether it did.
     attempt: Option<(Instant, bool)>,
-    pace: Pace,
+    rate: VoteRate,
 }
 
 impl<S: Clone, V> Votes<S, V> {
     /// Keeps the newest session among the `saved` votes. Older ones linger in slots that it has not reused.
-    pub fn restore(mut saved: Vec<Vote<S, V>>, entropy: u32, pace: Pace) -> Self {
+    pub fn restore(mut saved: Vec<Vote<S, V>>, entropy: u32, rate: VoteRate) -> Self {
         let newest = saved.iter().map(|vote| vote.session).max();
         saved.retain(|vote| Some(vote.session) == newest);
         saved.sort_by_key(|vote| vote.slot);
-        Self { cast: saved, standing: true, next_id: VoteId(entropy), news: News::Own, attempt: None, pace }
+        Self {
+            cast: saved,
+            standing: true,
+            next_id: VoteId(entropy),
+            change: Change::Own,
+            attempt: None,
+            rate,
+        }
     }
 
     /// The newest session voted in, or 0.
@@ -141,10 +148,10 @@ impl<S: Clone, V> Votes<S, V> {
     }
 
     /// The vote on offer in `session`, from a bus with this `tallest` outer neighbour.
-    pub fn ballot(&self, session: Session, tallest: Option<BusId>) -> Option<Ballot<S>> {
+    pub fn offered_vote(&self, session: Session, tallest: Option<BusId>) -> Option<OfferedVote<S>> {
         let vote = self.latest().filter(|vote| self.standing && vote.session == session)?;
         let onward = tallest.and_then(|bus| vote.vote_of(bus)).map(|cited| cited.id);
-        Some(Ballot { vote: VoteRef { id: vote.id, onward }, summary: vote.summary.clone()? })
+        Some(OfferedVote { vote: VoteRef { id: vote.id, onward }, summary: vote.summary.clone()? })
     }
 
     /// Takes the latest vote off offer. It is kept, since it may have been committed already.
@@ -153,37 +160,37 @@ impl<S: Clone, V> Votes<S, V> {
     }
 
     pub fn begin_session(&mut self) {
-        (self.news, self.attempt) = (News::Own, None);
+        (self.change, self.attempt) = (Change::Own, None);
     }
 
     /// Returns whether this is more than was known.
-    pub fn note(&mut self, news: News) -> bool {
-        let more = news > self.news;
-        self.news = self.news.max(news);
+    pub fn note(&mut self, change: Change) -> bool {
+        let more = change > self.change;
+        self.change = self.change.max(change);
         more
     }
 
     /// When to try next in `session`, unless nothing has changed or the slots are used up.
     pub fn due(&self, session: Session, start: Start, is_leaf: bool) -> Option<Instant> {
         let slot = self.next_slot(session);
-        if self.news == News::None || slot >= SLOTS {
+        if self.change == Change::None || slot >= SLOTS {
             return None;
         }
-        let affordable = start.after(self.pace.refill * slot.saturating_sub(self.pace.burst).into());
+        let affordable = start.after(self.rate.refill * slot.saturating_sub(self.rate.burst).into());
         let Some((tried, voted)) = self.attempt else { return Some(affordable) };
-        let wait = match (self.news, voted && self.standing) {
-            (News::Tallest, _) | (News::Lateral, false) => Duration::ZERO,
-            (_, false) => self.pace.shortest,
-            (_, true) if is_leaf => self.pace.interval(start.age(tried)),
+        let wait = match (self.change, voted && self.standing) {
+            (Change::Tallest, _) | (Change::Lateral, false) => Duration::ZERO,
+            (_, false) => self.rate.shortest,
+            (_, true) if is_leaf => self.rate.interval(start.age(tried)),
             // Longer than a leaf's, so that votes passing through are not doubled by votes just ahead of them.
-            (_, true) => self.pace.interval(start.age(tried)) * 3 / 2,
+            (_, true) => self.rate.interval(start.age(tried)) * 3 / 2,
         };
         Some(affordable.max(tried + wait))
     }
 
     /// Notes an attempt that came to nothing.
     pub fn abstain(&mut self, now: Instant) {
-        (self.news, self.attempt) = (News::None, Some((now, false)));
+        (self.change, self.attempt) = (Change::None, Some((now, false)));
     }
 
     /// Draws up a vote, which counts once it has been saved and [added](Self::add).
@@ -196,7 +203,7 @@ impl<S: Clone, V> Votes<S, V> {
     ) -> Vote<S, V> {
         let id = self.next_id;
         self.next_id = VoteId(id.0.wrapping_add(1));
-        (self.news, self.attempt) = (News::None, Some((now, true)));
+        (self.change, self.attempt) = (Change::None, Some((now, true)));
         used.sort_unstable();
         Vote { session, id, slot: self.next_slot(session), used, setpoints, summary }
     }

@@ -113,10 +113,12 @@ impl Controller {
                 self.voting.on_new_incarnation(port);
                 true
             }
-            Some(Received::News(news)) if news.lane == ITERATE_LANE => IterateMessage::decode(news.bytes)
-                .map(|iterate_message| self.iteration.hear(port, iterate_message, news.age, now))
-                .is_some(),
-            Some(Received::News(news)) => self.voting.hear(port, link, news, now),
+            Some(Received::Update(update)) if update.lane == ITERATE_LANE => {
+                IterateMessage::decode(update.bytes)
+                    .map(|iterate_message| self.iteration.hear(port, iterate_message, update.age, now))
+                    .is_some()
+            }
+            Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
         };
         if !is_readable {
             link.count_malformed();
@@ -172,7 +174,7 @@ impl Controller {
     }
 
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
-        let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.hurry(), now);
+        let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
             self.voting.agreement.on_setpoints_changed();

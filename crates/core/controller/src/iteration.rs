@@ -14,7 +14,7 @@
 //! for neighbours that are restarting too, since it still has their last values.
 
 use crate::iterate_message::IterateMessage;
-use crate::pace::{Hurry, Pace};
+use crate::pace::{Pace, Urgency};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
@@ -47,7 +47,7 @@ pub(crate) struct Iteration {
     forecast: Option<Forecast>,
     /// The session of the checkpoint that this incarnation began from.
     resumed: Option<Session>,
-    sides: Vec<Side>,
+    peers: Vec<IteratePeer>,
     time_scaler: TimeScaler,
     /// Of the last step for this forecast.
     time_scale: u32,
@@ -59,7 +59,7 @@ pub(crate) struct Iteration {
 }
 
 #[derive(Clone, Debug)]
-struct Side {
+struct IteratePeer {
     /// The most that the neighbour has told this incarnation: a later `Unknown` takes nothing back.
     heard: Option<IterateMessage>,
     said: IterateMessage,
@@ -78,13 +78,14 @@ impl Iteration {
         links: &mut [Link],
         now: Instant,
     ) -> Self {
-        let side = Side { heard: None, said: IterateMessage::Unknown, said_at: now, free_at: now, due: None };
+        let peer =
+            IteratePeer { heard: None, said: IterateMessage::Unknown, said_at: now, free_at: now, due: None };
         let mut iteration = Self {
             solver: Solver::new(method, site),
             method,
             forecast: None,
             resumed: None,
-            sides: vec![side; links.len()],
+            peers: vec![peer; links.len()],
             time_scaler: TimeScaler::new(links.len(), now),
             time_scale: 1,
             needs_step: true,
@@ -98,8 +99,8 @@ impl Iteration {
             }
             iteration.set_forecast(saved.forecast.into_owned(), now);
         }
-        for (side, link) in iteration.sides.iter_mut().zip(links) {
-            side.say(IterateMessage::Unknown, link, Duration::ZERO, now);
+        for (peer, link) in iteration.peers.iter_mut().zip(links) {
+            peer.say(IterateMessage::Unknown, link, Duration::ZERO, now);
         }
         iteration
     }
@@ -112,10 +113,10 @@ impl Iteration {
     pub fn set_forecast(&mut self, forecast: Forecast, now: Instant) {
         self.solver.set_forecast(&forecast, now);
         self.time_scaler.set_forecast(now);
-        for (port, side) in self.sides.iter_mut().enumerate() {
-            (side.free_at, side.due) = (now, None);
+        for (port, peer) in self.peers.iter_mut().enumerate() {
+            (peer.free_at, peer.due) = (now, None);
             // Posing can go back to an earlier iterate, which must not lose a message that came ahead.
-            match side.heard {
+            match peer.heard {
                 Some(IterateMessage::Iterate(theirs, message)) if theirs >= forecast.session => {
                     self.solver.hear(port, message)
                 }
@@ -129,7 +130,7 @@ impl Iteration {
     /// Takes a word that was said `age` ago.
     pub fn hear(&mut self, port: Port, iterate_message: IterateMessage, age: Duration, now: Instant) {
         let session = self.session();
-        let heard = &mut self.sides[port].heard;
+        let heard = &mut self.peers[port].heard;
         match (iterate_message, *heard) {
             (IterateMessage::Iterate(theirs, message), _) if theirs >= session => {
                 self.solver.hear(port, message);
@@ -150,88 +151,88 @@ impl Iteration {
         &mut self,
         site: &Site,
         links: &mut [Link],
-        hurry: Hurry,
+        urgency: Urgency,
         now: Instant,
     ) -> (bool, Option<Instant>) {
         let mut stepped = false;
         if self.step_due().is_some_and(|due| due <= now) && !is_too_far_ahead(links, now) {
-            stepped = self.step(site, links, hurry, now);
+            stepped = self.step(site, links, urgency, now);
         }
         let session = self.session();
-        for (port, (side, link)) in self.sides.iter_mut().zip(links).enumerate() {
-            if let Some((_, news)) = side.due.take_if(|(due, _)| *due <= now)
+        for (port, (peer, link)) in self.peers.iter_mut().zip(links).enumerate() {
+            if let Some((_, news)) = peer.due.take_if(|(due, _)| *due <= now)
                 && let Some(message) = self.solver.message(port)
             {
                 let pace = Pace::of(link);
-                side.say(
+                peer.say(
                     IterateMessage::Iterate(session, message),
                     link,
-                    pace.iterate_latency_budget(news, hurry),
+                    pace.iterate_latency_budget(news, urgency),
                     now,
                 );
-                side.free_at = now + pace.iterate_interval(f64::INFINITY, hurry);
+                peer.free_at = now + pace.iterate_interval(f64::INFINITY, urgency);
             }
         }
         // A step that is overdue is waiting for a neighbour, whose datagram will prompt another look.
         let step_due = self.step_due().filter(|due| *due > now);
-        (stepped, self.sides.iter().filter_map(|side| Some(side.due?.0)).chain(step_due).min())
+        (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(step_due).min())
     }
 
     /// There is no use in a step until some port can take its result.
     fn step_due(&self) -> Option<Instant> {
         let wanted = if self.needs_step { Instant::default() } else { self.solver.next_step()? };
-        let port_free = self.sides.iter().map(|side| side.free_at).min().unwrap_or_default();
-        let rested = self.stepped_at.map(|at| at + STEP_SPACING_PER_PORT * self.sides.len().max(1) as u32);
+        let port_free = self.peers.iter().map(|peer| peer.free_at).min().unwrap_or_default();
+        let rested = self.stepped_at.map(|at| at + STEP_SPACING_PER_PORT * self.peers.len().max(1) as u32);
         Some(wanted.max(port_free).max(rested.unwrap_or_default()))
     }
 
-    fn step(&mut self, site: &Site, links: &mut [Link], hurry: Hurry, now: Instant) -> bool {
+    fn step(&mut self, site: &Site, links: &mut [Link], urgency: Urgency, now: Instant) -> bool {
         self.needs_step = false;
-        let awaited = self.sides.iter().filter(|side| self.awaits(side)).count();
-        if awaited > 1 || self.sides.iter().any(|side| side.heard.is_none()) {
+        let awaited = self.peers.iter().filter(|peer| self.awaits(peer)).count();
+        if awaited > 1 || self.peers.iter().any(|peer| peer.heard.is_none()) {
             return false;
         }
         if self.forecast.is_none() {
             self.pass_on_cold(links, now);
             return false;
         }
-        self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), hurry, now);
+        self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
         self.solver.step_at_time_scale(site, self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));
         for (port, link) in links.iter().enumerate() {
-            if awaited == 0 || self.awaits(&self.sides[port]) {
-                self.sides[port].due = self.schedule(port, link, hurry, now);
+            if awaited == 0 || self.awaits(&self.peers[port]) {
+                self.peers[port].due = self.schedule(port, link, urgency, now);
             }
         }
         true
     }
 
-    /// Whether this bus has nothing to go on for what lies beyond `side`.
-    fn awaits(&self, side: &Side) -> bool {
+    /// Whether this bus has nothing to go on for what lies beyond `peer`.
+    fn awaits(&self, peer: &IteratePeer) -> bool {
         let has_recent_values =
             self.resumed.is_some_and(|saved| self.session().0.saturating_sub(saved.0) <= 1);
-        side.heard.is_none_or(|heard| heard == IterateMessage::Unknown && !has_recent_values)
+        peer.heard.is_none_or(|heard| heard == IterateMessage::Unknown && !has_recent_values)
     }
 
     fn pass_on_cold(&mut self, links: &mut [Link], now: Instant) {
-        let is_warm = |side: &Side| side.heard != Some(IterateMessage::Cold);
-        let warm = self.sides.iter().filter(|side| is_warm(side)).count();
-        for (side, link) in self.sides.iter_mut().zip(links) {
-            if side.said == IterateMessage::Unknown && warm == usize::from(is_warm(side)) {
-                side.say(IterateMessage::Cold, link, Duration::ZERO, now);
+        let is_warm = |peer: &IteratePeer| peer.heard != Some(IterateMessage::Cold);
+        let warm = self.peers.iter().filter(|peer| is_warm(peer)).count();
+        for (peer, link) in self.peers.iter_mut().zip(links) {
+            if peer.said == IterateMessage::Unknown && warm == usize::from(is_warm(peer)) {
+                peer.say(IterateMessage::Cold, link, Duration::ZERO, now);
             }
         }
     }
 
-    fn schedule(&self, port: Port, link: &Link, hurry: Hurry, now: Instant) -> Option<(Instant, f64)> {
-        let (side, session) = (&self.sides[port], self.session());
-        if side.heard.and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session) {
+    fn schedule(&self, port: Port, link: &Link, urgency: Urgency, now: Instant) -> Option<(Instant, f64)> {
+        let (peer, session) = (&self.peers[port], self.session());
+        if peer.heard.and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session) {
             return None;
         }
-        match side.said {
+        match peer.said {
             IterateMessage::Iterate(tag, said) if tag == session => {
                 let news = self.solver.news(port, &said);
-                (news >= 1.0).then(|| (side.said_at + Pace::of(link).iterate_interval(news, hurry), news))
+                (news >= 1.0).then(|| (peer.said_at + Pace::of(link).iterate_interval(news, urgency), news))
             }
             _ => Some((now, f64::INFINITY)),
         }
@@ -239,7 +240,7 @@ impl Iteration {
 
     /// Whether every neighbour has given this incarnation a real answer.
     pub fn has_caught_up(&self) -> bool {
-        !self.sides.iter().any(|side| self.awaits(side))
+        !self.peers.iter().any(|peer| self.awaits(peer))
     }
 
     /// The forecast, once the solver's setpoints answer it and rest on every neighbour's word.
@@ -264,15 +265,15 @@ impl Iteration {
     }
 
     pub fn heard(&self, port: Port) -> Option<(Session, Message)> {
-        self.sides[port].heard?.iterate()
+        self.peers[port].heard?.iterate()
     }
 
     pub fn said(&self, port: Port) -> Option<(Session, Message)> {
-        self.sides[port].said.iterate()
+        self.peers[port].said.iterate()
     }
 }
 
-impl Side {
+impl IteratePeer {
     fn say(
         &mut self,
         iterate_message: IterateMessage,
@@ -288,7 +289,7 @@ impl Side {
 }
 
 fn link_state(link: &Link) -> LinkState {
-    LinkState { floor: link.floor(), unanswered_since: link.unanswered_since(ITERATE_LANE) }
+    LinkState { min_delay: link.min_delay(), unanswered_since: link.unanswered_since(ITERATE_LANE) }
 }
 
 fn is_too_far_ahead(links: &[Link], now: Instant) -> bool {

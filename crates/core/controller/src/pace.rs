@@ -1,7 +1,7 @@
 //! How much hurry a link is in. `journal/transport.md` has the measurements behind every constant.
 //!
-//! Times are in *floors*, the least time that a datagram has been seen to take on the link, so no kind of link is
-//! named here. *Latency budget* is the mean delay above the floor that a value can afford; the link turns it into copies.
+//! Times are in *minimum delays*, the least time that a datagram has been seen to take on the link, so no kind of link is
+//! named here. *Latency budget* is the mean delay above the minimum delay that a value can afford; the link turns it into copies.
 //!
 //! Votes are paced by slack, since only those on the longest paths hold up the decision. Iterates are not: a limit
 //! on the shortest lateral can be what the whole tree is waiting for. They are paced by how much news they bring.
@@ -9,10 +9,10 @@
 use feederwide_link::Link;
 use std::time::Duration;
 
-/// Faster links are paced as if they were not, to spare the processor. Slower ones are too, because a floor that
+/// Faster links are paced as if they were not, to spare the processor. Slower ones are too, because a minimum delay that
 /// was measured on a quiet link can be far too high.
-pub(crate) const LEAST_FLOOR: Duration = Duration::from_millis(2);
-const GREATEST_FLOOR: Duration = Duration::from_millis(60);
+pub(crate) const LEAST_MIN_DELAY: Duration = Duration::from_millis(2);
+const GREATEST_MIN_DELAY: Duration = Duration::from_millis(60);
 
 /// The least time from one iterate to the next, and the latency budget of each, for large news in a running session.
 const ITERATE_INTERVAL: f64 = 0.6;
@@ -20,7 +20,7 @@ const ITERATE_LATENCY_BUDGET: f64 = 0.3;
 /// Smaller news than this multiplies both by `(LARGE_NEWS / news) ^ (1/3)`.
 const LARGE_NEWS: f64 = 30.0;
 /// So does this, between sessions, when the solver is only preparing a warm start.
-const LEISURE: f64 = 6.0;
+const SLOWDOWN_BETWEEN_SESSIONS: f64 = 6.0;
 
 /// All the links of a branch share its slack. Giving each `slack / (SHARES * hops beyond it)` uses up
 /// `slack * ln(length) / SHARES`, which leaves most of it for bad luck and for the waits between votes.
@@ -35,21 +35,21 @@ const JOINING_LATENCY_BUDGET: f64 = 1.0;
 /// The pace of one link.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pace {
-    floor: Duration,
+    min_delay: Duration,
 }
 
 impl Pace {
     pub fn of(link: &Link) -> Self {
-        Self { floor: link.floor().unwrap_or_default().clamp(LEAST_FLOOR, GREATEST_FLOOR) }
+        Self { min_delay: link.min_delay().unwrap_or_default().clamp(LEAST_MIN_DELAY, GREATEST_MIN_DELAY) }
     }
 
     /// The least time between two iterates, if the second brings this much `news`.
-    pub fn iterate_interval(self, news: f64, hurry: Hurry) -> Duration {
-        self.floors(ITERATE_INTERVAL * calm(news, hurry))
+    pub fn iterate_interval(self, news: f64, urgency: Urgency) -> Duration {
+        self.min_delays(ITERATE_INTERVAL * slowdown(news, urgency))
     }
 
-    pub fn iterate_latency_budget(self, news: f64, hurry: Hurry) -> Duration {
-        self.floors(ITERATE_LATENCY_BUDGET * calm(news, hurry))
+    pub fn iterate_latency_budget(self, news: f64, urgency: Urgency) -> Duration {
+        self.min_delays(ITERATE_LATENCY_BUDGET * slowdown(news, urgency))
     }
 
     /// For a link with `slack` hops to spare, and `height` hops out to the farthest bus beyond it.
@@ -58,30 +58,30 @@ impl Pace {
         if spare < LEAST_VOTE_LATENCY_BUDGET {
             Duration::ZERO
         } else {
-            self.floors(spare.min(MOST_VOTE_LATENCY_BUDGET))
+            self.min_delays(spare.min(MOST_VOTE_LATENCY_BUDGET))
         }
     }
 
     pub fn joining_latency_budget(self) -> Duration {
-        self.floors(JOINING_LATENCY_BUDGET)
+        self.min_delays(JOINING_LATENCY_BUDGET)
     }
 
-    fn floors(self, count: f64) -> Duration {
-        Duration::from_micros((self.floor.as_micros() as f64 * count) as u64)
+    fn min_delays(self, count: f64) -> Duration {
+        Duration::from_micros((self.min_delay.as_micros() as f64 * count) as u64)
     }
 }
 
 /// Whether anything is waiting for the solver.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Hurry {
+pub(crate) enum Urgency {
     SessionOpen,
     BetweenSessions,
 }
 
-fn calm(news: f64, hurry: Hurry) -> f64 {
+fn slowdown(news: f64, urgency: Urgency) -> f64 {
     let smallness = if news < LARGE_NEWS { (LARGE_NEWS / news.max(1.0)).cbrt() } else { 1.0 };
-    match hurry {
-        Hurry::SessionOpen => smallness,
-        Hurry::BetweenSessions => smallness * LEISURE,
+    match urgency {
+        Urgency::SessionOpen => smallness,
+        Urgency::BetweenSessions => smallness * SLOWDOWN_BETWEEN_SESSIONS,
     }
 }

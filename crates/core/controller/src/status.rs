@@ -15,7 +15,7 @@ pub struct Status {
     pub forecast: Session,
     /// How far that session has come.
     pub phase: Phase,
-    /// Whether it is the centre of its tree, once the survey of heights has told it.
+    /// Whether it is the centre of its tree, once its neighbours have reported their heights.
     pub is_centre: Option<bool>,
     /// The time to allow for a decision to be applied everywhere beyond this bus, margin included. The centre gives
     /// up on a session when less than this is left.

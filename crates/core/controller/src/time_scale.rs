@@ -4,14 +4,14 @@
 //! time `k` times as fast gives the same iterates, sooner. A bus keeps the time scale of the slowest of its own links:
 //!
 //! ```text
-//! hop   = max(the link's floor, the age of its last iterate while that is recent, LEAST_FLOOR)
+//! hop   = max(the link's minimum delay, the age of its last iterate while that is recent, LEAST_MIN_DELAY)
 //! time scale = the greatest power of two up to USUAL_HOP / hop, or 1
 //! ```
 //!
 //! Slow links farther off need not be known. What lies behind them is heard as a response and not as a value, so
 //! the fast buses converge against it in the meantime. The time scale is neither sent nor saved, and it moves no fixed point.
 
-use crate::pace::{Hurry, LEAST_FLOOR};
+use crate::pace::{LEAST_MIN_DELAY, Urgency};
 use feederwide_model::{Instant, Port};
 use std::time::Duration;
 
@@ -20,19 +20,19 @@ const USUAL_HOP: Duration = Duration::from_millis(50);
 
 /// A late iterate slows its link until the next comes, or for this many times its age. Otherwise a link that has
 /// fallen quiet would keep the time scale of its last bad moment.
-const LAPSE_IN_AGES: u32 = 16;
+const EXPIRY_IN_AGES: u32 = 16;
 
 /// An iterate that has gone unacknowledged for this long makes its link's delay unknown.
 const OVERDUE: Duration = Duration::from_secs(1);
 
 /// A session that is still open after this long goes on at the usual time scale. That solves a few which swing for ever
 /// at a fast one, and spares the processor in those that cannot be solved.
-const SPRINT: Duration = Duration::from_secs(10);
+const LONGEST_SPEED_UP: Duration = Duration::from_secs(10);
 
 /// What the link layer knows of one link.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LinkState {
-    pub floor: Option<Duration>,
+    pub min_delay: Option<Duration>,
     pub unanswered_since: Option<Instant>,
 }
 
@@ -66,13 +66,13 @@ impl TimeScaler {
     }
 
     /// How many times as fast as the clock the solver's time is to pass, given each port's link.
-    pub fn time_scale(&self, links: impl Iterator<Item = LinkState>, hurry: Hurry, now: Instant) -> u32 {
+    pub fn time_scale(&self, links: impl Iterator<Item = LinkState>, urgency: Urgency, now: Instant) -> u32 {
         // Between sessions iterates are sent at leisure, so no hop is short.
-        if matches!(hurry, Hurry::BetweenSessions) || now - self.forecast_at > SPRINT {
+        if matches!(urgency, Urgency::BetweenSessions) || now - self.forecast_at > LONGEST_SPEED_UP {
             return 1;
         }
         let hops = self.arrivals.iter().zip(links).map(|(arrival, link)| arrival.hop(link, now));
-        let ratio = USUAL_HOP.as_micros() / hops.fold(LEAST_FLOOR, Duration::max).as_micros();
+        let ratio = USUAL_HOP.as_micros() / hops.fold(LEAST_MIN_DELAY, Duration::max).as_micros();
         1 << ratio.max(1).ilog2()
     }
 }
@@ -81,8 +81,8 @@ impl Arrival {
     /// The time that an iterate takes over `link`. What is not known is taken to be usual.
     fn hop(&self, link: LinkState, now: Instant) -> Duration {
         let is_overdue = link.unanswered_since.is_some_and(|since| now - since > OVERDUE);
-        let floor = link.floor.filter(|_| !is_overdue).unwrap_or(USUAL_HOP);
-        if now - self.at < self.age * LAPSE_IN_AGES { floor.max(self.age) } else { floor }
+        let min_delay = link.min_delay.filter(|_| !is_overdue).unwrap_or(USUAL_HOP);
+        if now - self.at < self.age * EXPIRY_IN_AGES { min_delay.max(self.age) } else { min_delay }
     }
 }
 
@@ -94,20 +94,21 @@ mod tests {
         Instant::from_micros(1000 * ms)
     }
 
-    fn link(floor_ms: u64) -> LinkState {
-        LinkState { floor: Some(Duration::from_millis(floor_ms)), unanswered_since: None }
+    fn link(min_delay_ms: u64) -> LinkState {
+        LinkState { min_delay: Some(Duration::from_millis(min_delay_ms)), unanswered_since: None }
     }
 
     /// The time scale of a bus with one fast link and this one, whose iterates came at time 0.
     fn time_scale(other: LinkState, ages_ms: &[u64], now: Instant) -> u32 {
         let mut time_scaler = TimeScaler::new(2, at(0));
         ages_ms.iter().for_each(|&age| time_scaler.time(1, Duration::from_millis(age), at(0)));
-        time_scaler.time_scale([link(0), other].into_iter(), Hurry::SessionOpen, now)
+        time_scaler.time_scale([link(0), other].into_iter(), Urgency::SessionOpen, now)
     }
 
     #[test]
     fn a_bus_keeps_the_time_scale_of_its_slowest_link() {
-        let time_scales = [0, 3, 4, 12, 25, 26, 2000].map(|floor| time_scale(link(floor), &[], at(0)));
+        let time_scales =
+            [0, 3, 4, 12, 25, 26, 2000].map(|min_delay| time_scale(link(min_delay), &[], at(0)));
         assert_eq!(time_scales, [16, 16, 8, 4, 2, 1, 1]);
     }
 
@@ -119,14 +120,15 @@ mod tests {
 
     #[test]
     fn nobody_hurries_between_sessions() {
-        let time_scale = |hurry| TimeScaler::new(1, at(0)).time_scale([link(0)].into_iter(), hurry, at(0));
-        assert_eq!([Hurry::SessionOpen, Hurry::BetweenSessions].map(time_scale), [16, 1]);
+        let time_scale =
+            |urgency| TimeScaler::new(1, at(0)).time_scale([link(0)].into_iter(), urgency, at(0));
+        assert_eq!([Urgency::SessionOpen, Urgency::BetweenSessions].map(time_scale), [16, 1]);
     }
 
     #[test]
     fn an_unmeasured_link_an_unanswered_one_and_a_long_session_keep_the_usual_time_scale() {
         let unanswered = LinkState { unanswered_since: Some(at(0)), ..link(0) };
-        assert_eq!(time_scale(LinkState { floor: None, ..link(0) }, &[], at(0)), 1);
+        assert_eq!(time_scale(LinkState { min_delay: None, ..link(0) }, &[], at(0)), 1);
         assert_eq!([900, 1100].map(|now| time_scale(unanswered, &[], at(now))), [16, 1]);
         assert_eq!([9900, 10_100].map(|now| time_scale(link(0), &[], at(now))), [16, 1]);
     }

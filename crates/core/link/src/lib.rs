@@ -25,7 +25,7 @@ mod wire;
 
 pub use keys::{BadKey, Key, LinkKeys};
 pub use lane::{LANES, Lane};
-pub use link::{Link, News, Received, SILENCE, Train};
+pub use link::{Link, Received, SILENCE, Train, Update};
 pub use status::{Counters, LinkStatus};
-pub use timing::Crossing;
+pub use timing::OneWayDelay;
 pub use wire::{Address, MAX_VALUE_BYTES, WIRE_VERSION, addressee, version_of};

@@ -3,10 +3,10 @@
 use crate::handshake::Handshake;
 use crate::keys::{Key, LinkKeys};
 use crate::lane::{LANES, Lane, Outbox};
-use crate::pacing::{self, BRISK, Rate};
+use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::{PairKeys, Pairing};
 use crate::wire::{Address, Body, Data, Envelope, HEADER_BYTES, Hello, MAX_VALUE_BYTES, Value, put};
-use crate::{Counters, Crossing, LinkStatus};
+use crate::{Counters, LinkStatus, OneWayDelay};
 use feederwide_model::Instant;
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ const STALL: Duration = Duration::from_millis(500);
 /// For this long after a stall, delays say nothing about the link: datagrams have waited in the socket, or the
 /// neighbour has yet to report the clocks' new offset. A link with slack is timed only once or twice a session,
 /// so such samples would keep the centre from committing for hours.
-const AFTERMATH: Duration = Duration::from_secs(3);
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 /// One end of a link, for one incarnation of its controller.
 ///
@@ -39,7 +39,7 @@ pub struct Link {
     wake: Instant,
     /// When the last train will have left.
     free_at: Instant,
-    /// When the aftermath of the last stall ends.
+    /// When the settling time after the last stall ends.
     steady_from: Instant,
     counters: Counters,
     pairing: Option<Pairing>,
@@ -66,12 +66,12 @@ pub enum Received<'a> {
     /// value is sent to it afresh.
     NewIncarnation,
     /// A lane has a newer value.
-    News(News<'a>),
+    Update(Update<'a>),
 }
 
 /// A value that supersedes all before it on its lane.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct News<'a> {
+pub struct Update<'a> {
     /// Its lane.
     pub lane: Lane,
     /// The value, which is authentic but otherwise unchecked.
@@ -118,7 +118,7 @@ impl Link {
         }
     }
 
-    /// Replaces a lane's value. `latency_budget` is the mean delay above the link's floor that it can afford; zero
+    /// Replaces a lane's value. `latency_budget` is the mean delay above the link's minimum delay that it can afford; zero
     /// makes it urgent.
     pub fn offer(&mut self, lane: Lane, bytes: &[u8], latency_budget: Duration, now: Instant) {
         assert!(bytes.len() <= MAX_VALUE_BYTES, "a value of {} bytes does not fit a datagram", bytes.len());
@@ -184,7 +184,7 @@ impl Link {
         for (outbox, ack) in self.outboxes.iter_mut().zip(data.acks) {
             ack.into_iter().for_each(|version| outbox.acknowledge(version));
         }
-        self.pairing.as_mut()?.take(data, self.rate, now >= self.steady_from, now).map(Received::News)
+        self.pairing.as_mut()?.take(data, self.rate, now >= self.steady_from, now).map(Received::Update)
     }
 
     /// Counts a value that was authentic, but that made no sense to the caller.
@@ -199,7 +199,7 @@ impl Link {
 
     fn notice_stall(&mut self, now: Instant) {
         if now > self.wake + STALL {
-            self.steady_from = now + AFTERMATH;
+            self.steady_from = now + SETTLING_TIME;
         }
     }
 
@@ -238,7 +238,7 @@ impl Link {
         let pairing = self.pairing.as_mut()?;
         let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
             let latency_budget =
-                if pairing.owes_urgent_ack { latency_budget.min(BRISK) } else { latency_budget };
+                if pairing.owes_urgent_ack { latency_budget.min(ACK_LATENCY_BUDGET) } else { latency_budget };
             pacing::copies(
                 &pairing.timing,
                 latency_budget,
@@ -254,8 +254,11 @@ impl Link {
 
         let outbox = &mut self.outboxes[lane];
         let urgent = outbox.latency_budget.is_zero();
-        let latency_budget =
-            if outbox.tries == 0 { outbox.latency_budget } else { outbox.latency_budget.max(BRISK) };
+        let latency_budget = if outbox.tries == 0 {
+            outbox.latency_budget
+        } else {
+            outbox.latency_budget.max(ACK_LATENCY_BUDGET)
+        };
         let copies = copies(pairing, outbox.bytes.len(), latency_budget);
         outbox.tries = outbox.tries.saturating_add(1);
         outbox.due = Some(now + pacing::retry_wait(&pairing.timing, urgent, outbox.tries));
@@ -280,13 +283,13 @@ impl Link {
     }
 
     /// The least time that a datagram takes one way, once the neighbour has been heard.
-    pub fn floor(&self) -> Option<Duration> {
+    pub fn min_delay(&self) -> Option<Duration> {
         self.pairing.as_ref().map(|pairing| pairing.timing.round_trip() / 2)
     }
 
     /// The time that short, urgent news takes one way, once the neighbour has been heard.
-    pub fn crossing(&self) -> Option<Crossing> {
-        self.pairing.as_ref().map(|pairing| pairing.timing.crossing())
+    pub fn one_way_delay(&self) -> Option<OneWayDelay> {
+        self.pairing.as_ref().map(|pairing| pairing.timing.one_way_delay())
     }
 
     /// A snapshot for operators.
@@ -295,7 +298,7 @@ impl Link {
             neighbour: self.address.to,
             up: self.is_up(now),
             silent_s: self.heard_at().map(|heard_at| (now - heard_at).as_secs_f64()),
-            delay_ms: self.crossing().map(|crossing| crossing.mean_s * 1e3),
+            delay_ms: self.one_way_delay().map(|crossing| crossing.mean_s * 1e3),
             loss_share: self.pairing.as_ref().map_or(0.0, |pairing| pairing.window.missing_share()),
             counters: self.counters,
         }

@@ -1,6 +1,6 @@
 //! How many copies a value is worth, and when to try again.
 //!
-//! A sender states its *latency budget*: the mean delay above the link's floor that it can afford. With scatter `a`
+//! A sender states its *latency budget*: the mean delay above the link's minimum delay that it can afford. With jitter `a`
 //! (see `timing`), `n` copies sent together cost about `a / n`, so latency budget `p` buys `a / p` copies. Copies go
 //! back to back, a gap `g` apart, because an early copy is always worth more than a late one. Even an endless
 //! train leaves `sqrt(pi a g / 2)`, and one of `2 sqrt(a / g)` copies comes within 3% of that: no train is longer.
@@ -22,7 +22,7 @@ const SHORT_VALUE_BYTES: usize = 48;
 const HANDLING: Duration = Duration::from_millis(30);
 
 /// The latency budget of acknowledgements of urgent news, and of retries.
-pub(crate) const BRISK: Duration = Duration::from_millis(60);
+pub(crate) const ACK_LATENCY_BUDGET: Duration = Duration::from_millis(60);
 
 /// The capacity of one direction of a link.
 #[derive(Clone, Copy, Debug)]
@@ -55,9 +55,9 @@ pub(crate) fn copies(timing: &Timing, latency_budget: Duration, gap: Duration) -
     if timing.round_trip() < NEAR {
         return 1;
     }
-    let useful = 2.0 * timing.scatter().div_duration_f64(gap).sqrt();
+    let useful = 2.0 * timing.jitter().div_duration_f64(gap).sqrt();
     let wanted =
-        if latency_budget.is_zero() { useful } else { timing.scatter().div_duration_f64(latency_budget) };
+        if latency_budget.is_zero() { useful } else { timing.jitter().div_duration_f64(latency_budget) };
     let least = if latency_budget < LOSS_MATTERS { 2 } else { 1 };
     (wanted.min(useful).round() as u16).max(least)
 }
@@ -77,7 +77,7 @@ pub(crate) fn ack_wait(timing: &Timing, urgent: bool) -> Duration {
 /// How long a value waits for its acknowledgement, having been sent `tries` times.
 pub(crate) fn retry_wait(timing: &Timing, urgent: bool, tries: u32) -> Duration {
     let excess = timing.round_trip_excess();
-    let allowance = if urgent { excess.min(BRISK) } else { excess * 2 };
+    let allowance = if urgent { excess.min(ACK_LATENCY_BUDGET) } else { excess * 2 };
     let first = timing.round_trip() + allowance + ack_wait(timing, urgent) + HANDLING;
     let backed_off = first.mul_f64(1.0 + f64::from(tries.saturating_sub(1).min(20)).powi(2) / 8.0);
     backed_off.min(first.clamp(Duration::from_secs(1), Duration::from_secs(4)))

@@ -7,7 +7,7 @@ use crate::pacing::{self, Rate};
 use crate::replay::ReplayWindow;
 use crate::timing::{Stamp, Timing};
 use crate::wire::{Address, Data, Incarnation, Value, put};
-use crate::{News, link::HEARTBEAT};
+use crate::{Update, link::HEARTBEAT};
 use feederwide_model::Instant;
 use std::time::Duration;
 
@@ -74,7 +74,7 @@ impl Pairing {
         rate: Rate,
         is_steady: bool,
         now: Instant,
-    ) -> Option<News<'a>> {
+    ) -> Option<Update<'a>> {
         self.window.take(data.sequence);
         self.heard_at = now;
         if let Some(report) = data.report {
@@ -90,10 +90,10 @@ impl Pairing {
         // Each urgent value is timed once, by its first train. If that was overtaken, the wait ended then.
         if data.urgent && is_steady && waited <= self.timing.round_trip() {
             let beside_the_point = (now - inbox.changed_at) + rate.bulk(value.bytes.len());
-            self.timing.observe_crossing(excess.saturating_sub(beside_the_point));
+            self.timing.observe_one_way_delay(excess.saturating_sub(beside_the_point));
         }
         let age = waited + self.timing.round_trip() / 2 + excess;
-        is_news.then_some(News { lane: value.lane, bytes: value.bytes, age })
+        is_news.then_some(Update { lane: value.lane, bytes: value.bytes, age })
     }
 
     pub fn owes_ack(&self) -> bool {

@@ -6,10 +6,10 @@
 //!
 //! ```text
 //! excess  = lag - least lag               exact
-//! transit = excess + round trip / 2       exact if the two directions have the same floor
+//! transit = excess + round trip / 2       exact if the two directions have the same minimum delay
 //! ```
 //!
-//! The *scatter* `a` is the reciprocal of the delay's density at its floor. If copies are delayed independently,
+//! The *jitter* `a` is the reciprocal of the delay's density at its minimum delay. If copies are delayed independently,
 //! the first of `n` has a mean excess of about `a / n`, so `n * excess` is a sample of it. Only short trains are
 //! sampled: where copies do not help, long ones would inflate the estimate and so call for yet longer ones.
 
@@ -23,9 +23,9 @@ const LONGEST_SAMPLED_TRAIN: u8 = 4;
 /// A longer delay tells of an outage, such as a paused process, and not of what the link will do next.
 const LONGEST_SAMPLE_MS: u128 = 2500;
 const SAMPLES: usize = 48;
-/// Until there are this many samples, the scatter is assumed.
+/// Until there are this many samples, the jitter is assumed.
 const LEAST_SAMPLES: usize = 6;
-const ASSUMED_SCATTER_MS: u16 = 250;
+const ASSUMED_JITTER_MS: u16 = 250;
 /// A report is repeated this often even if little has changed.
 const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 /// The moving averages weigh about this many samples.
@@ -57,14 +57,14 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub least_lag: Stamp,
-    pub scatter_ms: u16,
+    pub jitter_ms: u16,
     /// Of short trains.
     pub mean_excess_ms: u16,
 }
 
 /// The time that short, urgent news takes to cross a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Crossing {
+pub struct OneWayDelay {
     /// Its mean.
     pub mean_s: f64,
     /// Its variance.
@@ -90,7 +90,7 @@ pub(crate) struct Timing {
 impl Timing {
     pub fn new(lag_in: Stamp, lag_out: Stamp, now: Instant) -> Self {
         let assumed =
-            Report { least_lag: lag_out, scatter_ms: ASSUMED_SCATTER_MS, mean_excess_ms: ASSUMED_SCATTER_MS };
+            Report { least_lag: lag_out, jitter_ms: ASSUMED_JITTER_MS, mean_excess_ms: ASSUMED_JITTER_MS };
         Self {
             least_lags: [lag_in; 2],
             span_ends: now + SPAN,
@@ -116,8 +116,8 @@ impl Timing {
         excess
     }
 
-    /// Notes how long above the floor a piece of urgent news took.
-    pub fn observe_crossing(&mut self, excess: Duration) {
+    /// Notes how long above the minimum delay a piece of urgent news took.
+    pub fn observe_one_way_delay(&mut self, excess: Duration) {
         self.urgent_excess.add(sample_ms(excess));
     }
 
@@ -148,22 +148,22 @@ impl Timing {
             return None;
         }
         self.told = Some((least_lag, now));
-        Some(Report { least_lag, scatter_ms: self.scatter_ms(), mean_excess_ms: self.mean_excess_ms() })
+        Some(Report { least_lag, jitter_ms: self.jitter_ms(), mean_excess_ms: self.mean_excess_ms() })
     }
 
     /// From the median, which spells of congestion do not move: for an exponential it is `a ln 2`.
-    fn scatter_ms(&self) -> u16 {
+    fn jitter_ms(&self) -> u16 {
         let mut samples = self.samples_ms;
         let samples = &mut samples[..self.sample_count.min(SAMPLES)];
         if samples.len() < LEAST_SAMPLES {
-            return ASSUMED_SCATTER_MS;
+            return ASSUMED_JITTER_MS;
         }
         let median = *samples.select_nth_unstable(samples.len() / 2).1;
         (f64::from(median) / std::f64::consts::LN_2) as u16
     }
 
     fn mean_excess_ms(&self) -> u16 {
-        if self.sample_count < LEAST_SAMPLES { ASSUMED_SCATTER_MS } else { self.short_excess.mean_ms as u16 }
+        if self.sample_count < LEAST_SAMPLES { ASSUMED_JITTER_MS } else { self.short_excess.mean_ms as u16 }
     }
 
     fn least_lag(&self) -> Stamp {
@@ -179,9 +179,9 @@ impl Timing {
         Duration::from_millis(self.round_trip_ms().max(0).unsigned_abs().into())
     }
 
-    /// The scatter of what this end sends.
-    pub fn scatter(&self) -> Duration {
-        Duration::from_millis(self.outbound.0.scatter_ms.into())
+    /// The jitter of what this end sends.
+    pub fn jitter(&self) -> Duration {
+        Duration::from_millis(self.outbound.0.jitter_ms.into())
     }
 
     /// What a short train each way adds to the least round trip, on average.
@@ -190,8 +190,8 @@ impl Timing {
     }
 
     /// As measured on urgent news from the neighbour.
-    pub fn crossing(&self) -> Crossing {
-        Crossing {
+    pub fn one_way_delay(&self) -> OneWayDelay {
+        OneWayDelay {
             mean_s: self.round_trip().as_secs_f64() / 2.0 + f64::from(self.urgent_excess.mean_ms) / 1e3,
             variance_s2: f64::from(self.urgent_excess.variance_ms2) / 1e6,
         }

@@ -222,7 +222,7 @@ mod tests {
         let longest = Data {
             sequence: u64::MAX,
             acks: [Some(Version::MAX); LANES],
-            report: Some(Report { least_lag: Stamp(0), scatter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
+            report: Some(Report { least_lag: Stamp(0), jitter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
             value: Some(Value { lane: 0, version: Version::MAX, waited_ms: u32::MAX, bytes: &bytes }),
             ..data(&[])
         };

@@ -18,11 +18,11 @@ pub const DEVICE_MW: f64 = 1e-6;
 pub const COST_SHARE: f64 = 0.01;
 
 /// The least cost scale, per MWh of fixed load.
-pub const COST_FLOOR_PER_MWH: f64 = 10.0;
+pub const LEAST_COST_SCALE_PER_MWH: f64 = 10.0;
 
 /// What a cost gap is measured against, for a tree with this optimum and this total fixed load.
 pub fn cost_scale(optimum: f64, fixed_load_mw: f64) -> f64 {
-    optimum.abs().max(COST_FLOOR_PER_MWH * fixed_load_mw).max(1e-9)
+    optimum.abs().max(LEAST_COST_SCALE_PER_MWH * fixed_load_mw).max(1e-9)
 }
 
 /// The residual that a vote stands for: how far the voltage magnitude in a bus's iterate may lie from the one

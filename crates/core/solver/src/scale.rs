@@ -104,7 +104,7 @@ impl Bearings {
 
     pub fn prices(&self, forecast: &Forecast) -> PriceScale {
         let market = forecast.energy_price.abs() + forecast.loss_price.abs();
-        let typical = market.max(self.device_price).max(tolerance::COST_FLOOR_PER_MWH);
+        let typical = market.max(self.device_price).max(tolerance::LEAST_COST_SCALE_PER_MWH);
         let resolution = if self.resolution > 0.0 { self.resolution } else { 1e-3 * typical };
         PriceScale { typical, resolution: resolution.max(1e-5 * typical).min(0.1 * typical) }
     }

@@ -1,6 +1,6 @@
 //! What the HTTP API says of a node and its buses.
 
-use crate::devices::{DeviceState, DeviceStatus, Roster};
+use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW, Session};
@@ -90,7 +90,7 @@ pub struct Setpoint {
 }
 
 impl BusStatus {
-    pub(crate) fn new(status: Status, devices: &[DeviceId], roster: &Roster) -> Self {
+    pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: &DeviceStatuses) -> Self {
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,
             age_s: applied.age_s,
@@ -113,7 +113,7 @@ impl BusStatus {
             reason: status.reason,
             cause: status.cause,
             corrupt_records: status.corrupt_records,
-            devices: roster.of(devices),
+            devices: statuses.of(devices),
             links: status.links,
         }
     }

@@ -26,8 +26,8 @@ impl<P: Payload> Agreement<P> {
             self.report(now, watermark, out);
             self.change_over(watermark, out);
         }
-        if self.saving.is_none() && std::mem::take(&mut self.ledger_unsaved) {
-            self.save(Record::Ledger(self.ledger.clone()), out);
+        if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
+            self.save(Record::Commit(self.commit_record.clone()), out);
         }
         if self.vote_due(now).is_some_and(|due| due <= now) {
             self.vote(now, certify, out);
@@ -36,8 +36,12 @@ impl<P: Payload> Agreement<P> {
 
     pub(super) fn next_wake(&self, now: Instant) -> Option<Instant> {
         self.watermark?;
-        let timers =
-            [self.vote_due(now), self.give_up_at(), self.open_sessions.next_deadline(), self.complain_at()];
+        let timers = [
+            self.vote_due(now),
+            self.give_up_at(),
+            self.open_sessions.next_deadline(),
+            self.report_blocker_at(),
+        ];
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
 
@@ -45,8 +49,8 @@ impl<P: Payload> Agreement<P> {
         if self.is_caught_up() || self.peers.iter().any(|peer| peer.recovery_reply.is_none()) {
             return;
         }
-        let sides: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
-        let watermark = Watermark::new(self.votes.session(), &sides);
+        let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
+        let watermark = Watermark::new(self.votes.session(), &replies);
         self.watermark = Some(watermark);
         let forgotten = watermark.forgettable();
         if self.is_centre() && forgotten > self.outcomes.committed().max(self.outcomes.closed) {
@@ -78,18 +82,18 @@ impl<P: Payload> Agreement<P> {
         match receipt {
             Receipt::Saved => match self.saving.take() {
                 Some(Record::Vote(vote)) => self.cast(now, vote, out),
-                Some(Record::Ledger(ledger)) => self.saved_commit = ledger.commit,
+                Some(Record::Commit(commit_record)) => self.saved_commit = commit_record.commit,
                 None => {}
             },
             Receipt::Released(commit) => {
                 self.switch.on_released(commit.session);
                 self.open_sessions.close(commit.session);
-                let chosen = self.ledger.chosen.as_ref().filter(|vote| vote.session == commit.session);
+                let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.session == commit.session);
                 out.push(Output::Report(Event::Released { commit, vote: chosen.map(|vote| vote.id) }));
             }
             Receipt::Applied(session) => {
-                self.ledger_unsaved |= session > self.ledger.applied;
-                self.ledger.applied = self.ledger.applied.max(session);
+                self.commit_record_unsaved |= session > self.commit_record.applied;
+                self.commit_record.applied = self.commit_record.applied.max(session);
             }
         }
     }
@@ -97,12 +101,12 @@ impl<P: Payload> Agreement<P> {
     /// Whether a vote in the current session could still be committed in time.
     fn is_open(&self, now: Instant) -> bool {
         let in_time =
-            |age| if self.is_centre() { age + self.reach().lead() <= DEADLINE } else { age < DEADLINE };
+            |age| if self.is_centre() { age + self.path_delay().lead() <= DEADLINE } else { age < DEADLINE };
         !self.outcomes.is_over(self.session) && self.start.is_some_and(|start| in_time(start.age(now)))
     }
 
-    pub(super) fn has_all_ballots(&self) -> bool {
-        self.outer_peers().all(|(_, peer)| peer.ballot.is_some())
+    pub(super) fn has_all_votes(&self) -> bool {
+        self.outer_peers().all(|(_, peer)| peer.offered_vote.is_some())
     }
 
     fn vote_due(&self, now: Instant) -> Option<Instant> {
@@ -115,9 +119,13 @@ impl<P: Payload> Agreement<P> {
             && (voted == self.session || self.outcomes.is_over(voted))
             // Votes that the next bus cannot take only leave doubt: here, and in its mind when it comes back.
             && self.inward().is_none_or(|port| self.peers[port].has_joined(self.session))
-            && self.has_all_ballots()
+            && self.has_all_votes()
             && self.is_open(now);
-        self.votes.due(self.session, self.start.filter(|_| may_vote)?, self.survey.tallest_outer().is_none())
+        self.votes.due(
+            self.session,
+            self.start.filter(|_| may_vote)?,
+            self.topology.tallest_outer().is_none(),
+        )
     }
 
     fn vote(
@@ -127,8 +135,10 @@ impl<P: Payload> Agreement<P> {
         out: &mut Vec<Output<P>>,
     ) {
         let (heard, used): (Vec<_>, Vec<_>) = (self.outer_peers())
-            .filter_map(|(port, peer)| peer.ballot.as_ref().map(|ballot| (port, peer.bus, ballot)))
-            .map(|(port, bus, ballot)| ((port, ballot.summary.clone()), (bus, ballot.vote)))
+            .filter_map(|(port, peer)| {
+                peer.offered_vote.as_ref().map(|offered_vote| (port, peer.bus, offered_vote))
+            })
+            .map(|(port, bus, offered_vote)| ((port, offered_vote.summary.clone()), (bus, offered_vote.vote)))
             .unzip();
         self.obstacle = None;
         match certify(Request { session: self.session, heard: &heard, towards: self.inward() }) {
@@ -147,7 +157,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Acts on a vote that has become durable, unless the disk took so long that it is of no more use.
     fn cast(&mut self, now: Instant, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
-        if vote.session != self.session || !self.is_open(now) || !self.has_all_ballots() {
+        if vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
             return;
         }
         let commit = Commit { session: vote.session, candidate: vote.id };
@@ -182,11 +192,11 @@ impl<P: Payload> Agreement<P> {
 
     /// At the centre: the last moment at which a decision is sure to reach every bus by the deadline.
     ///
-    /// It waits for half the deadline at least, since the estimate of the reach improves as votes come in.
+    /// It waits for half the deadline at least, since the estimate of the path delay improves as votes come in.
     fn give_up_at(&self) -> Option<Instant> {
         let is_undecided =
-            self.may_close() && self.watermark?.sees(self.session) && !self.outcomes.is_over(self.session);
-        let age = || DEADLINE.saturating_sub(self.reach().lead()).max(DEADLINE / 2);
+            self.may_close() && self.watermark?.covers(self.session) && !self.outcomes.is_over(self.session);
+        let age = || DEADLINE.saturating_sub(self.path_delay().lead()).max(DEADLINE / 2);
         is_undecided.then(|| self.start.unwrap_or(self.heard_at).after(age()))
     }
 
@@ -196,7 +206,7 @@ impl<P: Payload> Agreement<P> {
             return;
         }
         let failure = (self.give_up_at().is_some_and(|at| at <= now))
-            .then(|| Failure { session: self.session, reason: self.trouble().unwrap_or(Reason::OutOfTime) });
+            .then(|| Failure { session: self.session, reason: self.blocker().unwrap_or(Reason::OutOfTime) });
         let has_failed = failure.is_some() || self.outcomes.why_failed(self.session).is_some();
         let closed = if has_failed { self.session } else { Session(self.session.0.saturating_sub(1)) };
         // A commit closes all before it. Saying so again would only cost a message on every link.
@@ -206,11 +216,11 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn report(&mut self, now: Instant, watermark: Watermark, out: &mut Vec<Output<P>>) {
-        for event in self.open_sessions.report(now, (watermark, self.outcomes.committed()), self.trouble()) {
+        for event in self.open_sessions.report(now, (watermark, self.outcomes.committed()), self.blocker()) {
             if let Event::Failed(failure) = event {
                 self.hear_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
-                if self.ledger.failure.is_none_or(|older| older.session < failure.session) {
-                    (self.ledger.failure, self.ledger_unsaved) = (Some(failure), true);
+                if self.commit_record.failure.is_none_or(|older| older.session < failure.session) {
+                    (self.commit_record.failure, self.commit_record_unsaved) = (Some(failure), true);
                 }
             }
             out.push(Output::Report(event));
@@ -223,7 +233,8 @@ impl<P: Payload> Agreement<P> {
         };
         self.switch.release(commit, out);
         // A former incarnation may have applied a newer commit that has since been forgotten.
-        if let Some(vote) = self.ledger.chosen.as_ref().filter(|_| watermark.hides_no_commit(&self.outcomes))
+        if let Some(vote) =
+            self.commit_record.chosen.as_ref().filter(|_| watermark.hides_no_commit(&self.outcomes))
         {
             self.switch.apply(commit, vote, self.peers.iter().map(|peer| peer.released), out);
         }

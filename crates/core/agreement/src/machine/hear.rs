@@ -2,11 +2,12 @@
 
 use super::Agreement;
 use crate::peer::Peer;
-use crate::survey::Survey;
 use crate::timing::Start;
-use crate::votes::News;
+use crate::topology::Topology;
+use crate::votes::Change;
 use crate::{
-    Ballot, Commit, Intake, Link, Message, Outcomes, Payload, Receipt, Side, Timing, Vote, VoteId, VoteRef,
+    Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, Subtree, Timing, Vote, VoteId,
+    VoteRef,
 };
 use feederwide_model::{Instant, Port, Session};
 use std::time::Duration;
@@ -40,7 +41,7 @@ impl<P: Payload> Agreement<P> {
             if is_fresh {
                 self.inherit_start(issued);
             }
-            self.votes.note(News::Own);
+            self.votes.note(Change::Own);
         }
         if session == self.received.newest() { Intake::Newest } else { Intake::Outdated }
     }
@@ -56,31 +57,31 @@ impl<P: Payload> Agreement<P> {
         self.dirty = true;
         self.hear_of(message.session, sent_at);
         self.hear_outcomes(&message.outcomes, message.chosen);
-        self.hear_side(port, message.side);
+        self.hear_subtree(port, message.subtree);
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
         peer.note_incarnation(message.caught_up, self.session);
         peer.session = peer.session.max(message.session);
         peer.released = peer.released.max(message.released);
-        peer.trouble = message.trouble;
-        if catching_up && message.side.is_some() {
+        peer.blocker = message.blocker;
+        if catching_up && message.subtree.is_some() {
             peer.hear_recovery_reply(message.recovery_reply);
         }
         if message.caught_up {
-            peer.reach = timing.reach;
+            peer.path_delay = timing.path_delay;
         }
-        if message.ballot.is_some() {
+        if message.offered_vote.is_some() {
             peer.voted = peer.voted.max(message.session);
         }
         let is_current = message.session == self.session;
-        // An age tells a bus that the session is new, so it must not outlive the witness that it came from.
-        let is_witnessed =
-            message.recovery_reply.is_some_and(|recovery_reply| recovery_reply.blind.is_some());
-        let is_vouched_for = if catching_up { is_witnessed } else { message.caught_up };
+        // An age tells a bus that the session is new, so it must not outlive the survivor that it came from.
+        let is_from_survivor =
+            message.recovery_reply.is_some_and(|recovery_reply| recovery_reply.unknown_up_to.is_some());
+        let is_vouched_for = if catching_up { is_from_survivor } else { message.caught_up };
         if let Some(age_ms) = timing.age_ms.filter(|_| is_current && is_vouched_for) {
             self.hear_start(port, Start::told(age_ms, sent_at));
         }
         if message.caught_up {
-            self.hear_ballot(port, message.ballot.filter(|_| is_current));
+            self.hear_offered_vote(port, message.offered_vote.filter(|_| is_current));
         }
     }
 
@@ -98,7 +99,7 @@ impl<P: Payload> Agreement<P> {
 
     /// The solver has moved enough for another vote to be worth casting.
     pub fn on_setpoints_changed(&mut self) {
-        self.dirty |= self.votes.note(News::Own);
+        self.dirty |= self.votes.note(Change::Own);
     }
 
     /// The disk or the devices have done as they were told.
@@ -116,7 +117,7 @@ impl<P: Payload> Agreement<P> {
         (self.own_start, self.start, self.obstacle) = (None, None, None);
         self.peers.iter_mut().for_each(Peer::begin_session);
         self.votes.begin_session();
-        let reported = self.ledger.failure.map_or(Session(0), |failure| failure.session);
+        let reported = self.commit_record.failure.map_or(Session(0), |failure| failure.session);
         if session > reported.max(self.switch.released()) {
             self.open_sessions.open(session, self.heard_at);
         }
@@ -126,15 +127,16 @@ impl<P: Payload> Agreement<P> {
     pub(super) fn hear_outcomes(&mut self, outcomes: &Outcomes<P::Obstacle>, chosen: Option<VoteRef>) {
         self.outcomes.merge(outcomes);
         self.open_sessions.learn(&self.outcomes);
-        if self.ledger.commit != self.outcomes.commit {
-            (self.ledger.commit, self.ledger.chosen, self.onward) = (self.outcomes.commit, None, None);
-            self.ledger_unsaved = true;
+        if self.commit_record.commit != self.outcomes.commit {
+            (self.commit_record.commit, self.commit_record.chosen, self.onward) =
+                (self.outcomes.commit, None, None);
+            self.commit_record_unsaved = true;
         }
-        if let Some(commit) = self.ledger.commit.filter(|_| self.ledger.chosen.is_none()) {
+        if let Some(commit) = self.commit_record.commit.filter(|_| self.commit_record.chosen.is_none()) {
             let chosen = chosen.filter(|_| outcomes.commit == Some(commit));
-            self.ledger.chosen = self.find_chosen(commit, chosen.map(|cited| cited.id)).cloned();
+            self.commit_record.chosen = self.find_chosen(commit, chosen.map(|cited| cited.id)).cloned();
             self.onward = self.onward.or(chosen.and_then(|cited| cited.onward));
-            self.ledger_unsaved |= self.ledger.chosen.is_some();
+            self.commit_record_unsaved |= self.commit_record.chosen.is_some();
         }
     }
 
@@ -146,10 +148,10 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn hear_side(&mut self, port: Port, side: Option<Side>) {
-        if side.is_some() && side != self.peers[port].side {
-            self.peers[port].side = side;
-            self.survey = Survey::new(self.bus, self.peers.iter().map(|peer| (peer.bus, peer.side)));
+    fn hear_subtree(&mut self, port: Port, subtree: Option<Subtree>) {
+        if subtree.is_some() && subtree != self.peers[port].subtree {
+            self.peers[port].subtree = subtree;
+            self.topology = Topology::new(self.bus, self.peers.iter().map(|peer| (peer.bus, peer.subtree)));
         }
     }
 
@@ -166,15 +168,17 @@ impl<P: Payload> Agreement<P> {
         self.own_start = Some(self.own_start.map_or(start, |own| own.min(start)));
     }
 
-    fn hear_ballot(&mut self, port: Port, ballot: Option<Ballot<P::Summary>>) {
-        let id = |ballot: &Option<Ballot<_>>| ballot.as_ref().map(|ballot| ballot.vote);
-        let before = std::mem::replace(&mut self.peers[port].ballot, ballot);
-        match id(&self.peers[port].ballot) {
+    fn hear_offered_vote(&mut self, port: Port, offered_vote: Option<OfferedVote<P::Summary>>) {
+        let id = |offered_vote: &Option<OfferedVote<_>>| {
+            offered_vote.as_ref().map(|offered_vote| offered_vote.vote)
+        };
+        let before = std::mem::replace(&mut self.peers[port].offered_vote, offered_vote);
+        match id(&self.peers[port].offered_vote) {
             now if now == id(&before) => {}
             None => self.votes.withdraw(),
             Some(_) => {
-                let is_tallest = self.survey.tallest_outer() == Some(port);
-                self.votes.note(if is_tallest { News::Tallest } else { News::Lateral });
+                let is_tallest = self.topology.tallest_outer() == Some(port);
+                self.votes.note(if is_tallest { Change::Tallest } else { Change::Lateral });
             }
         }
     }

@@ -8,11 +8,13 @@ mod tell;
 use crate::open_sessions::{OpenSessions, Received};
 use crate::peer::Peer;
 use crate::recovery::Watermark;
-use crate::survey::Survey;
 use crate::switch::Switch;
-use crate::timing::{Reach, Start};
+use crate::timing::{PathDelay, Start};
+use crate::topology::Topology;
 use crate::votes::Votes;
-use crate::{Assessment, Boot, Commit, Ledger, Outcomes, Output, Payload, Receipt, Record, Request, VoteId};
+use crate::{
+    Assessment, Boot, Commit, CommitRecord, Outcomes, Output, Payload, Receipt, Record, Request, VoteId,
+};
 use feederwide_model::{BusId, Instant, Port, Session};
 
 /// One bus's share of the protocol, for one incarnation.
@@ -23,7 +25,7 @@ use feederwide_model::{BusId, Instant, Port, Session};
 pub struct Agreement<P: Payload> {
     bus: BusId,
     peers: Vec<Peer<P::Summary, P::Obstacle>>,
-    survey: Survey,
+    topology: Topology,
     booted_at: Start,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
@@ -49,8 +51,8 @@ pub struct Agreement<P: Payload> {
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
 
-    ledger: Ledger<P::Summary, P::Setpoints, P::Obstacle>,
-    ledger_unsaved: bool,
+    commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
+    commit_record_unsaved: bool,
     /// The newest commit that is durable here.
     saved_commit: Option<Commit>,
     saving: Option<Record<P::Summary, P::Setpoints, P::Obstacle>>,
@@ -64,19 +66,19 @@ pub struct Agreement<P: Payload> {
 impl<P: Payload> Agreement<P> {
     /// Starts an incarnation. The bus does not vote, drive its devices or report until its neighbours have answered.
     pub fn boot(boot: Boot<P>, now: Instant) -> Self {
-        let (mut ledger, mut votes) = (Ledger::default(), Vec::new());
+        let (mut commit_record, mut votes) = (CommitRecord::default(), Vec::new());
         for record in boot.saved {
             match record {
-                Record::Ledger(saved) => ledger = saved,
+                Record::Commit(saved) => commit_record = saved,
                 Record::Vote(vote) => votes.push(vote),
             }
         }
-        let mut outcomes = Outcomes { commit: ledger.commit, ..Outcomes::default() };
-        outcomes.add_failure(ledger.failure);
+        let mut outcomes = Outcomes { commit: commit_record.commit, ..Outcomes::default() };
+        outcomes.add_failure(commit_record.failure);
         let mut agreement = Self {
             bus: boot.bus,
             peers: boot.neighbours.into_iter().map(Peer::new).collect(),
-            survey: Survey::default(),
+            topology: Topology::default(),
             booted_at: Start::at(now),
             watermark: None,
             session: Session(0),
@@ -84,16 +86,16 @@ impl<P: Payload> Agreement<P> {
             own_start: None,
             start: None,
             received: Received::default(),
-            votes: Votes::restore(votes, boot.entropy, boot.pace),
+            votes: Votes::restore(votes, boot.entropy, boot.rate),
             obstacle: None,
             decision: None,
             outcomes,
             onward: None,
             open_sessions: OpenSessions::new(),
-            switch: Switch::restore(ledger.applied),
-            saved_commit: ledger.commit,
-            ledger,
-            ledger_unsaved: false,
+            switch: Switch::restore(commit_record.applied),
+            saved_commit: commit_record.commit,
+            commit_record,
+            commit_record_unsaved: false,
             saving: None,
             receipts: Vec::new(),
             dirty: true,
@@ -141,28 +143,28 @@ impl<P: Payload> Agreement<P> {
 
     /// The port towards the centre; `None` at the centre, and while catching up.
     pub fn inward(&self) -> Option<Port> {
-        self.survey.inward().filter(|_| self.is_caught_up())
+        self.topology.inward().filter(|_| self.is_caught_up())
     }
 
     /// By how many hops the longest path from the centre over this link falls short of the tree's radius.
     ///
     /// Votes and decisions on a link without slack hold up the whole session. It is 0 until known.
     pub fn slack(&self, port: Port) -> u16 {
-        let side = self.peers[port].side.filter(|_| self.is_caught_up());
-        side.map_or(0, |side| self.survey.slack(port, side.height))
+        let subtree = self.peers[port].subtree.filter(|_| self.is_caught_up());
+        subtree.map_or(0, |subtree| self.topology.slack(port, subtree.height))
     }
 
     fn is_centre(&self) -> bool {
-        self.is_caught_up() && self.survey.inward().is_none()
+        self.is_caught_up() && self.topology.inward().is_none()
     }
 
     fn outer_peers(&self) -> impl Iterator<Item = (Port, &Peer<P::Summary, P::Obstacle>)> {
-        self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != self.survey.inward())
+        self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != self.topology.inward())
     }
 
-    /// The reach of the slowest path outward.
-    fn reach(&self) -> Reach {
-        let paths = self.outer_peers().map(|(_, peer)| Reach::over(&peer.link, peer.reach));
-        paths.max_by_key(|reach| reach.bound()).unwrap_or_default()
+    /// The path delay of the slowest path outward.
+    fn path_delay(&self) -> PathDelay {
+        let paths = self.outer_peers().map(|(_, peer)| PathDelay::over(&peer.link, peer.path_delay));
+        paths.max_by_key(|path_delay| path_delay.bound()).unwrap_or_default()
     }
 }

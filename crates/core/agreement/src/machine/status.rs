@@ -10,9 +10,9 @@ impl<P: Payload> Agreement<P> {
         let phase = self.phase();
         let reason = match phase {
             Phase::Failed => {
-                self.outcomes.why_failed(self.session).map(|why| why.in_hindsight(self.trouble()))
+                self.outcomes.why_failed(self.session).map(|why| why.in_hindsight(self.blocker()))
             }
-            Phase::Solving | Phase::Voted | Phase::InDoubt => self.trouble(),
+            Phase::Solving | Phase::Voted | Phase::InDoubt => self.blocker(),
             _ => self.peers.iter().filter_map(|peer| peer.silence()).min(),
         };
         Status {
@@ -24,13 +24,14 @@ impl<P: Payload> Agreement<P> {
             commit: self.outcomes.commit,
             applying: self.switch.applying(),
             is_centre: self.is_centre(),
-            lead: self.reach().lead(),
+            lead: self.path_delay().lead(),
         }
     }
 
     /// The committed setpoints that this incarnation has told the devices to follow.
     pub fn applying(&self) -> Option<(Session, &P::Setpoints)> {
-        let vote = self.ledger.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
+        let vote =
+            self.commit_record.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
         Some((vote.session, &vote.setpoints))
     }
 
@@ -42,10 +43,10 @@ impl<P: Payload> Agreement<P> {
             Phase::Idle
         } else if self.switch.applying() == Some(session) {
             Phase::Applied
-        } else if self.ledger.applied == session {
+        } else if self.commit_record.applied == session {
             Phase::Idle
         } else if self.outcomes.committed() == session {
-            if self.ledger.chosen.is_some() { Phase::Switching } else { Phase::LocalControl }
+            if self.commit_record.chosen.is_some() { Phase::Switching } else { Phase::LocalControl }
         } else if self.outcomes.why_failed(session).is_some() {
             Phase::Failed
         } else if self.open_sessions.is_overdue(session) {

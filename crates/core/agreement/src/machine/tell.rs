@@ -1,13 +1,13 @@
 //! Composes each neighbour's message from what the bus knows.
 
 use super::Agreement;
-use crate::timing::Reach;
-use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Side, Timing, VoteRef};
+use crate::timing::PathDelay;
+use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, VoteRef};
 use feederwide_model::{Instant, Port};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.
-const COMPLAIN_AFTER: Duration = Duration::from_secs(15);
+const REPORT_BLOCKER_AFTER: Duration = Duration::from_secs(15);
 
 impl<P: Payload> Agreement<P> {
     /// What this bus has to say on `port`, as of the last poll.
@@ -18,8 +18,8 @@ impl<P: Payload> Agreement<P> {
     /// What to send with [`message`](Self::message) if it leaves `now`.
     pub fn timing(&self, port: Port, now: Instant) -> Timing {
         let start = self.start.filter(|_| self.message(port).session == self.session);
-        let reach = if self.inward() == Some(port) { self.reach() } else { Reach::default() };
-        Timing { age_ms: start.map(|start| start.age_ms(now)), reach }
+        let path_delay = if self.inward() == Some(port) { self.path_delay() } else { PathDelay::default() };
+        Timing { age_ms: start.map(|start| start.age_ms(now)), path_delay }
     }
 
     pub(super) fn tell(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
@@ -29,12 +29,13 @@ impl<P: Payload> Agreement<P> {
         for port in 0..self.peers.len() {
             let mut message = self.compose(port, unanswered.iter().all(|&other| other == port));
             let others = silent.iter().filter(|&&other| other != port);
-            message.trouble = others.filter_map(|&other| self.peers[other].silence()).min();
+            message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
-                let tallest = self.survey.tallest_outer().map(|port| self.peers[port].bus);
-                message.ballot = self.votes.ballot(self.session, tallest).filter(|_| self.has_all_ballots());
-                if self.complain_at().is_some_and(|at| at <= now) {
-                    message.trouble = self.trouble_behind();
+                let tallest = self.topology.tallest_outer().map(|port| self.peers[port].bus);
+                message.offered_vote =
+                    self.votes.offered_vote(self.session, tallest).filter(|_| self.has_all_votes());
+                if self.report_blocker_at().is_some_and(|at| at <= now) {
+                    message.blocker = self.blocker_behind();
                 }
             }
             if message != self.peers[port].told {
@@ -45,26 +46,26 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// When to start telling the centre what holds up the vote.
-    pub(super) fn complain_at(&self) -> Option<Instant> {
+    pub(super) fn report_blocker_at(&self) -> Option<Instant> {
         let start = self.start.unwrap_or(self.heard_at);
-        (!self.outcomes.is_over(self.session)).then(|| start.after(COMPLAIN_AFTER))
+        (!self.outcomes.is_over(self.session)).then(|| start.after(REPORT_BLOCKER_AFTER))
     }
 
     /// The most telling thing known to be wrong, anywhere in the tree.
-    pub(super) fn trouble(&self) -> Option<Reason<P::Obstacle>> {
-        let further_in = self.survey.inward().and_then(|port| self.peers[port].silence());
-        let is_seen = self.watermark.is_some_and(|watermark| watermark.sees(self.session));
-        let forgotten = (self.outcomes.forgotten >= self.session || !is_seen).then_some(Reason::Forgotten);
-        let waiting = self.trouble_behind().filter(|_| forgotten.is_none());
+    pub(super) fn blocker(&self) -> Option<Reason<P::Obstacle>> {
+        let further_in = self.topology.inward().and_then(|port| self.peers[port].silence());
+        let is_covered = self.watermark.is_some_and(|watermark| watermark.covers(self.session));
+        let forgotten = (self.outcomes.forgotten >= self.session || !is_covered).then_some(Reason::Forgotten);
+        let waiting = self.blocker_behind().filter(|_| forgotten.is_none());
         [further_in, forgotten, waiting].into_iter().flatten().min()
     }
 
     /// The most telling thing known to be wrong here or further out.
-    fn trouble_behind(&self) -> Option<Reason<P::Obstacle>> {
+    fn blocker_behind(&self) -> Option<Reason<P::Obstacle>> {
         let bus = self.bus;
         let unforecast = (self.received.newest() < self.session).then_some(Reason::NoForecast(bus));
         let blocked = self.obstacle.map(|obstacle| Reason::Blocked { obstacle, bus });
-        self.outer_peers().filter_map(|(_, peer)| peer.known_trouble()).chain(unforecast).chain(blocked).min()
+        self.outer_peers().filter_map(|(_, peer)| peer.known_blocker()).chain(unforecast).chain(blocked).min()
     }
 
     fn ports_where(&self, holds: impl Fn(Port) -> bool) -> Vec<Port> {
@@ -77,15 +78,15 @@ impl<P: Payload> Agreement<P> {
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
         Message {
             caught_up: self.is_caught_up(),
-            side: others_have_answered.then(|| Side { height: self.survey.height_from(port), slack }),
+            subtree: others_have_answered.then(|| Subtree { height: self.topology.height_from(port), slack }),
             recovery_reply: (others_have_answered && !peer.caught_up).then(|| self.recovery_reply(port)),
             session: self.session,
             dated: self.start.is_some(),
             outcomes: Outcomes { commit: self.decision.or(self.outcomes.commit), ..self.outcomes },
             chosen: self.chosen(port),
             released: self.switch.released(),
-            trouble: None,
-            ballot: None,
+            blocker: None,
+            offered_vote: None,
         }
     }
 
@@ -93,11 +94,11 @@ impl<P: Payload> Agreement<P> {
     fn chosen(&self, port: Port) -> Option<VoteRef> {
         let own = match self.decision {
             Some(decision) => self.votes.find(decision.session, decision.candidate),
-            None => self.ledger.chosen.as_ref(),
+            None => self.commit_record.chosen.as_ref(),
         };
         let Some(own) = own else {
             let id =
-                self.onward.filter(|_| self.is_caught_up() && self.survey.tallest_outer() == Some(port))?;
+                self.onward.filter(|_| self.is_caught_up() && self.topology.tallest_outer() == Some(port))?;
             return Some(VoteRef { id, onward: None });
         };
         let peer = &self.peers[port];

@@ -3,7 +3,7 @@
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, Event, Intake, Order, Output, Pace, Payload, Receipt, Record, Request,
+    Agreement, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, Session};
 use std::collections::{BTreeMap, VecDeque};
@@ -32,8 +32,8 @@ impl Payload for Toy {
 type Saved = Record<Plan, Plan, ()>;
 
 /// No waiting between votes, so that the checker alone decides when things happen.
-const UNPACED: Pace =
-    Pace { shortest: Duration::ZERO, longest: Duration::ZERO, burst: 99, refill: Duration::ZERO };
+const UNPACED: VoteRate =
+    VoteRate { shortest: Duration::ZERO, longest: Duration::ZERO, burst: 99, refill: Duration::ZERO };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Store {
@@ -232,7 +232,7 @@ fn boot(scenario: &Scenario, index: usize, store: &Store, incarnation: u8, now: 
         saved: store.slots.values().cloned().collect(),
         forecast: store.forecast,
         entropy: 100 * u32::from(incarnation),
-        pace: UNPACED,
+        rate: UNPACED,
     };
     Agreement::boot(boot, now)
 }

@@ -99,6 +99,6 @@ finds_the_bug! {
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
     finds_a_missing_fence: NoFence breaks Recovers on PAIR { restarts: 1 };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
-    finds_untagged_ballots: UntaggedBallots breaks NothingStale on PAIR { sessions: 2 };
+    finds_untagged_offered_votes: UntaggedBallots breaks NothingStale on PAIR { sessions: 2 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

@@ -23,7 +23,7 @@ pub struct Scenario {
     pub deadline: bool,
     /// How many messages of one direction can be on their way at once.
     pub in_flight: usize,
-    /// Whether the search begins before the survey.
+    /// Whether the search begins before the buses have found the centre.
     pub from_boot: bool,
     pub bug: Option<Bug>,
 }
@@ -98,7 +98,7 @@ pub enum Bug {
     NoFence,
     /// Messages do not say how old the session is.
     NoAges,
-    /// A ballot counts for whatever session the receiver is in.
+    /// A offered vote counts for whatever session the receiver is in.
     UntaggedBallots,
     /// Learning a session's age is no reason to send a message. The protocol had this one.
     AgeIsNoNews,

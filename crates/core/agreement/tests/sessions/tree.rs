@@ -1,8 +1,8 @@
 //! A tree of buses in virtual time, on links that take 100 ms, with instant disks and devices.
 
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, Event, Intake, Link, Message, Output, Pace, Payload, Record, Request,
-    Status, Timing,
+    Agreement, Assessment, Boot, Event, Intake, Link, Message, Output, Payload, Record, Request, Status,
+    Timing, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Session};
 use std::collections::{BTreeMap, VecDeque};
@@ -30,7 +30,7 @@ pub struct Bus {
     forecast: Option<Session>,
     wake_at: Option<Instant>,
     pub obstacle: Option<&'static str>,
-    /// With the seconds since the survey ended.
+    /// With the seconds since the centre was found.
     pub reports: Vec<(f64, Report)>,
 }
 
@@ -58,7 +58,7 @@ impl Tree {
         Self::new(&(0..buses - 1).collect::<Vec<_>>(), Duration::ZERO)
     }
 
-    /// Takes the parent of each bus after the first, and the deviation that links claim. Runs the survey.
+    /// Takes the parent of each bus after the first, and the deviation that links claim. Finds the centre.
     pub fn new(parents: &[usize], deviation: Duration) -> Self {
         let mut buses: Vec<Bus> = (0..=parents.len()).map(|_| Bus::default()).collect();
         for (&parent, child) in parents.iter().zip(1..) {
@@ -139,7 +139,7 @@ impl Tree {
             saved: disk.values().cloned().collect(),
             forecast: *forecast,
             entropy: 1000 * self.incarnations,
-            pace: Pace::default(),
+            rate: VoteRate::default(),
         };
         let neighbours = neighbours.clone();
         self.buses[bus].incarnation = Some(Agreement::boot(boot, self.now));

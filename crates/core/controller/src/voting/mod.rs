@@ -3,14 +3,14 @@
 mod report;
 
 use crate::iteration::Iteration;
-use crate::pace::{Hurry, Pace};
+use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Request, Timing, VoteRef};
 use feederwide_certificate::{Frozen, Obstacle, Summary, conclude, summarise};
-use feederwide_link::{Lane, Link, News, SILENCE};
+use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub(crate) type Record = agreement::Record<Summary, Vec<Power>, Obstacle>;
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
     pub agreement: Agreement<Dispatch>,
-    sides: Vec<Side>,
+    peers: Vec<VotePeer>,
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
     applied_at: Instant,
@@ -42,7 +42,7 @@ pub(crate) struct Voting {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Side {
+struct VotePeer {
     /// The hops to the farthest bus beyond the neighbour, as it says.
     height: u16,
     silent: bool,
@@ -81,13 +81,13 @@ impl Voting {
         now: Instant,
     ) -> Self {
         let neighbours = site.neighbours.clone();
-        let pace = agreement::Pace::default();
+        let rate = agreement::VoteRate::default();
         Self {
             agreement: Agreement::boot(
-                Boot { bus: site.bus, neighbours, saved, forecast, entropy, pace },
+                Boot { bus: site.bus, neighbours, saved, forecast, entropy, rate },
                 now,
             ),
-            sides: vec![Side::default(); site.neighbours.len()],
+            peers: vec![VotePeer::default(); site.neighbours.len()],
             booted_at: now,
             applied_at: now,
             gap_share: None,
@@ -95,28 +95,28 @@ impl Voting {
     }
 
     /// Takes the lane's newest value. Returns whether it could be read.
-    pub fn hear(&mut self, port: Port, link: &Link, news: News, now: Instant) -> bool {
-        let Some((timing, message)) = store::decode::<(Timing, Message)>(news.bytes) else { return false };
-        if let Some(side) = message.side {
-            self.sides[port].height = side.height;
+    pub fn hear(&mut self, port: Port, link: &Link, update: Update, now: Instant) -> bool {
+        let Some((timing, message)) = store::decode::<(Timing, Message)>(update.bytes) else { return false };
+        if let Some(subtree) = message.subtree {
+            self.peers[port].height = subtree.height;
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
-        self.agreement.hear(port, message, timing.aged(news.age), now);
+        self.agreement.hear(port, message, timing.aged(update.age), now);
         true
     }
 
     pub fn on_new_incarnation(&mut self, port: Port) {
         self.agreement.on_peer_restarted(port);
-        (self.sides[port].needs_telling, self.sides[port].urgent_part) = (true, None);
+        (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
     }
 
     fn measure(&mut self, port: Port, link: &Link) {
-        let crossing = link.crossing().unwrap_or_default();
+        let crossing = link.one_way_delay().unwrap_or_default();
         let measured = agreement::Link {
             mean: Duration::from_secs_f64(crossing.mean_s),
             deviation: Duration::from_secs_f64(crossing.variance_s2.sqrt()),
-            silent: self.sides[port].silent,
+            silent: self.peers[port].silent,
         };
         self.agreement.set_link(port, measured);
     }
@@ -127,7 +127,7 @@ impl Voting {
         let silent_at = |link: &Link| link.heard_at().unwrap_or(booted_at) + SILENCE;
         for (port, link) in links.iter().enumerate() {
             let silent = now >= silent_at(link);
-            if std::mem::replace(&mut self.sides[port].silent, silent) != silent {
+            if std::mem::replace(&mut self.peers[port].silent, silent) != silent {
                 self.measure(port, link);
             }
         }
@@ -147,7 +147,7 @@ impl Voting {
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
-                Output::Tell(port) => self.sides[port].needs_telling = true,
+                Output::Tell(port) => self.peers[port].needs_telling = true,
                 Output::Save { receipt, slot, record } => {
                     let slot = Slot(slot.into());
                     let record = records.seal(slot, &record);
@@ -180,7 +180,7 @@ impl Voting {
     /// Hands each link its message, if that has changed.
     pub fn tell(&mut self, links: &mut [Link], now: Instant) {
         for (port, link) in links.iter_mut().enumerate() {
-            if std::mem::take(&mut self.sides[port].needs_telling) {
+            if std::mem::take(&mut self.peers[port].needs_telling) {
                 let latency_budget = self.latency_budget(port, link);
                 let content = (self.agreement.timing(port, now), self.agreement.message(port));
                 link.offer(
@@ -194,19 +194,20 @@ impl Voting {
     }
 
     fn latency_budget(&mut self, port: Port, link: &Link) -> Duration {
-        let (message, side) = (self.agreement.message(port), &mut self.sides[port]);
+        let (message, peer) = (self.agreement.message(port), &mut self.peers[port]);
         let urgent_part = Some(UrgentPart::of(message));
-        // A urgent part stays urgent until it has arrived, whatever else changes meanwhile.
-        let is_on_its_way =
-            side.is_urgent && message.ballot.is_none() && link.unanswered_since(AGREEMENT_LANE).is_some();
-        side.is_urgent =
-            std::mem::replace(&mut side.urgent_part, urgent_part) != urgent_part || is_on_its_way;
-        let is_new_session = std::mem::replace(&mut side.session, message.session) != message.session;
-        if side.is_urgent {
+        // An urgent part stays urgent until it has arrived, whatever else changes meanwhile.
+        let is_on_its_way = peer.is_urgent
+            && message.offered_vote.is_none()
+            && link.unanswered_since(AGREEMENT_LANE).is_some();
+        peer.is_urgent =
+            std::mem::replace(&mut peer.urgent_part, urgent_part) != urgent_part || is_on_its_way;
+        let is_new_session = std::mem::replace(&mut peer.session, message.session) != message.session;
+        if peer.is_urgent {
             return Duration::ZERO;
         }
         let (pace, is_inward) = (Pace::of(link), self.agreement.inward() == Some(port));
-        let height = message.side.filter(|_| is_inward).map_or(side.height, |own| own.height);
+        let height = message.subtree.filter(|_| is_inward).map_or(peer.height, |own| own.height);
         let latency_budget = pace.vote_latency_budget(self.agreement.slack(port), height);
         if is_new_session && !is_inward {
             latency_budget.min(pace.joining_latency_budget())
@@ -215,8 +216,8 @@ impl Voting {
         }
     }
 
-    pub fn hurry(&self) -> Hurry {
-        if self.agreement.is_session_over() { Hurry::BetweenSessions } else { Hurry::SessionOpen }
+    pub fn urgency(&self) -> Urgency {
+        if self.agreement.is_session_over() { Urgency::BetweenSessions } else { Urgency::SessionOpen }
     }
 }
 

@@ -20,7 +20,7 @@ fn the_neighbour_of_a_silent_bus_goes_back_to_the_usual_time_scale() {
     assert_eq!(time_scales(&feeder)[..5], [16, 16, 16, 16, 1]);
 }
 
-/// The floors take minutes to notice, so this rests on the ages of the iterates.
+/// The minimum delays take minutes to notice, so this rests on the ages of the iterates.
 #[test]
 fn links_that_turn_slow_slow_the_time_scale_within_the_session() {
     let mut feeder = Feeder::after(1);

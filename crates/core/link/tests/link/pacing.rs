@@ -21,7 +21,7 @@ fn cost_of_news(pair: &mut Pair, latency_budget: Duration) -> (f64, u64) {
 }
 
 #[test]
-fn urgent_news_crosses_near_the_floor_and_copies_go_only_where_they_help() {
+fn urgent_news_crosses_near_the_minimum_delay_and_copies_go_only_where_they_help() {
     use Profile::*;
     let limits = [
         (Lan, 0.1, 250),
@@ -35,7 +35,7 @@ fn urgent_news_crosses_near_the_floor_and_copies_go_only_where_they_help() {
         let (mean_ms, bytes) = cost_of_news(&mut pair, URGENT);
         assert!(mean_ms < most_ms && bytes < most_bytes, "{profile}: {mean_ms} ms, {bytes} B");
 
-        let crossing = pair.ends[1].link.crossing().unwrap();
+        let crossing = pair.ends[1].link.one_way_delay().unwrap();
         let allowed_ms = 5.0 + crossing.variance_s2.sqrt() * 1e3 / 3.0;
         assert!(
             (crossing.mean_s * 1e3 - mean_ms).abs() < allowed_ms,
@@ -77,5 +77,5 @@ fn one_datagram_that_sat_out_a_pause_does_not_make_the_link_look_hopeless() {
     pair.run(millis(60_000));
     pair.deliver(1, &held);
     assert!(pair.ends[1].deliveries[0].age >= millis(60_000));
-    assert!(pair.ends[1].link.crossing().unwrap().mean_s < 3.0);
+    assert!(pair.ends[1].link.one_way_delay().unwrap().mean_s < 3.0);
 }

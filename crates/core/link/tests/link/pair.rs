@@ -88,7 +88,7 @@ impl Pair {
         let end = &mut self.ends[end];
         match end.link.receive(datagram, now) {
             Some(Received::NewIncarnation) => end.incarnations_seen += 1,
-            Some(Received::News(news)) => {
+            Some(Received::Update(news)) => {
                 end.deliveries.push(Delivery { at, bytes: news.bytes.to_vec(), age: news.age });
             }
             None => {}

@@ -5,11 +5,11 @@
 //! a confirmed release. To add one, add a variant to [`DevicesConfig`] and an arm to `Devices::start`.
 
 pub mod plant;
-mod roster;
+mod statuses;
 mod sunspec;
 
-pub(crate) use roster::Roster;
-pub use roster::{DeviceState, DeviceStatus};
+pub(crate) use statuses::DeviceStatuses;
+pub use statuses::{DeviceState, DeviceStatus};
 
 use crate::DevicesConfig;
 use feederwide_controller::{Order, Ticket};
@@ -48,7 +48,7 @@ impl Waiting {
 /// The event loop's end of the seam.
 pub(crate) struct Devices {
     waiting: Arc<Waiting>,
-    roster: Roster,
+    statuses: DeviceStatuses,
     confirmed: mpsc::UnboundedReceiver<Vec<Command>>,
     confirm: mpsc::UnboundedSender<Vec<Command>>,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Devices {
 /// A driver's end of the seam.
 pub(crate) struct Inbox {
     waiting: Arc<Waiting>,
-    roster: Roster,
+    statuses: DeviceStatuses,
     confirm: mpsc::UnboundedSender<Vec<Command>>,
 }
 
@@ -75,9 +75,10 @@ impl Devices {
     fn with_inbox() -> (Self, Inbox) {
         let waiting = Arc::new(Waiting::default());
         let (confirm, confirmed) = mpsc::unbounded_channel();
-        let roster = Roster::default();
-        let inbox = Inbox { waiting: Arc::clone(&waiting), roster: roster.clone(), confirm: confirm.clone() };
-        (Self { waiting, roster, confirmed, confirm }, inbox)
+        let statuses = DeviceStatuses::default();
+        let inbox =
+            Inbox { waiting: Arc::clone(&waiting), statuses: statuses.clone(), confirm: confirm.clone() };
+        (Self { waiting, statuses, confirmed, confirm }, inbox)
     }
 
     /// A bus without devices has nobody to wait for.
@@ -89,8 +90,8 @@ impl Devices {
         self.waiting.arrived.notify_one();
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    pub fn statuses(&self) -> &DeviceStatuses {
+        &self.statuses
     }
 
     /// Waits until the devices have taken some orders.
@@ -119,8 +120,8 @@ impl Inbox {
         }
     }
 
-    pub fn roster(&self) -> Roster {
-        self.roster.clone()
+    pub fn statuses(&self) -> DeviceStatuses {
+        self.statuses.clone()
     }
 
     pub fn confirm(&self, commands: Vec<Command>) {

@@ -1,12 +1,12 @@
 //! The node's controllers, and which of them are due to be polled.
 
-use crate::devices::Roster;
+use crate::devices::DeviceStatuses;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
 use feederwide_controller::{Action, Config, Controller};
 use feederwide_model::{BusId, DeviceId, Instant};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
-pub(super) struct Resident {
+pub(super) struct HostedBus {
     pub bus: BusId,
     pub devices: Vec<DeviceId>,
     controller: Controller,
@@ -16,7 +16,7 @@ pub(super) struct Resident {
 
 /// Controllers are known by their place among the bundle's sites.
 pub(super) struct Hosted {
-    residents: Vec<Resident>,
+    hosted_buses: Vec<HostedBus>,
     places: HashMap<BusId, usize>,
     /// Those that have had an input since they were last polled.
     dirty: VecDeque<usize>,
@@ -25,7 +25,7 @@ pub(super) struct Hosted {
 
 impl Hosted {
     pub fn boot(bundle: &Bundle, mut saved: Saved) -> Result<Self, NodeError> {
-        let mut residents = Vec::with_capacity(bundle.part.sites.len());
+        let mut hosted_buses = Vec::with_capacity(bundle.part.sites.len());
         for site in &bundle.part.sites {
             let config = Config {
                 site: site.clone(),
@@ -36,7 +36,7 @@ impl Hosted {
             let mut entropy = [0; 16];
             getrandom::fill(&mut entropy).map_err(NodeError::while_trying("to draw random bytes"))?;
             let saved = saved.remove(&site.bus).unwrap_or_default();
-            residents.push(Resident {
+            hosted_buses.push(HostedBus {
                 bus: site.bus,
                 devices: site.devices.iter().map(|device| device.id).collect(),
                 controller: Controller::boot(config, saved, entropy, clock::now()),
@@ -45,9 +45,13 @@ impl Hosted {
             });
         }
         Ok(Self {
-            places: residents.iter().enumerate().map(|(place, resident)| (resident.bus, place)).collect(),
-            dirty: (0..residents.len()).collect(),
-            residents,
+            places: hosted_buses
+                .iter()
+                .enumerate()
+                .map(|(place, hosted_bus)| (hosted_bus.bus, place))
+                .collect(),
+            dirty: (0..hosted_buses.len()).collect(),
+            hosted_buses,
             timers: BTreeSet::new(),
         })
     }
@@ -58,18 +62,18 @@ impl Hosted {
 
     /// Lends a controller for an input, after which it will be polled.
     pub fn mark_dirty(&mut self, place: usize) -> &mut Controller {
-        let resident = &mut self.residents[place];
-        if !std::mem::replace(&mut resident.is_dirty, true) {
+        let hosted_bus = &mut self.hosted_buses[place];
+        if !std::mem::replace(&mut hosted_bus.is_dirty, true) {
             self.dirty.push_back(place);
         }
-        &mut resident.controller
+        &mut hosted_bus.controller
     }
 
     /// Marks dirty those whose timers have run out.
     pub fn wake(&mut self, now: Instant) {
         while let Some(&(_, place)) = self.timers.first().filter(|(time, _)| *time <= now) {
             self.timers.pop_first();
-            self.residents[place].wakes = None;
+            self.hosted_buses[place].wakes = None;
             self.mark_dirty(place);
         }
     }
@@ -77,11 +81,11 @@ impl Hosted {
     /// Polls the controller that was marked dirty first, if any was.
     pub fn poll_next(&mut self, now: Instant, actions: &mut Vec<Action>) -> Option<usize> {
         let place = self.dirty.pop_front()?;
-        let resident = &mut self.residents[place];
-        resident.is_dirty = false;
-        let wakes = resident.controller.poll(now, actions);
-        if wakes != resident.wakes {
-            if let Some(time) = std::mem::replace(&mut resident.wakes, wakes) {
+        let hosted_bus = &mut self.hosted_buses[place];
+        hosted_bus.is_dirty = false;
+        let wakes = hosted_bus.controller.poll(now, actions);
+        if wakes != hosted_bus.wakes {
+            if let Some(time) = std::mem::replace(&mut hosted_bus.wakes, wakes) {
                 self.timers.remove(&(time, place));
             }
             self.timers.extend(wakes.map(|time| (time, place)));
@@ -93,16 +97,19 @@ impl Hosted {
         self.timers.first().map(|&(time, _)| time)
     }
 
-    pub fn resident(&self, place: usize) -> &Resident {
-        &self.residents[place]
+    pub fn hosted_bus(&self, place: usize) -> &HostedBus {
+        &self.hosted_buses[place]
     }
 
     /// The status of one bus, if it is here, or of all.
-    pub fn statuses(&self, only: Option<BusId>, roster: &Roster) -> Vec<BusStatus> {
+    pub fn statuses(&self, only: Option<BusId>, statuses: &DeviceStatuses) -> Vec<BusStatus> {
         let now = clock::now();
-        let chosen = self.residents.iter().filter(|resident| only.is_none_or(|bus| bus == resident.bus));
+        let chosen =
+            self.hosted_buses.iter().filter(|hosted_bus| only.is_none_or(|bus| bus == hosted_bus.bus));
         chosen
-            .map(|resident| BusStatus::new(resident.controller.status(now), &resident.devices, roster))
+            .map(|hosted_bus| {
+                BusStatus::new(hosted_bus.controller.status(now), &hosted_bus.devices, statuses)
+            })
             .collect()
     }
 }

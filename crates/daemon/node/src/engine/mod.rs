@@ -1,6 +1,6 @@
 //! The event loop: gives the controllers their inputs, and carries out what they ask for.
 
-mod chronicle;
+mod event_log;
 mod handle;
 mod hosted;
 
@@ -12,7 +12,7 @@ use crate::logbook::{Happening, Logbook};
 use crate::store::Store;
 use crate::wire::{End, Wire};
 use crate::{Bundle, BundleError, Keyring, LinkLoss, NodeError, NodeStatus};
-use chronicle::Chronicle;
+use event_log::EventLog;
 use feederwide_channel::Train;
 use feederwide_controller::{Action, Phase, Ticket};
 use feederwide_model::{BusId, Forecast, Instant, Session};
@@ -44,7 +44,7 @@ pub(crate) struct Engine {
     wire: Wire,
     store: Store<Receipt>,
     devices: Devices,
-    chronicle: Chronicle,
+    event_log: EventLog,
     logbook: Option<Logbook>,
     requests: mpsc::Receiver<Request>,
     actions: Vec<Action>,
@@ -64,12 +64,12 @@ impl Engine {
             wire,
             store,
             devices: Devices::start(&bundle.config.devices, &bundle.part.sites),
-            chronicle: Chronicle::default(),
+            event_log: EventLog::default(),
             logbook: open_logbook(bundle).map_err(NodeError::while_trying("to open the logbook"))?,
             requests,
             actions: Vec::new(),
         };
-        let buses = engine.hosted.statuses(None, engine.devices.roster());
+        let buses = engine.hosted.statuses(None, engine.devices.statuses());
         let records: u32 = buses.iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {
             tracing::warn!(
@@ -120,24 +120,24 @@ impl Engine {
     }
 
     fn carry_out(&mut self, place: usize, action: Action) {
-        let resident = self.hosted.resident(place);
+        let hosted_bus = self.hosted.hosted_bus(place);
         match action {
             Action::Transmit { port, datagram, copies, gap } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 self.wire.transmit(clock::now(), End { controller: place, port }, datagram.into(), train);
             }
             Action::Save { ticket, slot, record } => {
-                self.store.write(resident.bus, slot, record);
+                self.store.write(hosted_bus.bus, slot, record);
                 self.store.ask_receipt(Receipt::Controller(place, ticket));
             }
             Action::Command { ticket, order } => {
-                let devices = resident.devices.clone();
-                self.devices.command(Command { bus: resident.bus, devices, order, ticket });
+                let devices = hosted_bus.devices.clone();
+                self.devices.command(Command { bus: hosted_bus.bus, devices, order, ticket });
             }
             Action::Report(event) => {
-                self.chronicle.note(resident.bus, &event);
+                self.event_log.note(hosted_bus.bus, &event);
                 if let Some(logbook) = &mut self.logbook {
-                    logbook.note(Happening::Reported(resident.bus, event));
+                    logbook.note(Happening::Reported(hosted_bus.bus, event));
                 }
             }
         }
@@ -176,7 +176,9 @@ impl Engine {
                 self.store.ask_receipt(Receipt::Client(posting));
             }
             Request::Status(answer) => reply(answer, self.status()),
-            Request::Buses(only, answer) => reply(answer, self.hosted.statuses(only, self.devices.roster())),
+            Request::Buses(only, answer) => {
+                reply(answer, self.hosted.statuses(only, self.devices.statuses()))
+            }
             Request::Reload => match self.reload() {
                 Ok(()) => tracing::info!("reloaded"),
                 Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),
@@ -202,7 +204,7 @@ impl Engine {
     }
 
     fn status(&self) -> NodeStatus {
-        let buses = self.hosted.statuses(None, self.devices.roster());
+        let buses = self.hosted.statuses(None, self.devices.statuses());
         let mut phases = BTreeMap::new();
         for bus in &buses {
             *phases.entry(bus.phase).or_default() += 1;
@@ -221,7 +223,7 @@ impl Engine {
             phases,
             devices,
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
-            events: self.chronicle.counts.clone(),
+            events: self.event_log.counts.clone(),
             reason: buses.into_iter().find_map(|bus| bus.reason),
             datagrams: self.wire.counters(),
             store: self.store.counters(),

@@ -5,20 +5,20 @@
 //! | `modbus` | one connection, and writes that are read back |
 //! | `discovery` | which registers control a device, from its own list of models |
 //! | `control` | setting, reading and releasing one quantity |
-//! | `keeper` | holding one device to its newest order, through every failure |
+//! | `supervisor` | holding one device to its newest order, through every failure |
 
 mod control;
 mod discovery;
-mod keeper;
 mod modbus;
+mod supervisor;
 
 use super::{Command, Inbox};
 use crate::SunSpecConfig;
 use feederwide_controller::{Order, Ticket};
 use feederwide_model::{BusId, Device, DeviceId, Site};
-use keeper::{Goal, Keeper};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use supervisor::{Goal, Supervisor};
 use tokio::sync::{mpsc, watch};
 
 /// What a device is to do, and the order that says so.
@@ -29,29 +29,29 @@ struct Assignment {
     goal: Goal,
 }
 
-/// Hands each bus's orders to the keepers of its devices, and confirms those that all of them have met.
+/// Hands each bus's orders to the supervisors of its devices, and confirms those that all of them have met.
 pub(super) struct Driver {
     inbox: Inbox,
-    keepers: BTreeMap<DeviceId, watch::Sender<Option<Assignment>>>,
+    supervisors: BTreeMap<DeviceId, watch::Sender<Option<Assignment>>>,
     done: mpsc::UnboundedReceiver<(DeviceId, Assignment)>,
     /// Each bus's newest order, with the devices that have yet to meet it.
     open: BTreeMap<BusId, (Command, BTreeSet<DeviceId>)>,
 }
 
 impl Driver {
-    /// Starts a keeper for each device, so that one that is slow holds up no other.
+    /// Starts a supervisor for each device, so that one that is slow holds up no other.
     pub fn new(config: &SunSpecConfig, sites: &[Site], inbox: Inbox) -> Self {
         let (report, done) = mpsc::unbounded_channel();
         let revert = Duration::from_secs(config.revert_s.into());
         let start = |device: &Device| {
             let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
             let (order, assignments) = watch::channel(None);
-            let keeper = Keeper::new(*device, unit, revert, inbox.roster());
-            tokio::spawn(keeper.run(assignments, report.clone()));
+            let supervisor = Supervisor::new(*device, unit, revert, inbox.statuses());
+            tokio::spawn(supervisor.run(assignments, report.clone()));
             (device.id, order)
         };
-        let keepers = sites.iter().flat_map(|site| &site.devices).map(start).collect();
-        Self { inbox, keepers, done, open: BTreeMap::new() }
+        let supervisors = sites.iter().flat_map(|site| &site.devices).map(start).collect();
+        Self { inbox, supervisors, done, open: BTreeMap::new() }
     }
 
     pub async fn run(mut self) {
@@ -69,7 +69,7 @@ impl Driver {
                 Order::Release => Goal::Release,
                 Order::Apply { setpoints, .. } => Goal::Hold(setpoints[index]),
             };
-            self.keepers[device].send_replace(Some(Assignment {
+            self.supervisors[device].send_replace(Some(Assignment {
                 bus: command.bus,
                 ticket: command.ticket,
                 goal,

@@ -8,7 +8,7 @@ use super::discovery::{Controls, discover};
 use super::modbus::Connection;
 use super::{Assignment, Fault};
 use crate::SunSpecUnit;
-use crate::devices::{DeviceState, Roster};
+use crate::devices::{DeviceState, DeviceStatuses};
 use feederwide_model::{Device, DeviceId, Power};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
@@ -37,11 +37,11 @@ pub(super) enum Goal {
     Release,
 }
 
-pub(super) struct Keeper {
+pub(super) struct Supervisor {
     device: Device,
     unit: SunSpecUnit,
     revert: Duration,
-    roster: Roster,
+    statuses: DeviceStatuses,
     goal: Goal,
     /// When the timer has surely run out, unless the device is known to be released.
     lease_ends: Option<Instant>,
@@ -50,22 +50,22 @@ pub(super) struct Keeper {
     has_outstayed: bool,
 }
 
-impl Keeper {
-    pub fn new(device: Device, unit: SunSpecUnit, revert: Duration, roster: Roster) -> Self {
-        roster.note(device.id, DeviceState::Unconfirmed, None);
-        let mut keeper = Self {
+impl Supervisor {
+    pub fn new(device: Device, unit: SunSpecUnit, revert: Duration, statuses: DeviceStatuses) -> Self {
+        statuses.note(device.id, DeviceState::Unconfirmed, None);
+        let mut supervisor = Self {
             device,
             unit,
             revert,
-            roster,
+            statuses,
             goal: Goal::Adopt,
             lease_ends: None,
             has_renewed: false,
             has_outstayed: false,
         };
         // A former incarnation may have written just before it ended.
-        keeper.extend_lease();
-        keeper
+        supervisor.extend_lease();
+        supervisor
     }
 
     /// A visit is never cut short by a new order, so that writes land in the order given.
@@ -86,7 +86,7 @@ impl Keeper {
                 self.extend_lease();
             }
             let state = self.state_after(&outcome, began);
-            self.roster.note(self.device.id, state, outcome.as_ref().err().map(Fault::to_string));
+            self.statuses.note(self.device.id, state, outcome.as_ref().err().map(Fault::to_string));
             if outcome.is_ok() || (self.goal == Goal::Release && state == DeviceState::Lapsed) {
                 // Nobody listens once the node is shutting down.
                 let _ = unmet.take().map(|assignment| done.send((self.device.id, assignment)));

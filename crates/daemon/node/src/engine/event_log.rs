@@ -5,12 +5,12 @@ use feederwide_model::{BusId, Session};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub(super) struct Chronicle {
+pub(super) struct EventLog {
     pub counts: BTreeMap<EventKind, u64>,
     logged: BTreeMap<EventKind, Session>,
 }
 
-impl Chronicle {
+impl EventLog {
     /// Only the first bus to report each step of a session is logged, so the log does not grow with the buses.
     pub fn note(&mut self, bus: BusId, event: &Event) {
         *self.counts.entry(event.kind).or_default() += 1;

@@ -10,7 +10,7 @@ use std::cmp::Reverse;
 
 /// The sender's side of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Side {
+pub struct Subtree {
     /// The hops from the receiver to the farthest bus on this side.
     pub height: u16,
     /// Outward: by how many hops the longest path from the centre over this link falls short of the radius.
@@ -19,7 +19,7 @@ pub struct Side {
 
 /// The sides that a bus has been told about, reduced to what it needs to answer each port at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Survey {
+pub(crate) struct Topology {
     /// The two greatest heights with their ports, greatest first.
     tallest: [Option<(u16, Port)>; 2],
     inward: Option<Port>,
@@ -27,24 +27,24 @@ pub(crate) struct Survey {
     slack: u16,
 }
 
-impl Survey {
+impl Topology {
     /// Takes each port's neighbour and side. The result holds for a port once all the others have a side.
-    pub fn new(bus: BusId, sides: impl Iterator<Item = (BusId, Option<Side>)>) -> Self {
-        let mut known: Vec<_> = sides
+    pub fn new(bus: BusId, subtrees: impl Iterator<Item = (BusId, Option<Subtree>)>) -> Self {
+        let mut known: Vec<_> = subtrees
             .enumerate()
-            .filter_map(|(port, (neighbour, side))| Some((side?, port, neighbour)))
+            .filter_map(|(port, (neighbour, subtree))| Some((subtree?, port, neighbour)))
             .collect();
-        known.sort_by_key(|&(side, port, _)| (Reverse(side.height), port));
-        let second = known.get(1).map_or(0, |(side, ..)| side.height);
-        let inward = known.first().filter(|(side, _, neighbour)| match side.height - second {
+        known.sort_by_key(|&(subtree, port, _)| (Reverse(subtree.height), port));
+        let second = known.get(1).map_or(0, |(subtree, ..)| subtree.height);
+        let inward = known.first().filter(|(subtree, _, neighbour)| match subtree.height - second {
             0 => false,
             1 => *neighbour < bus,
             _ => true,
         });
         Self {
-            tallest: [0, 1].map(|rank| known.get(rank).map(|&(side, port, _)| (side.height, port))),
+            tallest: [0, 1].map(|rank| known.get(rank).map(|&(subtree, port, _)| (subtree.height, port))),
             inward: inward.map(|&(_, port, _)| port),
-            slack: inward.map_or(0, |(side, ..)| side.slack),
+            slack: inward.map_or(0, |(subtree, ..)| subtree.slack),
         }
     }
 

@@ -47,9 +47,9 @@ pub struct DeviceStatus {
 
 /// Shared between a driver and the event loop.
 #[derive(Clone, Default)]
-pub(crate) struct Roster(Arc<Mutex<BTreeMap<DeviceId, DeviceStatus>>>);
+pub(crate) struct DeviceStatuses(Arc<Mutex<BTreeMap<DeviceId, DeviceStatus>>>);
 
-impl Roster {
+impl DeviceStatuses {
     /// Records a visit. Only a change is logged, so that a dead device cannot fill a log.
     pub fn note(&self, device: DeviceId, state: DeviceState, problem: Option<String>) {
         let mut devices = self.devices();
@@ -58,7 +58,7 @@ impl Roster {
         let is_change = status.state != state || status.problem.is_none();
         match &problem {
             Some(problem) if is_change => {
-                tracing::warn!(device = device.0, ?state, problem, "a device is in trouble")
+                tracing::warn!(device = device.0, ?state, problem, "a device has a problem")
             }
             None if status.problem.is_some() => {
                 tracing::info!(device = device.0, ?state, "a device is well again")
