@@ -69,7 +69,7 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
                 f.write_str("the controllers that could have committed it have restarted since it began")
             }
             Self::Superseded => f.write_str("a newer session began first"),
-            Self::OutOfTime => f.write_str("the votes did not path_delay the centre in time"),
+            Self::OutOfTime => f.write_str("the votes did not reach the centre in time"),
         }
     }
 }

@@ -9,7 +9,7 @@
 //! transit = excess + round trip / 2       exact if the two directions have the same minimum delay
 //! ```
 //!
-//! The *jitter* `a` is the reciprocal of the delay's density at its minimum delay. If copies are delayed independently,
+//! The *jitter* `a` is the reciprocal of the delay's density at its minimum. If copies are delayed independently,
 //! the first of `n` has a mean excess of about `a / n`, so `n * excess` is a sample of it. Only short trains are
 //! sampled: where copies do not help, long ones would inflate the estimate and so call for yet longer ones.
 

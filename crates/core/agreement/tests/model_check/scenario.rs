@@ -98,7 +98,7 @@ pub enum Bug {
     NoFence,
     /// Messages do not say how old the session is.
     NoAges,
-    /// A offered vote counts for whatever session the receiver is in.
+    /// An offered vote counts for whatever session the receiver is in.
     UntaggedBallots,
     /// Learning a session's age is no reason to send a message. The protocol had this one.
     AgeIsNoNews,
