@@ -1,16 +1,16 @@
 //! One bus's part in a vote: both halves of its own state, merged with what it has heard.
 
 use crate::plane::Disc;
-use crate::summary::Side;
+use crate::summary::Contents;
 use crate::{Frozen, Obstacle, Summary, dual, primal};
 use feederwide_model::{Beliefs, Line, Port, Site};
 
 /// A bus together with the subtrees that it has heard from, and the rest of the tree if it has heard from that.
 pub struct Bus<'a> {
     own: Frozen<'a>,
-    primal: primal::Below,
-    dual: dual::Below,
-    above: Option<(primal::Above, dual::Above)>,
+    primal: primal::Downstream,
+    dual: dual::Downstream,
+    upstream: Option<(primal::Upstream, dual::Upstream)>,
 }
 
 impl<'a> Bus<'a> {
@@ -23,20 +23,24 @@ impl<'a> Bus<'a> {
         if !is_usable(&own.beliefs) || !covers_every_port(own.site, heard, towards) {
             return Err(Obstacle::Residual);
         }
-        let tempered = dual::tempered(own);
-        let own = Frozen { beliefs: tempered.unwrap_or(own.beliefs), ..*own };
-        let mut bus =
-            Self { own, primal: primal::Below::own(&own)?, dual: dual::Below::own(&own), above: None };
-        if tempered.is_some() {
-            bus.dual.suspect_invented_losses();
+        let corrected = dual::corrected(own);
+        let own = Frozen { beliefs: corrected.unwrap_or(own.beliefs), ..*own };
+        let mut bus = Self {
+            own,
+            primal: primal::Downstream::own(&own)?,
+            dual: dual::Downstream::own(&own),
+            upstream: None,
+        };
+        if corrected.is_some() {
+            bus.dual.suspect_fictitious_losses();
         }
         for (port, summary) in heard {
-            match (summary.side(), own.site.parent_port() == Some(*port)) {
-                (Side::Below(primal, dual), false) => {
+            match (summary.contents(), own.site.parent_port() == Some(*port)) {
+                (Contents::Downstream(primal, dual), false) => {
                     bus.primal.join(&primal);
                     bus.dual.join(&dual, &own);
                 }
-                (Side::Above(primal, dual), true) => bus.above = Some((primal, dual)),
+                (Contents::Upstream(primal, dual), true) => bus.upstream = Some((primal, dual)),
                 _ => return Err(Obstacle::Residual),
             }
         }
@@ -44,22 +48,28 @@ impl<'a> Bus<'a> {
     }
 
     /// Describes this bus and its subtrees as the parent sees them through `line`.
-    pub fn as_subtree(&self, line: &Line) -> Result<Side, Obstacle> {
+    pub fn as_subtree(&self, line: &Line) -> Result<Contents, Obstacle> {
         let (primal, current) = self.primal.across(line, &self.own.beliefs)?;
-        Ok(Side::Below(primal, self.dual.across(&dual::Branch::new(&self.own, line, current), &self.own)))
+        Ok(Contents::Downstream(
+            primal,
+            self.dual.across(&dual::DualLine::new(&self.own, line, current), &self.own),
+        ))
     }
 
     /// Describes this bus and all that it has heard, the source included, as a function of a further outflow.
-    pub fn with_upstream(&self, outflow: Option<Disc>) -> Result<(primal::Above, dual::Above), Obstacle> {
+    pub fn with_upstream(
+        &self,
+        outflow: Option<Disc>,
+    ) -> Result<(primal::Upstream, dual::Upstream), Obstacle> {
         let own = &self.own;
-        let (Some(line), Some((primal, dual))) = (&own.site.line, &self.above) else {
+        let (Some(line), Some((primal, dual))) = (&own.site.line, &self.upstream) else {
             return Ok((
-                primal::Above::source(own, &self.primal, outflow)?,
-                dual::Above::source(own, &self.dual),
+                primal::Upstream::source(own, &self.primal, outflow)?,
+                dual::Upstream::source(own, &self.dual),
             ));
         };
         let (primal, current) = primal.across(line, &self.primal, &own.beliefs, outflow)?;
-        Ok((primal, dual.across(&dual::Branch::new(own, line, current), &self.dual, &own.beliefs)))
+        Ok((primal, dual.across(&dual::DualLine::new(own, line, current), &self.dual, &own.beliefs)))
     }
 }
 

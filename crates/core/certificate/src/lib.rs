@@ -25,7 +25,7 @@ use bus::Bus;
 use feederwide_model::{Beliefs, Forecast, Port, Power, Site, tolerance};
 use plane::Disc;
 use serde::{Deserialize, Serialize};
-use summary::Side;
+use summary::Contents;
 
 /// The share of each published tolerance that a certificate may use. The rest covers arithmetic in `f64`,
 /// setpoints printed in decimal, and the accuracy of whoever checks them.
@@ -58,19 +58,19 @@ pub struct Certificate {
 /// Merges a bus's own setpoints with what it `heard` on every port but `towards`, for sending on that port.
 pub fn summarise(own: &Frozen, heard: &[(Port, Summary)], towards: Port) -> Result<Summary, Obstacle> {
     let bus = Bus::gather(own, heard, Some(towards))?;
-    let side = match &own.site.line {
+    let contents = match &own.site.line {
         Some(line) if own.site.parent_port() == Some(towards) => bus.as_subtree(line)?,
         _ => {
             let (primal, dual) = bus.with_upstream(None)?;
-            Side::Above(primal, dual)
+            Contents::Upstream(primal, dual)
         }
     };
-    Summary::of(&side).ok_or(Obstacle::Residual)
+    Summary::of(&contents).ok_or(Obstacle::Residual)
 }
 
 /// Judges the whole tree from a bus's own setpoints and what it `heard` on every port.
 pub fn conclude(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, Obstacle> {
-    let (certificate, inexact) = weigh(own, heard)?;
+    let (certificate, inexact) = bound_cost_and_diagnose(own, heard)?;
     if certificate.gap_share <= USABLE * tolerance::COST_SHARE {
         Ok(certificate)
     } else {
@@ -79,17 +79,17 @@ pub fn conclude(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, 
 }
 
 /// Like [`conclude`], but gives the bounds on the cost however far apart they are. It is for measuring.
-pub fn appraise(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, Obstacle> {
-    weigh(own, heard).map(|(certificate, _)| certificate)
+pub fn bound_cost(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, Obstacle> {
+    bound_cost_and_diagnose(own, heard).map(|(certificate, _)| certificate)
 }
 
 /// Proves the limits and bounds the cost. Also tells whether invented losses would explain a gap.
-fn weigh(own: &Frozen, heard: &[(Port, Summary)]) -> Result<(Certificate, bool), Obstacle> {
+fn bound_cost_and_diagnose(own: &Frozen, heard: &[(Port, Summary)]) -> Result<(Certificate, bool), Obstacle> {
     let (primal, dual) = Bus::gather(own, heard, None)?.with_upstream(Some(Disc::ORIGIN))?;
     let (cost, bound, load) = (primal.cost(), dual.bound(), primal.fixed_load());
     // The optimum may be anywhere above the bound, but the allowed cost only rises with it.
     let gap = (cost - bound) / tolerance::cost_scale(bound, load);
     let gap_share = if gap.is_nan() { f64::INFINITY } else { gap.max(0.0) };
-    let inexact = dual.invented() >= 0.5 * tolerance::COST_SHARE * tolerance::cost_scale(cost, load);
+    let inexact = dual.fictitious_gain() >= 0.5 * tolerance::COST_SHARE * tolerance::cost_scale(cost, load);
     Ok((Certificate { cost, bound, gap_share }, inexact))
 }

@@ -18,8 +18,8 @@ pub fn outer(a: DVec2, b: DVec2) -> DMat2 {
     DMat2::from_cols(a * b.x, a * b.y)
 }
 
-/// The least and the greatest factor by which the matrix with these rows stretches a vector.
-pub fn stretches(a: DVec2, b: DVec2) -> (f64, f64) {
+/// The least and the greatest factor by which the matrix with these rows singular_values a vector.
+pub fn singular_values(a: DVec2, b: DVec2) -> (f64, f64) {
     let turning = DVec2::new(a.x + b.y, a.y - b.x).length() / 2.0;
     let mirroring = DVec2::new(a.x - b.y, a.y + b.x).length() / 2.0;
     ((turning - mirroring).abs(), turning + mirroring)
@@ -40,16 +40,16 @@ impl Disc {
     pub const EMPTY: Self = Self { centre: DVec2::ZERO, radius: -1.0 };
 
     pub fn contains(&self, point: DVec2) -> bool {
-        self.room_round(point) >= 0.0
+        self.margin_at(point) >= 0.0
     }
 
     /// How far `point` is inside the rim.
-    pub fn room_round(&self, point: DVec2) -> f64 {
+    pub fn margin_at(&self, point: DVec2) -> f64 {
         self.radius - self.centre.distance(point)
     }
 
     /// The largest disc inside both.
-    pub fn within(self, other: Self) -> Self {
+    pub fn inside_both(self, other: Self) -> Self {
         let distance = self.centre.distance(other.centre);
         if self.radius < 0.0 || distance + self.radius <= other.radius {
             self
@@ -68,8 +68,8 @@ impl Disc {
     }
 
     /// A disc inside the ellipse that `matrix` makes of this finite one, with much room round the image of `focus`.
-    pub fn stretched(self, matrix: DMat2, focus: DVec2) -> Self {
-        let (least, most) = stretches(matrix.row(0), matrix.row(1));
+    pub fn inside_image(self, matrix: DMat2, focus: DVec2) -> Self {
+        let (least, most) = singular_values(matrix.row(0), matrix.row(1));
         let central = Self { centre: matrix * self.centre, radius: self.radius * least };
 
         // No part of the ellipse curves more sharply than a circle of this radius.
@@ -79,8 +79,8 @@ impl Disc {
         let touching =
             Self { centre: central.centre + matrix * outwards * self.radius + inwards * radius, radius };
 
-        let focused = Self { centre: matrix * focus, radius: self.room_round(focus) * least };
-        let room = |disc: Self| disc.room_round(focused.centre);
+        let focused = Self { centre: matrix * focus, radius: self.margin_at(focus) * least };
+        let room = |disc: Self| disc.margin_at(focused.centre);
         let wide = if room(touching) > room(central) { touching } else { central };
         // A disc that follows the focus shrinks whenever that wanders, so it must be clearly better.
         if focused.radius > 0.0 && room(wide) < 0.9 * focused.radius { focused } else { wide }
@@ -122,13 +122,13 @@ mod tests {
 
         #[test]
         fn a_disc_within_two_is_inside_both(a in discs(), b in discs(), point in points()) {
-            prop_assert!(!a.within(b).contains(point) || a.contains(point) && b.contains(point));
+            prop_assert!(!a.inside_both(b).contains(point) || a.contains(point) && b.contains(point));
         }
 
         #[test]
         fn a_stretched_disc_is_inside_the_ellipse(disc in discs(), [a, b, focus, point] in prop::array::uniform4(points())) {
             let matrix = DMat2::IDENTITY + DMat2::from_cols(a, b) * 0.4;
-            prop_assert!(!disc.stretched(matrix, focus).contains(matrix * point) || disc.contains(point));
+            prop_assert!(!disc.inside_image(matrix, focus).contains(matrix * point) || disc.contains(point));
         }
 
         #[test]
@@ -139,7 +139,7 @@ mod tests {
 
         #[test]
         fn stretches_bound_a_matrix(a in points(), b in points(), point in points()) {
-            let (least, most) = stretches(a, b);
+            let (least, most) = singular_values(a, b);
             let stretch = DVec2::new(a.dot(point), b.dot(point)).length() / point.length();
             prop_assert!((least - 1e-12..=most + 1e-12).contains(&stretch));
         }

@@ -16,15 +16,15 @@ pub struct Summary {
 /// What a summary says.
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "it lives on the stack for one call")]
-pub enum Side {
+pub enum Contents {
     /// A subtree and the line that feeds it, sent towards the source.
-    Below(primal::Below, dual::Below),
+    Downstream(primal::Downstream, dual::Downstream),
     /// Everything but such a subtree, sent away from the source.
-    Above(primal::Above, dual::Above),
+    Upstream(primal::Upstream, dual::Upstream),
 }
 
-const BELOW: u8 = 0;
-const ABOVE: u8 = 1;
+const DOWNSTREAM: u8 = 0;
+const UPSTREAM: u8 = 1;
 
 impl Summary {
     /// No wire form is longer than this. Those sent towards the source are half as long.
@@ -38,7 +38,7 @@ impl Summary {
     /// Takes one summary off the front of `bytes`, unless they are malformed.
     pub fn decode(bytes: &mut &[u8]) -> Option<Self> {
         let mut reader = Reader(bytes);
-        Side::read(&mut reader)?;
+        Contents::read(&mut reader)?;
         let (own, rest) = bytes.split_at(bytes.len() - reader.0.len());
         let mut summary = Self { length: own.len().try_into().ok()?, bytes: [0; Self::MAX_BYTES] };
         summary.bytes.get_mut(..own.len())?.copy_from_slice(own);
@@ -46,15 +46,15 @@ impl Summary {
         Some(summary)
     }
 
-    /// Rounds `side` for the wire, unless it holds a number that the wire cannot carry.
-    pub(crate) fn of(side: &Side) -> Option<Self> {
+    /// Rounds `contents` for the wire, unless it holds a number that the wire cannot carry.
+    pub(crate) fn of(contents: &Contents) -> Option<Self> {
         let mut bytes = Vec::with_capacity(Self::MAX_BYTES);
-        side.write(&mut Writer(&mut bytes));
+        contents.write(&mut Writer(&mut bytes));
         Self::decode(&mut bytes.as_slice())
     }
 
-    pub(crate) fn side(&self) -> Side {
-        Side::read(&mut Reader(self.as_bytes())).expect("a summary is checked when it is made")
+    pub(crate) fn contents(&self) -> Contents {
+        Contents::read(&mut Reader(self.as_bytes())).expect("a summary is checked when it is made")
     }
 
     fn as_bytes(&self) -> &[u8] {
@@ -62,16 +62,16 @@ impl Summary {
     }
 }
 
-impl Side {
+impl Contents {
     fn write(&self, out: &mut Writer) {
         match self {
-            Self::Below(primal, dual) => {
-                out.byte(BELOW);
+            Self::Downstream(primal, dual) => {
+                out.byte(DOWNSTREAM);
                 primal.write(out);
                 dual.write(out);
             }
-            Self::Above(primal, dual) => {
-                out.byte(ABOVE);
+            Self::Upstream(primal, dual) => {
+                out.byte(UPSTREAM);
                 primal.write(out);
                 dual.write(out);
             }
@@ -80,8 +80,10 @@ impl Side {
 
     fn read(input: &mut Reader) -> Option<Self> {
         match input.byte()? {
-            BELOW => Some(Self::Below(primal::Below::read(input)?, dual::Below::read(input)?)),
-            ABOVE => Some(Self::Above(primal::Above::read(input)?, dual::Above::read(input)?)),
+            DOWNSTREAM => {
+                Some(Self::Downstream(primal::Downstream::read(input)?, dual::Downstream::read(input)?))
+            }
+            UPSTREAM => Some(Self::Upstream(primal::Upstream::read(input)?, dual::Upstream::read(input)?)),
             _ => None,
         }
     }
@@ -89,7 +91,7 @@ impl Side {
 
 impl fmt::Debug for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.side().fmt(f)
+        self.contents().fmt(f)
     }
 }
 

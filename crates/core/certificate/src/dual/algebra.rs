@@ -5,7 +5,7 @@ use glam::{DMat2, DVec2};
 use std::ops::{Add, Mul, Sub};
 
 /// Maps that shrink areas more than this are not inverted. Real ones are close to the identity.
-const LEAST_DETERMINANT: f64 = 0.01;
+const MIN_DETERMINANT: f64 = 0.01;
 
 /// A generous bound on the relative error that `f64` gathers in one bus's arithmetic.
 const ARITHMETIC: f64 = 64.0 * f64::EPSILON;
@@ -27,7 +27,7 @@ impl Affine {
     }
 
     /// This function of the result of `map`.
-    pub fn after(&self, map: &Map) -> Self {
+    pub fn after(&self, map: &AffineMap) -> Self {
         Self { value: self.at(map.value), slope: map.matrix.transpose() * self.slope }
     }
 
@@ -38,16 +38,16 @@ impl Affine {
         if value >= most * steepness {
             Disc { centre: focus, radius: most }
         } else if steepness > 0.0 && value.is_finite() {
-            let (headroom, radius) = (value / steepness, least.max(value / steepness));
-            Disc { centre: focus + self.slope / steepness * (radius - headroom), radius }
+            let (slack, radius) = (value / steepness, least.max(value / steepness));
+            Disc { centre: focus + self.slope / steepness * (radius - slack), radius }
         } else {
             Disc::EMPTY
         }
     }
 
     /// This function times a fixed vector.
-    pub fn along(self, direction: DVec2) -> Map {
-        Map { value: self.value * direction, matrix: outer(direction, self.slope) }
+    pub fn along(self, direction: DVec2) -> AffineMap {
+        AffineMap { value: self.value * direction, matrix: outer(direction, self.slope) }
     }
 }
 
@@ -77,12 +77,12 @@ impl Mul<f64> for Affine {
 
 /// `value + matrix d`.
 #[derive(Clone, Copy, Debug)]
-pub struct Map {
+pub struct AffineMap {
     pub value: DVec2,
     pub matrix: DMat2,
 }
 
-impl Map {
+impl AffineMap {
     pub const ZERO: Self = Self { value: DVec2::ZERO, matrix: DMat2::ZERO };
 
     /// `by + d`.
@@ -104,14 +104,14 @@ impl Map {
     }
 
     pub fn inverse(&self) -> Option<Self> {
-        (self.matrix.determinant().abs() >= LEAST_DETERMINANT).then(|| {
+        (self.matrix.determinant().abs() >= MIN_DETERMINANT).then(|| {
             let matrix = self.matrix.inverse();
             Self { value: -(matrix * self.value), matrix }
         })
     }
 }
 
-impl Add for Map {
+impl Add for AffineMap {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -119,7 +119,7 @@ impl Add for Map {
     }
 }
 
-impl Mul<f64> for Map {
+impl Mul<f64> for AffineMap {
     type Output = Self;
 
     fn mul(self, factor: f64) -> Self {
@@ -127,7 +127,7 @@ impl Mul<f64> for Map {
     }
 }
 
-impl Sub<DVec2> for Map {
+impl Sub<DVec2> for AffineMap {
     type Output = Self;
 
     fn sub(self, origin: DVec2) -> Self {
@@ -135,44 +135,44 @@ impl Sub<DVec2> for Map {
     }
 }
 
-/// `value + slope·d - d·(droop d)`, with `droop` symmetric.
+/// `value + slope·d - d·(concavity d)`, with `concavity` symmetric.
 #[derive(Clone, Copy, Debug)]
 pub struct Quadratic {
     pub value: f64,
     pub slope: DVec2,
-    pub droop: DMat2,
+    pub concavity: DMat2,
 }
 
 impl Quadratic {
-    /// `-droop |d|²`.
-    pub fn dome(droop: f64) -> Self {
-        Self { value: 0.0, slope: DVec2::ZERO, droop: DMat2::IDENTITY * droop }
+    /// `-concavity |d|²`.
+    pub fn isotropic(concavity: f64) -> Self {
+        Self { value: 0.0, slope: DVec2::ZERO, concavity: DMat2::IDENTITY * concavity }
     }
 
-    pub fn gradient(&self) -> Map {
-        Map { value: self.slope, matrix: self.droop * -2.0 }
+    pub fn gradient(&self) -> AffineMap {
+        AffineMap { value: self.slope, matrix: self.concavity * -2.0 }
     }
 
     /// At most the value at `d`, even if huge terms cancel there.
     pub fn at(&self, d: DVec2) -> f64 {
-        let terms = self.value.abs() + (self.slope.abs() + self.droop.abs() * d.abs()).dot(d.abs());
-        self.value + (self.slope - self.droop * d).dot(d) - ARITHMETIC * terms
+        let terms = self.value.abs() + (self.slope.abs() + self.concavity.abs() * d.abs()).dot(d.abs());
+        self.value + (self.slope - self.concavity * d).dot(d) - ARITHMETIC * terms
     }
 
     /// This function of the result of `map`.
-    pub fn after(&self, map: &Map) -> Self {
+    pub fn after(&self, map: &AffineMap) -> Self {
         let back = map.matrix.transpose();
         Self {
             value: self.at(map.value),
-            slope: back * (self.slope - 2.0 * (self.droop * map.value)),
-            droop: back * self.droop * map.matrix,
+            slope: back * (self.slope - 2.0 * (self.concavity * map.value)),
+            concavity: back * self.concavity * map.matrix,
         }
     }
 }
 
 impl From<Affine> for Quadratic {
     fn from(Affine { value, slope }: Affine) -> Self {
-        Self { value, slope, droop: DMat2::ZERO }
+        Self { value, slope, concavity: DMat2::ZERO }
     }
 }
 
@@ -183,7 +183,7 @@ impl Add for Quadratic {
         Self {
             value: self.value + other.value,
             slope: self.slope + other.slope,
-            droop: self.droop + other.droop,
+            concavity: self.concavity + other.concavity,
         }
     }
 }

@@ -11,18 +11,18 @@ use feederwide_model::{Device, DeviceRange};
 use glam::DVec2;
 
 /// Halvings in the search for a circle's multiplier. Any multiplier is valid, and the loss is of second order.
-const HALVINGS: usize = 24;
+const BISECTIONS: usize = 24;
 
 /// A quantity `y` between two limits, at a cost of `linear * y + square * y²`.
 #[derive(Clone, Copy, Debug)]
-pub struct Ranged {
+pub struct BoxQuadratic {
     pub low: f64,
     pub high: f64,
     pub linear: f64,
     pub square: f64,
 }
 
-impl Ranged {
+impl BoxQuadratic {
     /// The best `y` when each unit earns `price`.
     fn response(&self, price: f64) -> f64 {
         let gain = price - self.linear;
@@ -36,32 +36,32 @@ impl Ranged {
     }
 
     /// A lower bound on `min cost(y) - price * y`, tight where the price is `believed` unless a jump in the
-    /// response is within `kink_width` of that.
-    pub fn floor(&self, price: Affine, believed: f64, kink_width: f64) -> Quadratic {
+    /// response is within `smoothing` of that.
+    pub fn bound(&self, price: Affine, believed: f64, smoothing: f64) -> Quadratic {
         let (gain, width) = (believed - self.linear, self.high - self.low);
-        let (y, multiplier, droop) = if width > 0.0 {
+        let (y, multiplier, concavity) = if width > 0.0 {
             let pressure = (gain - 2.0 * self.square * self.response(believed)).abs();
-            let multiplier = pressure.max(kink_width - self.square * width) / width;
+            let multiplier = pressure.max(smoothing - self.square * width) / width;
             let square = self.square + multiplier;
             ((gain + multiplier * (self.low + self.high)) / (2.0 * square), multiplier, 0.25 / square)
         } else {
             (self.low, 0.0, 0.0)
         };
         let least = (self.square * y - gain) * y + multiplier * (y - self.low) * (y - self.high);
-        let miss = price.value - believed;
+        let mismatch = price.value - believed;
         Quadratic {
-            value: least - (y + droop * miss) * miss,
-            slope: -(y + 2.0 * droop * miss) * price.slope,
-            droop: outer(price.slope, price.slope) * droop,
+            value: least - (y + concavity * mismatch) * mismatch,
+            slope: -(y + 2.0 * concavity * mismatch) * price.slope,
+            concavity: outer(price.slope, price.slope) * concavity,
         }
     }
 }
 
 /// The bound for one device, as a function of the price's offset from `believed`.
-pub fn floor(device: &Device, range: &DeviceRange, believed: DVec2, kink_width: f64) -> Quadratic {
+pub fn bound(device: &Device, range: &DeviceRange, believed: DVec2, smoothing: f64) -> Quadratic {
     let direction = DVec2::new(1.0, device.q_per_p.unwrap_or(0.0));
     let p_max = device.s_max_mva / direction.length();
-    let mut real = Ranged {
+    let mut real = BoxQuadratic {
         low: range.p_min.clamp(-p_max, p_max),
         high: range.p_max.clamp(-p_max, p_max),
         linear: device.cost_p - 2.0 * device.cost_pp * range.p_ref,
@@ -72,29 +72,29 @@ pub fn floor(device: &Device, range: &DeviceRange, believed: DVec2, kink_width: 
     if device.q_per_p.is_none() {
         let least_p = real.low.max(0.0).max(-real.high);
         let q_max = (p_max * p_max - least_p * least_p).sqrt();
-        let mut reactive = Ranged { low: -q_max, high: q_max, linear: 0.0, square: device.cost_qq };
+        let mut reactive = BoxQuadratic { low: -q_max, high: q_max, linear: 0.0, square: device.cost_qq };
         let multiplier = circle_multiplier(&real, &reactive, believed, device.s_max_mva);
         real.square += multiplier;
         reactive.square += multiplier;
         rest.value -= multiplier * device.s_max_mva.powi(2);
-        rest = rest + reactive.floor(Affine { value: believed.y, slope: DVec2::Y }, believed.y, kink_width);
+        rest = rest + reactive.bound(Affine { value: believed.y, slope: DVec2::Y }, believed.y, smoothing);
     }
     let price = believed.dot(direction);
-    rest + real.floor(Affine { value: price, slope: direction }, price, kink_width)
+    rest + real.bound(Affine { value: price, slope: direction }, price, smoothing)
 }
 
 /// The least multiple of `p² + q²` that, added to the cost, keeps the response to `price` in the circle.
-fn circle_multiplier(real: &Ranged, reactive: &Ranged, price: DVec2, s_max: f64) -> f64 {
+fn circle_multiplier(real: &BoxQuadratic, reactive: &BoxQuadratic, price: DVec2, s_max: f64) -> f64 {
     let is_outside = |multiplier: f64| {
-        let p = Ranged { square: real.square + multiplier, ..*real }.response(price.x);
-        let q = Ranged { square: reactive.square + multiplier, ..*reactive }.response(price.y);
+        let p = BoxQuadratic { square: real.square + multiplier, ..*real }.response(price.x);
+        let q = BoxQuadratic { square: reactive.square + multiplier, ..*reactive }.response(price.y);
         p * p + q * q > s_max * s_max
     };
     if !is_outside(0.0) {
         return 0.0;
     }
     let (mut low, mut high) = (0.0, DVec2::new(price.x - real.linear, price.y).length() / (2.0 * s_max));
-    for _ in 0..HALVINGS {
+    for _ in 0..BISECTIONS {
         let middle = (low + high) / 2.0;
         *(if is_outside(middle) { &mut low } else { &mut high }) = middle;
     }
@@ -140,12 +140,12 @@ mod tests {
         fn the_floor_is_below_the_term_and_touches_it_at_the_believed_price(
             (device, range) in devices(),
             believed in [-150.0..150.0, -20.0..20.0].prop_map(DVec2::from),
-            miss in [-10.0..10.0, -10.0..10.0].prop_map(DVec2::from),
-            kink_width in 1e-3..1.0,
+            mismatch in [-10.0..10.0, -10.0..10.0].prop_map(DVec2::from),
+            smoothing in 1e-3..1.0,
         ) {
-            let floor = floor(&device, &range, believed, kink_width);
-            prop_assert!(floor.at(miss) <= least_by_search(&device, &range, believed + miss) + 1e-9);
-            prop_assert!(floor.value >= least_by_search(&device, &range, believed) - kink_width - 1e-3);
+            let bound = bound(&device, &range, believed, smoothing);
+            prop_assert!(bound.at(mismatch) <= least_by_search(&device, &range, believed + mismatch) + 1e-9);
+            prop_assert!(bound.value >= least_by_search(&device, &range, believed) - smoothing - 1e-3);
         }
     }
 }

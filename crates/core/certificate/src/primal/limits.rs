@@ -1,6 +1,6 @@
 //! Every limit between the source and a cut, as a fixed number of conditions on the flow through that cut.
 
-use super::enclosure::{Enclosure, Flow};
+use super::taylor::{FlowModel, TaylorModel};
 use crate::Obstacle;
 use crate::wire::{Reader, Writer};
 use arrayvec::ArrayVec;
@@ -13,37 +13,37 @@ const CARRIED: usize = 4;
 const ADDED: usize = 3;
 
 /// How far the true flow is expected to lie from the believed one, as a share of the trusted radius.
-const LIKELY_MISS: f64 = 0.1;
+const LIKELY_OFFSET: f64 = 0.1;
 
-/// The upper bound `value + slope·d + bowl |d|²` on some function of the offset `d`.
+/// The upper bound `value + slope·d + curvature |d|²` on some function of the offset `d`.
 #[derive(Clone, Copy, Debug)]
-pub struct Ceiling {
+pub struct UpperBound {
     pub value: f64,
     slope: DVec2,
-    bowl: f64,
+    curvature: f64,
 }
 
-impl Ceiling {
-    pub fn over(function: Enclosure) -> Self {
-        let Enclosure { value, slope, bowl, spread, error, .. } = function;
-        Self { value: value + error, slope, bowl: bowl + spread }
+impl UpperBound {
+    pub fn over(function: TaylorModel) -> Self {
+        let TaylorModel { value, slope, curvature, curvature_error, error, .. } = function;
+        Self { value: value + error, slope, curvature: curvature + curvature_error }
     }
 
     /// This bound at the offset `d`, itself a function of some other offset.
-    pub fn at(&self, d: &Flow) -> Enclosure {
-        d.dot(self.slope) + d.length_squared() * self.bowl + self.value
+    pub fn at(&self, d: &FlowModel) -> TaylorModel {
+        d.dot(self.slope) + d.length_squared() * self.curvature + self.value
     }
 
     /// The same bound, with `d` measured from `origin`.
     fn about(self, origin: DVec2) -> Self {
-        let value = self.value + self.slope.dot(origin) + self.bowl * origin.length_squared();
-        Self { value, slope: self.slope + 2.0 * self.bowl * origin, ..self }
+        let value = self.value + self.slope.dot(origin) + self.curvature * origin.length_squared();
+        Self { value, slope: self.slope + 2.0 * self.curvature * origin, ..self }
     }
 
     /// A positive multiple that grows by one for each unit of distance, out to about `length`.
     fn normalised(self, length: f64) -> Self {
-        let scale = self.slope.length() + self.bowl.abs() * length;
-        Self { value: self.value / scale, slope: self.slope / scale, bowl: self.bowl / scale }
+        let scale = self.slope.length() + self.curvature.abs() * length;
+        Self { value: self.value / scale, slope: self.slope / scale, curvature: self.curvature / scale }
     }
 
     /// A bound on both, with this one's slope. It is as low as can be at about `length` from zero, short of
@@ -54,25 +54,29 @@ impl Ceiling {
         let turn = self.slope.distance(other.slope);
         let spare = if other.value < 0.0 { -other.value / 2.0 } else { f64::INFINITY };
         let lead = (self.value - other.value).max(spare.min(turn * length / 2.0));
-        let extra_bowl = if turn > 0.0 { turn * turn / (4.0 * lead) } else { 0.0 };
-        Self { value: other.value + lead, slope: self.slope, bowl: self.bowl.max(other.bowl + extra_bowl) }
+        let extra_curvature = if turn > 0.0 { turn * turn / (4.0 * lead) } else { 0.0 };
+        Self {
+            value: other.value + lead,
+            slope: self.slope,
+            curvature: self.curvature.max(other.curvature + extra_curvature),
+        }
     }
 
     pub fn write(&self, out: &mut Writer, radius: f64) {
         let rounding = out.vector(self.slope) * radius;
         out.up(self.value + rounding);
-        out.up(self.bowl);
+        out.up(self.curvature);
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        Some(Self { slope: input.vector()?, value: input.finite()?, bowl: input.finite()? })
+        Some(Self { slope: input.vector()?, value: input.finite()?, curvature: input.finite()? })
     }
 }
 
 /// A condition `excess <= 0`, and what goes wrong without it.
 #[derive(Clone, Copy, Debug)]
 struct Limit {
-    excess: Ceiling,
+    excess: UpperBound,
     broken: Obstacle,
 }
 
@@ -82,9 +86,9 @@ pub struct Limits(ArrayVec<Limit, { CARRIED + ADDED }>);
 
 impl Limits {
     /// Adds the condition `excess <= 0`, unless it holds for all `|d| <= radius`. Fails if it holds for none.
-    pub fn require(&mut self, excess: Enclosure, broken: Obstacle, radius: f64) -> Result<(), Obstacle> {
-        let excess = Ceiling::over(excess);
-        let (tilt, bend) = (excess.slope.length() * radius, excess.bowl * radius * radius);
+    pub fn require(&mut self, excess: TaylorModel, broken: Obstacle, radius: f64) -> Result<(), Obstacle> {
+        let excess = UpperBound::over(excess);
+        let (tilt, bend) = (excess.slope.length() * radius, excess.curvature * radius * radius);
         if excess.value + tilt + bend.max(0.0) <= 0.0 {
             Ok(())
         } else if excess.value - tilt + bend.min(0.0) <= 0.0 {
@@ -96,7 +100,7 @@ impl Limits {
     }
 
     /// The same conditions on a new offset, of which the old one is the function `d`.
-    pub fn at(&self, d: &Flow, radius: f64) -> Result<Self, Obstacle> {
+    pub fn at(&self, d: &FlowModel, radius: f64) -> Result<Self, Obstacle> {
         let mut limits = Self::default();
         self.0.iter().try_for_each(|limit| limits.require(limit.excess.at(d), limit.broken, radius))?;
         Ok(limits)
@@ -104,16 +108,16 @@ impl Limits {
 
     /// Replaces pairs of conditions by single, stricter ones until a summary can carry them. It gives up as
     /// little as it can near `focus`.
-    pub fn condense(&mut self, focus: DVec2, radius: f64) {
-        let length = LIKELY_MISS * radius;
+    pub fn merge_down(&mut self, focus: DVec2, radius: f64) {
+        let length = LIKELY_OFFSET * radius;
         while self.0.len() > CARRIED {
-            let near: ArrayVec<Ceiling, { CARRIED + ADDED }> =
+            let near: ArrayVec<UpperBound, { CARRIED + ADDED }> =
                 self.0.iter().map(|limit| limit.excess.about(focus).normalised(length)).collect();
             let pairs = (0..near.len()).flat_map(|a| (0..a).map(move |b| (a, b)));
             let merges = pairs.map(|(a, b)| {
                 let (tight, loose) = if near[a].value >= near[b].value { (a, b) } else { (b, a) };
                 let (old, new) = (near[tight], near[tight].covering(near[loose], length));
-                let lost = new.value - old.value + (new.bowl - old.bowl) * length * length;
+                let lost = new.value - old.value + (new.curvature - old.curvature) * length * length;
                 (lost / (length - old.value.min(0.0)), tight, loose, new)
             });
             let (_, tight, loose, merged) =
@@ -134,14 +138,14 @@ impl Limits {
     pub fn read(input: &mut Reader) -> Option<Self> {
         let count = input.byte().filter(|count| usize::from(*count) <= CARRIED)?;
         let limit =
-            |_| Some(Limit { broken: Obstacle::from_code(input.byte()?)?, excess: Ceiling::read(input)? });
+            |_| Some(Limit { broken: Obstacle::from_code(input.byte()?)?, excess: UpperBound::read(input)? });
         (0..count).map(limit).collect::<Option<_>>().map(Self)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::super::enclosure::tests::{RADIUS, edge, models, vectors};
+    use super::super::taylor::tests::{RADIUS, edge, models, vectors};
     use super::*;
     use proptest::prelude::*;
 
@@ -161,7 +165,7 @@ mod tests {
             let excesses = excesses.map(|((f, _), slack)| f + -(edge(&f, 1.0, focus) + slack));
             let mut limits = Limits::default();
             excesses.iter().for_each(|excess| limits.require(*excess, Obstacle::Current, RADIUS).unwrap());
-            limits.condense(focus, RADIUS);
+            limits.merge_down(focus, RADIUS);
             let mut bytes = Vec::new();
             limits.write(&mut Writer(&mut bytes), RADIUS);
             let carried = Limits::read(&mut Reader(&bytes)).unwrap();

@@ -13,43 +13,43 @@
 //!     + (energy_price + loss_price) * P at the source
 //! ```
 
-mod above;
-mod below;
-mod draw;
-mod enclosure;
+mod downstream;
+mod equivalent_load;
 mod limits;
-mod window;
+mod taylor;
+mod upstream;
+mod voltage_range;
 
-pub use above::Above;
-pub use below::Below;
+pub use downstream::Downstream;
+pub use upstream::Upstream;
 
 use crate::USABLE;
 use crate::plane::impedance;
-use enclosure::{Enclosure, Flow};
 use feederwide_model::{Line, tolerance};
+use taylor::{FlowModel, TaylorModel};
 
 /// A line's two equations, from its far end to its near end.
-struct Crossing {
+struct LineFlow {
     /// The flow into the line at the parent.
-    sent: Flow,
+    sent: FlowModel,
     /// The parent's `v` less this bus's.
-    drop: Enclosure,
+    drop: TaylorModel,
 }
 
-impl Crossing {
+impl LineFlow {
     /// `None` if `v` may not be positive.
-    fn new(line: &Line, delivered: &Flow, v: Enclosure) -> Option<Self> {
+    fn new(line: &Line, delivered: &FlowModel, v: TaylorModel) -> Option<Self> {
         let z = impedance(line);
         let l = delivered.length_squared() * v.reciprocal()?;
         Some(Self {
-            sent: Flow { p: delivered.p + l * z.x, q: delivered.q + l * z.y },
+            sent: FlowModel { p: delivered.p + l * z.x, q: delivered.q + l * z.y },
             drop: delivered.dot(2.0 * z) + l * z.length_squared(),
         })
     }
 }
 
 /// A quantity that is positive if a rated line's current is out of tolerance.
-fn overload(line: &Line, delivered: &Flow, v: Enclosure) -> Option<Enclosure> {
+fn overload(line: &Line, delivered: &FlowModel, v: TaylorModel) -> Option<TaylorModel> {
     let i_max = line.i_max_pu? * (1.0 + USABLE * tolerance::CURRENT_SHARE);
     Some(delivered.length_squared() - v * (i_max * i_max))
 }

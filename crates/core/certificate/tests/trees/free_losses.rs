@@ -1,6 +1,6 @@
 //! Chains on which the relaxation could invent losses in an unrated line, with beliefs worked out exactly.
 
-use crate::ballot::Ballot;
+use crate::frozen_tree::FrozenTree;
 use feederwide_certificate::Obstacle;
 use feederwide_grid::{BusSpec, Case, Conditions, Network};
 use feederwide_model::{Beliefs, BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
@@ -12,7 +12,7 @@ fn line(r_pu: f64, x_pu: f64) -> Line {
 }
 
 /// A source, a bus with `load`, and more buses. The last has an inverter that gives `p` of `available`.
-fn chain(lines: &[Line], load: Power, p: f64, available: f64) -> Ballot {
+fn chain(lines: &[Line], load: Power, p: f64, available: f64) -> FrozenTree {
     let (id, kind, q_per_p) = (DeviceId(0), DeviceKind::Solar, Some(0.0));
     let inverter = Device {
         id,
@@ -35,79 +35,79 @@ fn chain(lines: &[Line], load: Power, p: f64, available: f64) -> Ballot {
     let ranges = vec![DeviceRange { p_ref: available, p_min: 0.0, p_max: available }];
     let conditions = Conditions { energy_price: 60.0, loss_price: 50.0, loads, ranges };
     let network = Network::new((0..=lines.len()).map(spec).collect()).unwrap();
-    priced(Ballot::exact(Case::new(network, vec![conditions]), vec![Power { p, q: 0.0 }]).unwrap())
+    priced(FrozenTree::exact(Case::new(network, vec![conditions]), vec![Power { p, q: 0.0 }]).unwrap())
 }
 
 /// Fills in the prices that follow from the multipliers, for a solver that seeks no gain from losses.
-fn priced(mut ballot: Ballot) -> Ballot {
-    let lines: Vec<_> = ballot.problem().lines().collect();
+fn priced(mut tree: FrozenTree) -> FrozenTree {
+    let lines: Vec<_> = tree.problem().lines().collect();
     for _ in 0..100 {
         let mut from_below = 0.0;
         for &(bus, parent, Line { r_pu: r, x_pu: x, .. }) in lines.iter().rev() {
-            let (above, own) = (ballot.beliefs[parent], ballot.beliefs[bus]);
+            let (above, own) = (tree.beliefs[parent], tree.beliefs[bus]);
             let price_v = from_below + own.voltage_multiplier;
             let free = (above.price_p + 50.0) * r + above.price_q * x - price_v * (r * r + x * x);
             let kappa = (free + own.current_multiplier).max(0.0);
             let price_p = above.price_p + 2.0 * (kappa * own.inflow.p / own.v - price_v * r);
             let price_q = above.price_q + 2.0 * (kappa * own.inflow.q / own.v - price_v * x);
-            from_below = price_v - kappa * ballot.current(bus).powi(2) / own.v;
-            ballot.beliefs[bus] = Beliefs { price_p, price_q, price_v, ..own };
+            from_below = price_v - kappa * tree.current(bus).powi(2) / own.v;
+            tree.beliefs[bus] = Beliefs { price_p, price_q, price_v, ..own };
         }
     }
-    ballot
+    tree
 }
 
 /// Raises one of a bus's multipliers until the inverter is content to be curtailed.
-fn curtailed(ballot: Ballot, bus: usize, multiplier: fn(&mut Beliefs) -> &mut f64) -> Ballot {
+fn curtailed(tree: FrozenTree, bus: usize, multiplier: fn(&mut Beliefs) -> &mut f64) -> FrozenTree {
     let with = |value: f64| {
-        let mut ballot = ballot.clone();
-        *multiplier(&mut ballot.beliefs[bus]) = value;
-        priced(ballot)
+        let mut tree = tree.clone();
+        *multiplier(&mut tree.beliefs[bus]) = value;
+        priced(tree)
     };
     let excess = |value| with(value).beliefs.last().unwrap().price_p - CURTAILMENT_PRICE;
     with((0..20).fold(1.0, |value, _| value - excess(value) / (excess(value + 1.0) - excess(value))))
 }
 
-fn is_exact(ballot: &Ballot) -> bool {
-    feederwide_central::optimum(&ballot.problem()).unwrap().unwrap().is_exact
+fn is_exact(tree: &FrozenTree) -> bool {
+    feederwide_central::optimum(&tree.problem()).unwrap().unwrap().is_exact
 }
 
-fn behind_a_voltage_limit(available: f64) -> Ballot {
-    let mut ballot = chain(&[line(0.03, 0.01), line(12.0, 12.0)], Power { p: 2.0, q: 0.0 }, 0.008, available);
-    let reached = ballot.voltage(2);
-    ballot.edit(2, |spec| spec.v_max_pu = reached);
-    curtailed(ballot, 2, |beliefs| &mut beliefs.voltage_multiplier)
+fn behind_a_voltage_limit(available: f64) -> FrozenTree {
+    let mut tree = chain(&[line(0.03, 0.01), line(12.0, 12.0)], Power { p: 2.0, q: 0.0 }, 0.008, available);
+    let reached = tree.voltage(2);
+    tree.edit(2, |spec| spec.v_max_pu = reached);
+    curtailed(tree, 2, |beliefs| &mut beliefs.voltage_multiplier)
 }
 
 /// Capacitive load makes reactive power worth less than nothing, and a switch could burn any amount of it.
 #[test]
 fn a_switch_without_resistance_does_not_void_the_bound() {
-    let ballot = chain(&[line(0.02, 0.002), line(0.0, 1e-7)], Power { p: 2.0, q: -0.1 }, 0.1, 0.1);
-    assert!(ballot.beliefs[2].price_q < -0.1);
-    (0..2).for_each(|centre| assert_eq!(ballot.conclude(centre).err(), None, "centre {centre}"));
+    let tree = chain(&[line(0.02, 0.002), line(0.0, 1e-7)], Power { p: 2.0, q: -0.1 }, 0.1, 0.1);
+    assert!(tree.beliefs[2].price_q < -0.1);
+    (0..2).for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
 }
 
 #[test]
 fn slight_curtailment_at_a_voltage_limit_is_certified() {
-    let ballot = behind_a_voltage_limit(0.009);
-    assert!(!is_exact(&ballot));
-    ballot.buses().for_each(|centre| assert_eq!(ballot.conclude(centre).err(), None, "centre {centre}"));
+    let tree = behind_a_voltage_limit(0.009);
+    assert!(!is_exact(&tree));
+    tree.buses().for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
 }
 
 #[test]
 fn heavy_curtailment_at_a_voltage_limit_is_reported_as_inexact() {
-    let ballot = behind_a_voltage_limit(0.1);
-    assert!(!is_exact(&ballot));
-    ballot.buses().for_each(|centre| assert_eq!(ballot.conclude(centre), Err(Obstacle::Inexact)));
+    let tree = behind_a_voltage_limit(0.1);
+    assert!(!is_exact(&tree));
+    tree.buses().for_each(|centre| assert_eq!(tree.conclude(centre), Err(Obstacle::Inexact)));
 }
 
 #[test]
 fn slight_curtailment_behind_a_rating_is_certified() {
     let lines = [line(0.02, 0.01), line(1e-3, 1e-3), line(0.01, 0.03), line(0.03, 0.01)];
-    let mut ballot = chain(&lines, Power { p: 3.0, q: 0.0 }, 0.02, 0.021);
-    let reached = ballot.current(2);
-    ballot.edit(2, |spec| spec.feed.as_mut().unwrap().1.i_max_pu = Some(reached));
-    let ballot = curtailed(ballot, 2, |beliefs| &mut beliefs.current_multiplier);
-    assert!(!is_exact(&ballot));
-    (0..3).for_each(|centre| assert_eq!(ballot.conclude(centre).err(), None, "centre {centre}"));
+    let mut tree = chain(&lines, Power { p: 3.0, q: 0.0 }, 0.02, 0.021);
+    let reached = tree.current(2);
+    tree.edit(2, |spec| spec.feed.as_mut().unwrap().1.i_max_pu = Some(reached));
+    let tree = curtailed(tree, 2, |beliefs| &mut beliefs.current_multiplier);
+    assert!(!is_exact(&tree));
+    (0..3).for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
 }

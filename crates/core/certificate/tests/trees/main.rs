@@ -1,7 +1,7 @@
 //! The certificate on whole trees, with every bus as the centre, against the exact power flow and Clarabel.
 
-mod ballot;
 mod free_losses;
+mod frozen_tree;
 mod random;
 mod soundness;
 mod tightness;

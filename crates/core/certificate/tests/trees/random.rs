@@ -1,6 +1,6 @@
 //! Small trees of every awkward kind, with limits drawn close round a known AC solution.
 
-use crate::ballot::Ballot;
+use crate::frozen_tree::FrozenTree;
 use feederwide_grid::{BusSpec, Case, Conditions, Network};
 use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
 use rand::Rng;
@@ -17,15 +17,15 @@ fn one_of<T: Copy>(dice: &mut impl Rng, choices: &[T]) -> T {
 /// A tree of up to `most_buses` with feasible setpoints and exact beliefs about their power flow.
 ///
 /// It may have any prices, lines without `r` or `x`, linear costs, and no load or no devices at all.
-pub fn ballot(dice: &mut impl Rng, most_buses: usize) -> Ballot {
+pub fn tree(dice: &mut impl Rng, most_buses: usize) -> FrozenTree {
     loop {
         let loose = unlimited_case(dice, most_buses);
-        let ranges = &loose.conditions(crate::ballot::SESSION).ranges;
+        let ranges = &loose.conditions(crate::frozen_tree::SESSION).ranges;
         let devices = loose.network().devices().iter().zip(ranges);
         let setpoints = devices.map(|((_, device), range)| setpoint(dice, device, range)).collect();
-        if let Some(mut ballot) = Ballot::exact(loose, setpoints) {
-            tighten(dice, &mut ballot);
-            return ballot;
+        if let Some(mut tree) = FrozenTree::exact(loose, setpoints) {
+            tighten(dice, &mut tree);
+            return tree;
         }
     }
 }
@@ -113,12 +113,12 @@ fn setpoint(dice: &mut impl Rng, device: &Device, range: &DeviceRange) -> Power 
     Power { p, q: device.q_per_p.map_or(room * dice.random_range(-0.5..0.5), |ratio| ratio * p) }
 }
 
-/// Draws limits that the ballot's setpoints keep, many of them only just.
-fn tighten(dice: &mut impl Rng, ballot: &mut Ballot) {
+/// Draws limits that the tree's setpoints keep, many of them only just.
+fn tighten(dice: &mut impl Rng, tree: &mut FrozenTree) {
     let (closest, rated) = (one_of(dice, &[1e-4, 1e-2, 0.1]), one_of(dice, &[0.0, 0.5, 1.0]));
-    for bus in 1..ballot.beliefs.len() {
-        let (v, current, size) = (ballot.voltage(bus), ballot.current(bus), ballot.beliefs[bus].size_mva);
-        ballot.edit(bus, |spec| {
+    for bus in 1..tree.beliefs.len() {
+        let (v, current, size) = (tree.voltage(bus), tree.current(bus), tree.beliefs[bus].size_mva);
+        tree.edit(bus, |spec| {
             spec.v_min_pu = v - log_uniform(dice, closest, 0.2);
             spec.v_max_pu = v + log_uniform(dice, closest, 0.2);
             let rating = current.max(0.05 * size).max(1e-4) * (1.0 + log_uniform(dice, 10.0 * closest, 3.0));

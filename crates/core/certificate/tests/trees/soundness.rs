@@ -1,6 +1,6 @@
 //! Nothing false is ever proved, whatever the beliefs.
 
-use crate::ballot::Ballot;
+use crate::frozen_tree::FrozenTree;
 use crate::{for_seeds, random};
 use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_model::{Beliefs, tolerance};
@@ -10,11 +10,11 @@ use rand::Rng;
 const TOO_MUCH: f64 = 0.95001;
 
 /// Checks all that a certificate claims against the exact power flow.
-fn audit(ballot: &Ballot, certificate: &Certificate, optimum: f64) -> Result<(), String> {
-    let (problem, truth) = (ballot.problem(), ballot.problem().assess(&ballot.setpoints));
-    let state = problem.power_flow(&ballot.setpoints).ok_or("the voltage collapses")?;
-    let residual = ballot.buses().skip(1).map(|bus| (state.v[bus].sqrt() - ballot.voltage(bus)).abs());
-    let turnover = 100.0 * ballot.beliefs[0].size_mva;
+fn audit(tree: &FrozenTree, certificate: &Certificate, optimum: f64) -> Result<(), String> {
+    let (problem, truth) = (tree.problem(), tree.problem().assess(&tree.setpoints));
+    let state = problem.power_flow(&tree.setpoints).ok_or("the voltage collapses")?;
+    let residual = tree.buses().skip(1).map(|bus| (state.v[bus].sqrt() - tree.voltage(bus)).abs());
+    let turnover = 100.0 * tree.beliefs[0].size_mva;
     let claims = [
         (
             truth.voltage_high.amount.max(truth.voltage_low.amount) < TOO_MUCH * tolerance::VOLTAGE_PU,
@@ -33,25 +33,25 @@ fn audit(ballot: &Ballot, certificate: &Certificate, optimum: f64) -> Result<(),
 }
 
 /// Audits the outcome with each bus as the centre. Returns how many gave something to audit.
-fn audit_every_centre(ballot: &Ballot, optimum: f64) -> usize {
-    let certificates = ballot.buses().filter_map(|centre| ballot.appraise(centre).ok());
-    certificates.map(|certificate| audit(ballot, &certificate, optimum).unwrap()).count()
+fn audit_every_centre(tree: &FrozenTree, optimum: f64) -> usize {
+    let certificates = tree.buses().filter_map(|centre| tree.bound_cost(centre).ok());
+    certificates.map(|certificate| audit(tree, &certificate, optimum).unwrap()).count()
 }
 
-fn optimum(ballot: &Ballot) -> Option<f64> {
-    Some(feederwide_central::optimum(&ballot.problem()).ok()??.cost)
+fn optimum(tree: &FrozenTree) -> Option<f64> {
+    Some(feederwide_central::optimum(&tree.problem()).ok()??.cost)
 }
 
 #[test]
 fn a_limit_just_out_of_tolerance_is_always_refused() {
     let refusals = for_seeds(3000, |dice| {
-        let mut ballot = random::ballot(dice, 30);
-        let bus = dice.random_range(ballot.buses());
-        let (v, current, kind) = (ballot.voltage(bus), ballot.current(bus), dice.random_range(0..3));
+        let mut tree = random::tree(dice, 30);
+        let bus = dice.random_range(tree.buses());
+        let (v, current, kind) = (tree.voltage(bus), tree.current(bus), dice.random_range(0..3));
         if bus == 0 || current < 1e-6 {
             return 0;
         }
-        ballot.edit(bus, |spec| match (kind, &mut spec.feed) {
+        tree.edit(bus, |spec| match (kind, &mut spec.feed) {
             (0, Some((_, line))) => {
                 line.i_max_pu = Some(current / (1.0 + TOO_MUCH * tolerance::CURRENT_SHARE))
             }
@@ -59,9 +59,9 @@ fn a_limit_just_out_of_tolerance_is_always_refused() {
             _ => spec.v_min_pu = v + TOO_MUCH * tolerance::VOLTAGE_PU,
         });
         let share = random::log_uniform(dice, 0.01, 2.0);
-        ballot.blur_flows(dice, share);
-        assert_eq!(ballot.buses().find(|&centre| ballot.appraise(centre).is_ok()), None);
-        ballot.buses().len()
+        tree.blur_flows(dice, share);
+        assert_eq!(tree.buses().find(|&centre| tree.bound_cost(centre).is_ok()), None);
+        tree.buses().len()
     });
     assert!(refusals > 30_000, "{refusals}");
 }
@@ -69,10 +69,10 @@ fn a_limit_just_out_of_tolerance_is_always_refused() {
 #[test]
 fn the_cost_and_the_residual_are_enclosed_under_wrong_flows() {
     let audits = for_seeds(3000, |dice| {
-        let mut ballot = random::ballot(dice, 30);
+        let mut tree = random::tree(dice, 30);
         let share = random::log_uniform(dice, 0.01, 2.0);
-        ballot.blur_flows(dice, share);
-        audit_every_centre(&ballot, f64::INFINITY)
+        tree.blur_flows(dice, share);
+        audit_every_centre(&tree, f64::INFINITY)
     });
     assert!(audits > 20_000, "{audits}");
 }
@@ -81,15 +81,15 @@ fn the_cost_and_the_residual_are_enclosed_under_wrong_flows() {
 #[test]
 fn the_bound_is_below_the_optimum_under_wrong_prices() {
     let audits = for_seeds(1500, |dice| {
-        let feasible = random::ballot(dice, 12);
+        let feasible = random::tree(dice, 12);
         let Some(optimum) = optimum(&feasible) else { return 0 };
-        let solved = Ballot::solved(feasible.case.clone(), dice.random_range(1..80));
+        let solved = FrozenTree::solved(feasible.case.clone(), dice.random_range(1..80));
         let mut mixed = feasible;
         for (belief, solver) in mixed.beliefs.iter_mut().zip(&solved.beliefs) {
             *belief = Beliefs { v: belief.v, inflow: belief.inflow, size_mva: belief.size_mva, ..*solver };
         }
-        let blurred_audits = [&solved, &solved, &solved, &mixed].map(|ballot| {
-            let mut blurred = ballot.clone();
+        let blurred_audits = [&solved, &solved, &solved, &mixed].map(|tree| {
+            let mut blurred = tree.clone();
             blurred.blur_prices(dice);
             audit_every_centre(&blurred, optimum)
         });
@@ -101,17 +101,17 @@ fn the_bound_is_below_the_optimum_under_wrong_prices() {
 #[test]
 fn setpoints_that_cost_too_much_are_never_certified() {
     let certified = for_seeds(1000, |dice| {
-        let feasible = random::ballot(dice, 12);
+        let feasible = random::tree(dice, 12);
         let Some(optimum) = optimum(&feasible) else { return 0 };
-        let (mut ballot, share) =
-            (Ballot::solved(feasible.case.clone(), 80), random::log_uniform(dice, 1e-3, 0.3));
-        for (best, other) in ballot.setpoints.iter_mut().zip(&feasible.setpoints) {
+        let (mut tree, share) =
+            (FrozenTree::solved(feasible.case.clone(), 80), random::log_uniform(dice, 1e-3, 0.3));
+        for (best, other) in tree.setpoints.iter_mut().zip(&feasible.setpoints) {
             best.p += share * (other.p - best.p);
             best.q += share * (other.q - best.q);
         }
-        let cost = ballot.problem().assess(&ballot.setpoints).cost;
-        let certified = ballot.buses().filter(|&centre| ballot.conclude(centre).is_ok()).count();
-        assert!(certified == 0 || ballot.problem().cost_gap(cost - 1e-7, optimum) <= tolerance::COST_SHARE);
+        let cost = tree.problem().assess(&tree.setpoints).cost;
+        let certified = tree.buses().filter(|&centre| tree.conclude(centre).is_ok()).count();
+        assert!(certified == 0 || tree.problem().cost_gap(cost - 1e-7, optimum) <= tolerance::COST_SHARE);
         certified
     });
     assert!(certified > 1000, "{certified}");
@@ -121,9 +121,9 @@ fn setpoints_that_cost_too_much_are_never_certified() {
 fn absurd_beliefs_prove_nothing_false() {
     const ABSURD: [f64; 8] = [f64::NAN, f64::INFINITY, -1e300, -9e8, -1.0, 0.0, 1e-300, 9e8];
     let audits = for_seeds(1500, |dice| {
-        let mut ballot = random::ballot(dice, 8);
-        let Some(optimum) = optimum(&ballot) else { return 0 };
-        let bus = dice.random_range(ballot.buses());
+        let mut tree = random::tree(dice, 8);
+        let Some(optimum) = optimum(&tree) else { return 0 };
+        let bus = dice.random_range(tree.buses());
         let Beliefs {
             v,
             inflow,
@@ -134,7 +134,7 @@ fn absurd_beliefs_prove_nothing_false() {
             current_multiplier,
             price_resolution,
             ..
-        } = &mut ballot.beliefs[bus];
+        } = &mut tree.beliefs[bus];
         let fields = [
             v,
             &mut inflow.p,
@@ -150,7 +150,7 @@ fn absurd_beliefs_prove_nothing_false() {
                 *field = ABSURD[dice.random_range(0..ABSURD.len())];
             }
         }
-        audit_every_centre(&ballot, optimum)
+        audit_every_centre(&tree, optimum)
     });
     assert!(audits > 1000, "{audits}");
 }
@@ -158,9 +158,9 @@ fn absurd_beliefs_prove_nothing_false() {
 #[test]
 fn a_setpoint_outside_its_range_circle_or_tie_is_refused() {
     let refusals = for_seeds(500, |dice| {
-        let mut ballot = random::ballot(dice, 6);
-        let Some((_, &device, range)) = ballot.problem().devices().next() else { return 0 };
-        let (setpoint, beyond) = (&mut ballot.setpoints[0], 1.001 * tolerance::DEVICE_MW);
+        let mut tree = random::tree(dice, 6);
+        let Some((_, &device, range)) = tree.problem().devices().next() else { return 0 };
+        let (setpoint, beyond) = (&mut tree.setpoints[0], 1.001 * tolerance::DEVICE_MW);
         match (dice.random_range(0..4), device.q_per_p) {
             (0, _) => setpoint.p = range.p_max + beyond,
             (1, _) => setpoint.p = range.p_min - beyond,
@@ -168,10 +168,10 @@ fn a_setpoint_outside_its_range_circle_or_tie_is_refused() {
             (2, None) => setpoint.q = ((device.s_max_mva + beyond).powi(2) - setpoint.p.powi(2)).sqrt(),
             _ => setpoint.q = f64::NAN,
         }
-        let bus = ballot.case.network().devices()[0].0;
-        let alone = ballot.buses().all(|centre| ballot.appraise(centre).is_err());
+        let bus = tree.case.network().devices()[0].0;
+        let alone = tree.buses().all(|centre| tree.bound_cost(centre).is_err());
         assert!(alone, "bus {bus} let its device through");
-        usize::from(ballot.appraise(0) == Err(Obstacle::DeviceRange))
+        usize::from(tree.bound_cost(0) == Err(Obstacle::DeviceRange))
     });
     assert!(refusals > 200, "{refusals}");
 }
@@ -180,11 +180,11 @@ fn a_setpoint_outside_its_range_circle_or_tie_is_refused() {
 #[test]
 fn the_audit_catches_a_vote_for_other_setpoints() {
     let caught = for_seeds(200, |dice| {
-        let mut ballot = random::ballot(dice, 12);
-        let Ok(certificate) = ballot.appraise(0) else { return 0 };
-        audit(&ballot, &certificate, f64::INFINITY).unwrap();
-        ballot.setpoints = ballot.problem().preferred_setpoints();
-        usize::from(audit(&ballot, &certificate, f64::INFINITY).is_err())
+        let mut tree = random::tree(dice, 12);
+        let Ok(certificate) = tree.bound_cost(0) else { return 0 };
+        audit(&tree, &certificate, f64::INFINITY).unwrap();
+        tree.setpoints = tree.problem().preferred_setpoints();
+        usize::from(audit(&tree, &certificate, f64::INFINITY).is_err())
     });
     assert!(caught > 50, "{caught}");
 }

@@ -13,8 +13,8 @@ fn encoded(summary: &Summary) -> Vec<u8> {
 #[test]
 fn a_summary_survives_the_wire_and_the_disk() {
     let summaries = for_seeds(200, |dice| {
-        let ballot = random::ballot(dice, 20);
-        let votes = ballot.votes(dice.random_range(ballot.buses())).unwrap();
+        let tree = random::tree(dice, 20);
+        let votes = tree.votes(dice.random_range(tree.buses())).unwrap();
         for summary in votes.iter().flatten() {
             let bytes = [encoded(summary), vec![7]].concat();
             let mut rest = bytes.as_slice();
@@ -31,9 +31,9 @@ fn a_summary_survives_the_wire_and_the_disk() {
 #[test]
 fn damaged_summaries_cause_no_panic() {
     let accepted = for_seeds(3000, |dice| {
-        let ballot = random::ballot(dice, 6);
-        let centre = dice.random_range(ballot.buses());
-        let mut votes = ballot.votes(centre).unwrap();
+        let tree = random::tree(dice, 6);
+        let centre = dice.random_range(tree.buses());
+        let mut votes = tree.votes(centre).unwrap();
         for vote in &mut votes {
             let mut bytes = vote.as_ref().map_or(vec![0], encoded);
             for _ in 0..3 {
@@ -42,12 +42,12 @@ fn damaged_summaries_cause_no_panic() {
             }
             *vote = Summary::decode(&mut bytes.as_slice());
         }
-        let _ = ballot.at(centre, &votes, conclude);
-        for (port, &(neighbour, _)) in ballot.case.network().links(centre).iter().enumerate() {
+        let _ = tree.at(centre, &votes, conclude);
+        for (port, &(neighbour, _)) in tree.case.network().links(centre).iter().enumerate() {
             let mut others = votes.clone();
             others[neighbour] = None;
             let _ =
-                ballot.at(centre, &others, |own, heard| feederwide_certificate::summarise(own, heard, port));
+                tree.at(centre, &others, |own, heard| feederwide_certificate::summarise(own, heard, port));
         }
         votes.iter().flatten().count()
     });
@@ -57,12 +57,11 @@ fn damaged_summaries_cause_no_panic() {
 #[test]
 fn a_missing_repeated_or_misdirected_summary_is_refused() {
     let refusals = for_seeds(100, |dice| {
-        let ballot = random::ballot(dice, 10);
-        let Some(centre) = ballot.buses().skip(1).find(|&bus| ballot.case.network().links(bus).len() == 2)
-        else {
+        let tree = random::tree(dice, 10);
+        let Some(centre) = tree.buses().skip(1).find(|&bus| tree.case.network().links(bus).len() == 2) else {
             return 0;
         };
-        ballot.at(centre, &ballot.votes(centre).unwrap(), |own, heard| {
+        tree.at(centre, &tree.votes(centre).unwrap(), |own, heard| {
             let [parent, child] = heard.try_into().unwrap();
             for wrong in
                 [&[parent][..], &[parent, parent], &[parent, child, child], &[(0, child.1), (1, parent.1)]]

@@ -1,13 +1,13 @@
 //! An interval of squared voltage, whose ends remember the limits that set them.
 
-use super::enclosure::Enclosure;
+use super::taylor::TaylorModel;
 use crate::wire::{Reader, Writer};
 use crate::{Obstacle, USABLE};
 use feederwide_model::{Beliefs, Site, tolerance};
 
 /// One end of a window.
 #[derive(Clone, Copy, Debug)]
-pub struct End {
+pub struct Endpoint {
     pub v: f64,
     /// What goes wrong beyond it.
     pub beyond: Obstacle,
@@ -15,28 +15,28 @@ pub struct End {
 
 /// The values of `v` at some bus for which all is well.
 #[derive(Clone, Copy, Debug)]
-pub struct Window {
-    pub low: End,
-    pub high: End,
+pub struct VoltageRange {
+    pub low: Endpoint,
+    pub high: Endpoint,
 }
 
-impl Window {
+impl VoltageRange {
     /// Within tolerance of the bus's limits and, unless it is held at one voltage, of its iterate.
     pub fn own(site: &Site, beliefs: &Beliefs) -> Self {
-        let end = |magnitude: f64, beyond| End { v: magnitude.max(0.0).powi(2), beyond };
+        let end = |magnitude: f64, beyond| Endpoint { v: magnitude.max(0.0).powi(2), beyond };
         let slack = USABLE * tolerance::VOLTAGE_PU;
-        let mut window = Self {
+        let mut v_range = Self {
             low: end(site.v_min_pu - slack, Obstacle::VoltageLow),
             high: end(site.v_max_pu + slack, Obstacle::VoltageHigh),
         };
         if site.line.is_some() {
             let believed = beliefs.v.max(0.0).sqrt();
-            window.narrow(Self {
+            v_range.narrow(Self {
                 low: end(believed - tolerance::RESIDUAL_PU, Obstacle::Residual),
                 high: end(believed + tolerance::RESIDUAL_PU, Obstacle::Residual),
             });
         }
-        window
+        v_range
     }
 
     pub fn narrow(&mut self, other: Self) {
@@ -49,11 +49,11 @@ impl Window {
     }
 
     /// Keeps only the part where `excess`, a function of [`Self::voltage`], is not positive.
-    pub fn require(&mut self, excess: Enclosure, beyond: Obstacle) -> Result<(), Obstacle> {
-        let flat = excess.flattened();
-        let (worst, slope) = (flat.value + flat.error, flat.slope.x);
-        let end = End { v: self.middle() - worst / slope, beyond };
-        if worst + slope.abs() * flat.radius <= 0.0 {
+    pub fn require(&mut self, excess: TaylorModel, beyond: Obstacle) -> Result<(), Obstacle> {
+        let linear = excess.linearised();
+        let (worst, slope) = (linear.value + linear.error, linear.slope.x);
+        let end = Endpoint { v: self.middle() - worst / slope, beyond };
+        if worst + slope.abs() * linear.radius <= 0.0 {
             return Ok(());
         } else if !(self.low.v..=self.high.v).contains(&end.v) {
             return Err(beyond);
@@ -80,29 +80,32 @@ impl Window {
     }
 
     /// `v` as a function of its own offset from the middle.
-    pub fn voltage(&self) -> Enclosure {
-        Enclosure::variable(self.middle(), (self.high.v - self.low.v) / 2.0)
+    pub fn voltage(&self) -> TaylorModel {
+        TaylorModel::variable(self.middle(), (self.high.v - self.low.v) / 2.0)
     }
 
     /// The window with the same limits that reaches `radius` either side of `middle`.
     pub fn moved(&self, middle: f64, radius: f64) -> Self {
-        Self { low: End { v: middle - radius, ..self.low }, high: End { v: middle + radius, ..self.high } }
+        Self {
+            low: Endpoint { v: middle - radius, ..self.low },
+            high: Endpoint { v: middle + radius, ..self.high },
+        }
     }
 
     /// Returns the window as it will be read, which is no wider.
     pub fn write(&self, out: &mut Writer) -> Self {
         out.obstacles(self.low.beyond, self.high.beyond);
         Self {
-            low: End { v: out.up(self.low.v), ..self.low },
-            high: End { v: out.down(self.high.v), ..self.high },
+            low: Endpoint { v: out.up(self.low.v), ..self.low },
+            high: Endpoint { v: out.down(self.high.v), ..self.high },
         }
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
         let (below, above) = input.obstacles()?;
         Some(Self {
-            low: End { v: input.finite()?, beyond: below },
-            high: End { v: input.finite()?, beyond: above },
+            low: Endpoint { v: input.finite()?, beyond: below },
+            high: Endpoint { v: input.finite()?, beyond: above },
         })
     }
 }

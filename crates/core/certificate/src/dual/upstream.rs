@@ -1,8 +1,8 @@
 //! The share of the bound on the source's side of a cut, as a function of the price of voltage at the cut.
 
-use super::algebra::{Affine, Map, Quadratic};
-use super::branch::Give;
-use super::{Below, Branch, Sums};
+use super::algebra::{Affine, AffineMap, Quadratic};
+use super::line::TangentShift;
+use super::{Downstream, DualLine, Totals};
 use crate::Frozen;
 use crate::wire::{Reader, Writer, nearest};
 use feederwide_model::Beliefs;
@@ -16,89 +16,101 @@ use glam::{DMat2, DVec2};
 ///
 /// Functions of `t` are written as functions of the offset `(t, 0)`.
 #[derive(Clone, Copy, Debug)]
-pub struct Above {
+pub struct Upstream {
     reference: f64,
     /// Where no `kappa` on this side is negative. It is empty if its ends are reversed.
     span: (f64, f64),
-    floor: Quadratic,
+    bound: Quadratic,
     price: DVec2,
     price_per_m: DVec2,
-    sums: Sums,
+    totals: Totals,
 }
 
-impl Above {
+impl Upstream {
     /// The source, with `rest` hanging from it.
-    pub fn source(own: &Frozen, rest: &Below) -> Self {
-        let floor = Affine { value: rest.sums.plate, slope: DVec2::X * (own.site.v_max_pu.powi(2) - 1.0) };
-        if floor.value == f64::NEG_INFINITY {
-            return Self::void(rest.sums);
+    pub fn source(own: &Frozen, rest: &Downstream) -> Self {
+        let bound =
+            Affine { value: rest.totals.copper_plate, slope: DVec2::X * (own.site.v_max_pu.powi(2) - 1.0) };
+        if bound.value == f64::NEG_INFINITY {
+            return Self::infeasible(rest.totals);
         }
         Self {
             reference: 0.0,
             span: (f64::NEG_INFINITY, f64::INFINITY),
-            floor: floor.into(),
+            bound: bound.into(),
             price: rest.prices.centre,
             price_per_m: DVec2::ZERO,
-            sums: rest.sums,
+            totals: rest.totals,
         }
     }
 
-    /// Moves the cut past `branch` and the bus at its far end, from which `rest` hangs.
-    pub fn across(&self, branch: &Branch, rest: &Below, beliefs: &Beliefs) -> Self {
+    /// Moves the cut past `line` and the bus at its far end, from which `rest` hangs.
+    pub fn across(&self, line: &DualLine, rest: &Downstream, beliefs: &Beliefs) -> Self {
         // No line but this one can still steer the price into those that are safe for `rest`.
-        let price = self.solve(branch, rest, beliefs).price;
-        self.solve(&branch.steered(price, rest.prices, f64::INFINITY), rest, beliefs)
+        let price = self.solve(line, rest, beliefs).price;
+        self.solve(&line.restoring_feasibility(price, rest.prices, f64::INFINITY), rest, beliefs)
     }
 
-    fn solve(&self, branch: &Branch, rest: &Below, beliefs: &Beliefs) -> Self {
-        let sums = self.sums.plus(branch.sums).plus(rest.sums);
+    fn solve(&self, line: &DualLine, rest: &Downstream, beliefs: &Beliefs) -> Self {
+        let totals = self.totals.plus(line.totals).plus(rest.totals);
         let reference = nearest(beliefs.price_v - rest.price_v.value);
         // The line's equations at the offset `d` from the middle of `rest`'s prices, and the new `t`.
-        let cross = |d: Map, t: Affine| {
-            let crossed =
-                branch.cross(d - -rest.prices.centre, rest.price_v.after(&d) + t + reference, Give::NONE);
-            let old_t = crossed.price_v + -self.reference;
-            let mismatch = crossed.price + old_t.along(-self.price_per_m) - self.price;
-            (crossed, old_t, mismatch)
+        let eliminate = |d: AffineMap, t: Affine| {
+            let terms = line.eliminate(
+                d - -rest.prices.centre,
+                rest.price_v.after(&d) + t + reference,
+                TangentShift::NONE,
+            );
+            let old_t = terms.price_v + -self.reference;
+            let mismatch = terms.price + old_t.along(-self.price_per_m) - self.price;
+            (terms, old_t, mismatch)
         };
         let t = Affine { value: 0.0, slope: DVec2::X };
-        let Some(cure) = cross(Map::shift(DVec2::ZERO), Affine::default()).2.inverse() else {
-            return Self::void(sums);
+        let Some(cure) = eliminate(AffineMap::shift(DVec2::ZERO), Affine::default()).2.inverse() else {
+            return Self::infeasible(totals);
         };
-        let mismatch_per_t = cross(Map::ZERO, t).2.matrix.x_axis;
+        let mismatch_per_t = eliminate(AffineMap::ZERO, t).2.matrix.x_axis;
         let price_per_m = -(cure.matrix * mismatch_per_t);
-        let d = Map::line(cure.value, price_per_m);
-        let (crossed, old_t, _) = cross(d, t);
+        let d = AffineMap::line(cure.value, price_per_m);
+        let (terms, old_t, _) = eliminate(d, t);
 
         let price = rest.prices.centre + d.value;
         let spans = [
             rest.prices.chord(price, price_per_m),
             preimage(old_t, self.span),
-            preimage(crossed.headroom, (0.0, f64::INFINITY)),
+            preimage(terms.slack, (0.0, f64::INFINITY)),
         ];
         let span = spans.into_iter().fold(EVERYTHING, |a, b| (a.0.max(b.0), a.1.min(b.1)));
-        let floor = self.floor.after(&old_t.along(DVec2::X)) + crossed.floor + rest.floor.after(&d);
+        let bound = self.bound.after(&old_t.along(DVec2::X)) + terms.bound + rest.bound.after(&d);
         let is_sane =
-            (floor.value + floor.droop.x_axis.x).abs() < f32::MAX.into() && self.span.0 <= self.span.1;
-        if is_sane { Self { reference, span, floor, price, price_per_m, sums } } else { Self::void(sums) }
+            (bound.value + bound.concavity.x_axis.x).abs() < f32::MAX.into() && self.span.0 <= self.span.1;
+        if is_sane {
+            Self { reference, span, bound, price, price_per_m, totals }
+        } else {
+            Self::infeasible(totals)
+        }
     }
 
     /// A side for which only the copper plate's bound holds.
-    fn void(sums: Sums) -> Self {
-        let floor = Affine::default().into();
-        Self { reference: 0.0, span: NOTHING, floor, price: DVec2::ZERO, price_per_m: DVec2::ZERO, sums }
+    fn infeasible(totals: Totals) -> Self {
+        let bound = Affine::default().into();
+        Self { reference: 0.0, span: NOTHING, bound, price: DVec2::ZERO, price_per_m: DVec2::ZERO, totals }
     }
 
     /// At most the optimum of the relaxation, if nothing lies beyond the cut.
     pub fn bound(&self) -> f64 {
         let t = -self.reference;
         let is_valid = (self.span.0..=self.span.1).contains(&t);
-        if is_valid { self.sums.plate.max(self.floor.at(DVec2::X * t)) } else { self.sums.plate }
+        if is_valid {
+            self.totals.copper_plate.max(self.bound.at(DVec2::X * t))
+        } else {
+            self.totals.copper_plate
+        }
     }
 
     /// What the relaxation seems to gain by inventing losses.
-    pub fn invented(&self) -> f64 {
-        self.sums.invented
+    pub fn fictitious_gain(&self) -> f64 {
+        self.totals.fictitious_gain
     }
 
     /// The slope and the prices go unrounded: they multiply `t` and the flow, neither of which need be bounded.
@@ -106,27 +118,27 @@ impl Above {
         out.near(self.reference);
         out.up(self.span.0);
         out.down(self.span.1);
-        out.down(self.floor.value);
-        out.up(self.floor.droop.x_axis.x);
-        out.exact(self.floor.slope.x);
+        out.down(self.bound.value);
+        out.up(self.bound.concavity.x_axis.x);
+        out.exact(self.bound.slope.x);
         [self.price, self.price_per_m].iter().flat_map(DVec2::to_array).for_each(|number| out.exact(number));
-        self.sums.write(out);
+        self.totals.write(out);
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
         let (reference, span) = (input.finite()?, (input.extended()?, input.extended()?));
-        let (value, droop, slope) = (input.finite()?, input.finite()?, input.exact()?);
+        let (value, concavity, slope) = (input.finite()?, input.finite()?, input.exact()?);
         Some(Self {
             reference,
             span,
-            floor: Quadratic {
+            bound: Quadratic {
                 value,
                 slope: DVec2::X * slope,
-                droop: DMat2::from_diagonal(DVec2::X * droop),
+                concavity: DMat2::from_diagonal(DVec2::X * concavity),
             },
             price: DVec2::new(input.exact()?, input.exact()?),
             price_per_m: DVec2::new(input.exact()?, input.exact()?),
-            sums: Sums::read(input)?,
+            totals: Totals::read(input)?,
         })
     }
 }

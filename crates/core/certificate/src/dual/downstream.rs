@@ -1,8 +1,8 @@
 //! A subtree's share of the bound, as a function of the prices at its top.
 
-use super::algebra::{Affine, Map, Quadratic};
-use super::branch::{Crossed, Give};
-use super::{Branch, LEAST_KINK, Sums, believed_price, device, kink_width};
+use super::algebra::{Affine, AffineMap, Quadratic};
+use super::line::{LineTerms, TangentShift};
+use super::{DualLine, MIN_SMOOTHING, Totals, believed_price, device, smoothing};
 use crate::Frozen;
 use crate::plane::{Disc, vector};
 use crate::wire::{ROUNDING, Reader, Writer, nearest_vector};
@@ -10,14 +10,14 @@ use feederwide_model::DeviceKind;
 use glam::{DMat2, DVec2};
 
 /// To steer its price, a line touches its cone at a flow that is off by up to this share of the subtree's size.
-const STEERING_SHARE: f64 = 0.25;
+const MAX_RESTORATION_SHARE: f64 = 0.25;
 
 /// A line's safe prices are a disc with a radius of at least this share of the price of its losses, even if that
 /// leaves out the believed price. The lines above then steer the price into it.
-const LEAST_SAFE_SHARE: f64 = 0.1;
+const MIN_RADIUS_SHARE: f64 = 0.1;
 
 /// A larger disc than this is of no use, and its centre could wander so far that rounding would cost dearly.
-const MOST_SAFE_SHARE: f64 = 10.0;
+const MAX_RADIUS_SHARE: f64 = 10.0;
 
 /// For every price `prices.centre + d` in the disc, and every point of the relaxation,
 ///
@@ -25,34 +25,39 @@ const MOST_SAFE_SHARE: f64 = 10.0;
 /// the subtree's cost + price·(flow into it) >= floor(d) + price_v(d) * (v at its top - 1)
 /// ```
 #[derive(Clone, Copy, Debug)]
-pub struct Below {
+pub struct Downstream {
     /// Prices at which no `kappa` in the subtree is negative.
     pub(super) prices: Disc,
-    pub(super) floor: Quadratic,
+    pub(super) bound: Quadratic,
     pub(super) price_v: Affine,
-    pub(super) sums: Sums,
+    pub(super) totals: Totals,
 }
 
-impl Below {
+impl Downstream {
     /// The bus alone.
     pub fn own(own: &Frozen) -> Self {
         let Frozen { site, forecast, beliefs, .. } = own;
         let energy_price = DVec2::new(forecast.energy_price, 0.0);
-        let plate = bus_floor(own, energy_price, LEAST_KINK);
-        let sums = Sums { plate: plate.value, invented: 0.0 };
+        let copper_plate = bus_bound(own, energy_price, MIN_SMOOTHING);
+        let totals = Totals { copper_plate: copper_plate.value, fictitious_gain: 0.0 };
         let any_price = |centre| Disc { centre, radius: f64::INFINITY };
         if site.line.is_none() {
-            return Self { prices: any_price(energy_price), floor: plate, price_v: Affine::default(), sums };
+            return Self {
+                prices: any_price(energy_price),
+                bound: copper_plate,
+                price_v: Affine::default(),
+                totals,
+            };
         }
         let (believed, mu) = (believed_price(beliefs), beliefs.voltage_multiplier);
-        let mut floor = bus_floor(own, believed, kink_width(beliefs));
-        floor.value += mu * (1.0 - if mu > 0.0 { site.v_max_pu } else { site.v_min_pu }.powi(2));
-        Self { prices: any_price(believed), floor, price_v: Affine::constant(mu), sums }
+        let mut bound = bus_bound(own, believed, smoothing(beliefs));
+        bound.value += mu * (1.0 - if mu > 0.0 { site.v_max_pu } else { site.v_min_pu }.powi(2));
+        Self { prices: any_price(believed), bound, price_v: Affine::constant(mu), totals }
     }
 
     /// Has any gap in the cost blamed on an inexact relaxation.
-    pub fn suspect_invented_losses(&mut self) {
-        self.sums.invented = f64::INFINITY;
+    pub fn suspect_fictitious_losses(&mut self) {
+        self.totals.fictitious_gain = f64::INFINITY;
     }
 
     /// Adds a subtree that hangs from the bus `own`, as read from the wire.
@@ -61,62 +66,66 @@ impl Below {
         if own.site.line.is_none() {
             // Price and voltage are known here, so each feeder can give the better of its two bounds.
             let (price, v) = (self.prices.centre, own.site.v_max_pu.powi(2));
-            other.sums.plate = other.sums.plate.max(other.bound_at(price, v));
+            other.totals.copper_plate = other.totals.copper_plate.max(other.bound_at(price, v));
         } else {
-            *self = self.over(self.prices.within(other.prices));
+            *self = self.over(self.prices.inside_both(other.prices));
             other = other.over(self.prices);
-            self.floor = self.floor + other.floor;
+            self.bound = self.bound + other.bound;
             self.price_v = self.price_v + other.price_v;
         }
-        self.sums = self.sums.plus(other.sums);
+        self.totals = self.totals.plus(other.totals);
     }
 
-    /// The same subtree as its parent sees it through `branch`.
-    pub fn across(&self, branch: &Branch, own: &Frozen) -> Self {
+    /// The same subtree as its parent sees it through `line`.
+    pub fn across(&self, line: &DualLine, own: &Frozen) -> Self {
         let believed = believed_price(&own.beliefs);
-        let branch = branch.steered(believed, self.prices, STEERING_SHARE * own.beliefs.size_mva.abs());
+        let line = line.restoring_feasibility(
+            believed,
+            self.prices,
+            MAX_RESTORATION_SHARE * own.beliefs.size_mva.abs(),
+        );
         let scale = (believed + DVec2::X * own.forecast.loss_price).length();
-        let (least, most) = (LEAST_SAFE_SHARE * scale, MOST_SAFE_SHARE * (1.0 + scale));
-        let cross = |give| branch.cross(Map::shift(self.prices.centre), self.price_v, give);
-        let safe = |crossed: &Crossed, d| {
-            crossed
-                .headroom
+        let (least, most) = (MIN_RADIUS_SHARE * scale, MAX_RADIUS_SHARE * (1.0 + scale));
+        let eliminate = |shift| line.eliminate(AffineMap::shift(self.prices.centre), self.price_v, shift);
+        let feasible = |terms: &LineTerms, d| {
+            terms
+                .slack
                 .disc_where_positive(d, least, most)
-                .within(Disc { centre: DVec2::ZERO, ..self.prices })
+                .inside_both(Disc { centre: DVec2::ZERO, ..self.prices })
         };
 
         // Giving way takes some of the room round the believed price, so it is done only where there is plenty.
-        let (mut crossed, believed) = (cross(Give::NONE), believed - self.prices.centre);
-        let parent_price = crossed.price.at(believed);
-        if safe(&crossed, believed).room_round(believed) > least {
-            let flow = self.floor.gradient() - self.price_v.slope * (1.0 - own.beliefs.v);
-            crossed = cross(branch.give(flow, own));
+        let (mut terms, believed) = (eliminate(TangentShift::NONE), believed - self.prices.centre);
+        let parent_price = terms.price.at(believed);
+        if feasible(&terms, believed).margin_at(believed) > least {
+            let flow = self.bound.gradient() - self.price_v.slope * (1.0 - own.beliefs.v);
+            terms = eliminate(line.shift(flow, own));
         }
 
-        let sums = self.sums.plus(branch.sums);
-        let Some(back) = crossed.price.inverse() else { return Self::void(sums) };
+        let totals = self.totals.plus(line.totals);
+        let Some(back) = terms.price.inverse() else { return Self::infeasible(totals) };
         let likely = back.at(parent_price);
-        let safe = safe(&crossed, likely).stretched(crossed.price.matrix, likely);
-        let centre = nearest_vector(crossed.price.value + safe.centre);
-        let radius = Disc { centre: crossed.price.value + safe.centre, ..safe }.room_round(centre);
-        let back = Map { value: back.matrix * (centre - crossed.price.value), ..back };
-        let (floor, price_v) = ((self.floor + crossed.floor).after(&back), crossed.price_v.after(&back));
+        let feasible = feasible(&terms, likely).inside_image(terms.price.matrix, likely);
+        let centre = nearest_vector(terms.price.value + feasible.centre);
+        let radius = Disc { centre: terms.price.value + feasible.centre, ..feasible }.margin_at(centre);
+        let back = AffineMap { value: back.matrix * (centre - terms.price.value), ..back };
+        let (bound, price_v) = ((self.bound + terms.bound).after(&back), terms.price_v.after(&back));
         if radius >= 0.0 {
-            Self { prices: Disc { centre, radius }, floor, price_v, sums }
+            Self { prices: Disc { centre, radius }, bound, price_v, totals }
         } else {
-            Self::void(sums)
+            Self::infeasible(totals)
         }
     }
 
     /// A subtree for which only the copper plate's bound holds.
-    fn void(sums: Sums) -> Self {
-        Self { prices: Disc::EMPTY, floor: Affine::default().into(), price_v: Affine::default(), sums }
+    fn infeasible(totals: Totals) -> Self {
+        Self { prices: Disc::EMPTY, bound: Affine::default().into(), price_v: Affine::default(), totals }
     }
 
     fn bound_at(&self, price: DVec2, v: f64) -> f64 {
         let d = price - self.prices.centre;
         if self.prices.contains(price) {
-            self.floor.at(d) + self.price_v.at(d) * (v - 1.0)
+            self.bound.at(d) + self.price_v.at(d) * (v - 1.0)
         } else {
             f64::NEG_INFINITY
         }
@@ -124,51 +133,56 @@ impl Below {
 
     /// The same functions, on a disc within the present one.
     fn over(&self, prices: Disc) -> Self {
-        let shift = Map::shift(prices.centre - self.prices.centre);
-        Self { prices, floor: self.floor.after(&shift), price_v: self.price_v.after(&shift), ..*self }
+        let shift = AffineMap::shift(prices.centre - self.prices.centre);
+        Self { prices, bound: self.bound.after(&shift), price_v: self.price_v.after(&shift), ..*self }
     }
 
     /// The sender cannot pay for rounding `price_v`, since only the receiver knows the limits of its `v`.
     fn allowing_for_rounding(&self, v_min_pu: f64, v_max_pu: f64) -> Self {
         let lever = (v_min_pu.powi(2) - 1.0).abs().max((v_max_pu.powi(2) - 1.0).abs());
         let most_price_v = self.price_v.value.abs() + self.price_v.slope.length() * self.prices.radius;
-        let value = self.floor.value - ROUNDING * most_price_v * lever;
-        Self { floor: Quadratic { value, ..self.floor }, ..*self }
+        let value = self.bound.value - ROUNDING * most_price_v * lever;
+        Self { bound: Quadratic { value, ..self.bound }, ..*self }
     }
 
     pub fn write(&self, out: &mut Writer) {
         out.vector(self.prices.centre);
         out.down(self.prices.radius);
-        let rounding = out.vector(self.floor.slope) * self.prices.radius;
-        out.down(self.floor.value - rounding);
-        let rounding = out.near(self.floor.droop.x_axis.y);
-        out.up(self.floor.droop.x_axis.x + rounding);
-        out.up(self.floor.droop.y_axis.y + rounding);
+        let rounding = out.vector(self.bound.slope) * self.prices.radius;
+        out.down(self.bound.value - rounding);
+        let rounding = out.near(self.bound.concavity.x_axis.y);
+        out.up(self.bound.concavity.x_axis.x + rounding);
+        out.up(self.bound.concavity.y_axis.y + rounding);
         out.near(self.price_v.value);
         out.vector(self.price_v.slope);
-        self.sums.write(out);
+        self.totals.write(out);
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
         let prices = Disc { centre: input.vector()?, radius: input.finite()? };
         let (slope, value, across, diagonal) =
             (input.vector()?, input.finite()?, input.finite()?, input.vector()?);
-        let droop = DMat2::from_cols_array(&[diagonal.x, across, across, diagonal.y]);
+        let concavity = DMat2::from_cols_array(&[diagonal.x, across, across, diagonal.y]);
         let price_v = Affine { value: input.finite()?, slope: input.vector()? };
-        Some(Self { prices, floor: Quadratic { value, slope, droop }, price_v, sums: Sums::read(input)? })
+        Some(Self {
+            prices,
+            bound: Quadratic { value, slope, concavity },
+            price_v,
+            totals: Totals::read(input)?,
+        })
     }
 }
 
 /// The terms of a bus's load and devices, as a function of the price's offset from `price`.
-fn bus_floor(own: &Frozen, price: DVec2, kink_width: f64) -> Quadratic {
-    let mut floor = Quadratic::from(Map::shift(price).dot(vector(own.forecast.load)));
+fn bus_bound(own: &Frozen, price: DVec2, smoothing: f64) -> Quadratic {
+    let mut bound = Quadratic::from(AffineMap::shift(price).dot(vector(own.forecast.load)));
     for (device, range) in own.site.devices.iter().zip(&own.forecast.ranges) {
-        floor = floor + device::floor(device, range, price, kink_width);
+        bound = bound + device::bound(device, range, price, smoothing);
         if device.kind == DeviceKind::Solar {
-            floor.value += own.forecast.energy_price * range.p_ref;
+            bound.value += own.forecast.energy_price * range.p_ref;
         }
     }
-    floor
+    bound
 }
 
 #[cfg(test)]
@@ -190,15 +204,15 @@ mod tests {
             price in vectors(100.0),
             v_pu in 0.9..1.1f64,
         ) {
-            let sent = Below {
+            let sent = Downstream {
                 prices: Disc { centre: DVec2::ZERO, radius: 150.0 },
-                floor: Quadratic { value: values.x, slope, droop: outer(bend, bend) },
+                bound: Quadratic { value: values.x, slope, concavity: outer(bend, bend) },
                 price_v: Affine { value: values.y, slope: price_v_slope },
-                sums: Sums { plate: 0.0, invented: 0.0 },
+                totals: Totals { copper_plate: 0.0, fictitious_gain: 0.0 },
             };
             let mut bytes = Vec::new();
             sent.write(&mut Writer(&mut bytes));
-            let received = Below::read(&mut Reader(&bytes)).unwrap().allowing_for_rounding(0.9, 1.1);
+            let received = Downstream::read(&mut Reader(&bytes)).unwrap().allowing_for_rounding(0.9, 1.1);
             prop_assert!(received.bound_at(price, v_pu * v_pu) <= sent.bound_at(price, v_pu * v_pu) + 1e-9);
         }
     }

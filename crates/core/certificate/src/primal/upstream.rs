@@ -1,9 +1,9 @@
 //! The power flow of everything on the source's side of a cut, as a function of the flow through the cut.
 
-use super::enclosure::{Enclosure, Flow};
-use super::limits::{Ceiling, Limits};
-use super::window::Window;
-use super::{Below, Crossing, overload};
+use super::limits::{Limits, UpperBound};
+use super::taylor::{FlowModel, TaylorModel};
+use super::voltage_range::VoltageRange;
+use super::{Downstream, LineFlow, overload};
 use crate::plane::{Disc, impedance, vector};
 use crate::wire::{Reader, Writer, nearest_vector};
 use crate::{Frozen, Obstacle};
@@ -11,17 +11,17 @@ use feederwide_model::{Beliefs, Line};
 use glam::DVec2;
 
 /// The trusted disc is no wider than moves `v` by this much...
-const TRUSTED_SWING: f64 = 0.04;
+const TRUST_REGION_V: f64 = 0.04;
 
 /// ...nor than the size of the subtree, plus this much for a subtree with nothing in it.
-const LEAST_SIZE_MVA: f64 = 1e-6;
+const MIN_SIZE_MVA: f64 = 1e-6;
 
 /// The voltage is first sought within this share of its likely value.
 const SEARCH_SHARE: f64 = 0.25;
 
 /// Each sweep tightens the voltage by a factor of about the product of a voltage drop and a loss, as shares.
 /// Sweeping stops when the error is negligible or no longer falls, and in any case after this many.
-const MOST_SWEEPS: usize = 16;
+const MAX_SWEEPS: usize = 16;
 
 /// An error in `v` that does not matter, even if every line of a path makes it.
 const NEGLIGIBLE: f64 = 1e-8;
@@ -29,27 +29,27 @@ const NEGLIGIBLE: f64 = 1e-8;
 /// For every outflow `outflow.centre + d` in the disc that meets `limits`, this side has an AC solution within
 /// its limits, with voltage `v` at the cut.
 #[derive(Clone, Debug)]
-pub struct Above {
+pub struct Upstream {
     outflow: Disc,
-    v: Enclosure,
+    v: TaylorModel,
     limits: Limits,
     /// This side's terms of the cost, the source's among them.
-    cost: Ceiling,
+    cost: UpperBound,
     /// At most its fixed real load.
     fixed_load: f64,
 }
 
-impl Above {
+impl Upstream {
     /// The source, with `rest` hanging from it. Without a given `outflow`, any plausible one is allowed for.
-    pub fn source(own: &Frozen, rest: &Below, outflow: Option<Disc>) -> Result<Self, Obstacle> {
-        let plausible = 4.0 * (own.beliefs.size_mva.abs() + LEAST_SIZE_MVA);
+    pub fn source(own: &Frozen, rest: &Downstream, outflow: Option<Disc>) -> Result<Self, Obstacle> {
+        let plausible = 4.0 * (own.beliefs.size_mva.abs() + MIN_SIZE_MVA);
         let outflow = outflow.unwrap_or(Disc { centre: DVec2::ZERO, radius: plausible });
-        let v = Enclosure::constant(own.site.v_max_pu.powi(2));
-        let supplied = rest.draw.at(v) + Flow::around(outflow.centre, outflow.radius);
+        let v = TaylorModel::constant(own.site.v_max_pu.powi(2));
+        let supplied = rest.load.at(v) + FlowModel::around(outflow.centre, outflow.radius);
         let cost = supplied.p * (own.forecast.energy_price + own.forecast.loss_price) + rest.cost;
         let mut limits = Limits::default();
-        keep_within(&mut limits, &rest.window, v, outflow.radius)?;
-        Ok(Self { outflow, v, limits, cost: Ceiling::over(cost), fixed_load: rest.fixed_load })
+        keep_within(&mut limits, &rest.v_range, v, outflow.radius)?;
+        Ok(Self { outflow, v, limits, cost: UpperBound::over(cost), fixed_load: rest.fixed_load })
     }
 
     /// Moves the cut past `line` and the bus at its far end, from which `rest` hangs. Without a given
@@ -57,27 +57,28 @@ impl Above {
     pub fn across(
         &self,
         line: &Line,
-        rest: &Below,
+        rest: &Downstream,
         beliefs: &Beliefs,
         outflow: Option<Disc>,
     ) -> Result<(Self, DVec2), Obstacle> {
-        rest.window.check(beliefs.v)?;
-        let believed = vector(beliefs.inflow) - rest.draw.likely(beliefs.v);
-        let Disc { centre, radius } = outflow.unwrap_or_else(|| self.trusted(line, rest, beliefs, believed));
-        let onward = Flow::around(centre, radius);
+        rest.v_range.check(beliefs.v)?;
+        let believed = vector(beliefs.inflow) - rest.load.likely(beliefs.v);
+        let Disc { centre, radius } =
+            outflow.unwrap_or_else(|| self.trust_region(line, rest, beliefs, believed));
+        let onward = FlowModel::around(centre, radius);
         let (v, offset) = self.solve(line, rest, &onward, beliefs.v).ok_or(Obstacle::Residual)?;
         let radius = offset.radius_within(self.outflow.radius).ok_or(Obstacle::Residual)?;
 
-        let delivered = rest.draw.at(v) + onward;
+        let delivered = rest.load.at(v) + onward;
         let mut limits = self.limits.at(&offset, radius)?;
         if let Some(excess) = overload(line, &delivered, v) {
             limits.require(excess, Obstacle::Current, radius)?;
         }
-        keep_within(&mut limits, &rest.window, v, radius)?;
+        keep_within(&mut limits, &rest.v_range, v, radius)?;
         let focus = (believed - centre).clamp_length_max(radius);
-        limits.condense(focus, radius);
+        limits.merge_down(focus, radius);
 
-        let cost = Ceiling::over(self.cost.at(&offset) + rest.cost);
+        let cost = UpperBound::over(self.cost.at(&offset) + rest.cost);
         let fixed_load = self.fixed_load + rest.fixed_load;
         let current = (delivered.value() + focus) / (v.value + v.slope.dot(focus));
         Ok((Self { outflow: Disc { centre, radius }, v, limits, cost, fixed_load }, current))
@@ -85,12 +86,12 @@ impl Above {
 
     /// The outflows from the next bus that keep the flow through this cut in its disc, roughly, cut down to
     /// those near the `believed` one.
-    fn trusted(&self, line: &Line, rest: &Below, beliefs: &Beliefs, believed: DVec2) -> Disc {
+    fn trust_region(&self, line: &Line, rest: &Downstream, beliefs: &Beliefs, believed: DVec2) -> Disc {
         let z = impedance(line);
         let radius =
-            (TRUSTED_SWING / (self.v.slope - 2.0 * z).length()).min(beliefs.size_mva.abs() + LEAST_SIZE_MVA);
+            (TRUST_REGION_V / (self.v.slope - 2.0 * z).length()).min(beliefs.size_mva.abs() + MIN_SIZE_MVA);
         let loss = z * vector(beliefs.inflow).length_squared() / beliefs.v.max(SEARCH_SHARE);
-        let centre = self.outflow.centre - loss - rest.draw.likely(beliefs.v);
+        let centre = self.outflow.centre - loss - rest.load.likely(beliefs.v);
         let disc = Disc { centre, ..self.outflow }.shrunk_towards(believed, radius);
         Disc { centre: nearest_vector(disc.centre), ..disc }
     }
@@ -99,16 +100,22 @@ impl Above {
     ///
     /// The voltage is a fixed point of the sweep `v -> parent's v - drop`. If one sweep maps an interval into
     /// itself then there is such a point, and it lies in the result of every further sweep.
-    fn solve(&self, line: &Line, rest: &Below, onward: &Flow, likely_v: f64) -> Option<(Enclosure, Flow)> {
-        let sweep = |v: Enclosure| {
-            let crossing = Crossing::new(line, &(rest.draw.at(v) + *onward), v)?;
-            let offset = crossing.sent - self.outflow.centre;
-            Some((self.v.at(&offset) - crossing.drop, offset))
+    fn solve(
+        &self,
+        line: &Line,
+        rest: &Downstream,
+        onward: &FlowModel,
+        likely_v: f64,
+    ) -> Option<(TaylorModel, FlowModel)> {
+        let sweep = |v: TaylorModel| {
+            let line_flow = LineFlow::new(line, &(rest.load.at(v) + *onward), v)?;
+            let offset = line_flow.sent - self.outflow.centre;
+            Some((self.v.at(&offset) - line_flow.drop, offset))
         };
-        let search = Enclosure::constant(likely_v).widened(SEARCH_SHARE * likely_v);
+        let search = TaylorModel::constant(likely_v).widened(SEARCH_SHARE * likely_v);
         let (mut v, _) =
-            sweep(search).filter(|(v, _)| (v.value - likely_v).abs() + v.reach() <= search.error)?;
-        for _ in 2..MOST_SWEEPS {
+            sweep(search).filter(|(v, _)| (v.value - likely_v).abs() + v.max_deviation() <= search.error)?;
+        for _ in 2..MAX_SWEEPS {
             let error_before = v.error;
             v = sweep(v)?.0;
             if v.error < NEGLIGIBLE || v.error > error_before / 1.5 {
@@ -142,15 +149,20 @@ impl Above {
         let outflow = Disc { centre: input.vector()?, radius: input.size()? };
         Some(Self {
             outflow,
-            v: Enclosure::read(input, outflow.radius)?,
+            v: TaylorModel::read(input, outflow.radius)?,
             limits: Limits::read(input)?,
-            cost: Ceiling::read(input)?,
+            cost: UpperBound::read(input)?,
             fixed_load: input.finite()?,
         })
     }
 }
 
-fn keep_within(limits: &mut Limits, window: &Window, v: Enclosure, radius: f64) -> Result<(), Obstacle> {
-    limits.require(v + -window.high.v, window.high.beyond, radius)?;
-    limits.require(v * -1.0 + window.low.v, window.low.beyond, radius)
+fn keep_within(
+    limits: &mut Limits,
+    v_range: &VoltageRange,
+    v: TaylorModel,
+    radius: f64,
+) -> Result<(), Obstacle> {
+    limits.require(v + -v_range.high.v, v_range.high.beyond, radius)?;
+    limits.require(v * -1.0 + v_range.low.v, v_range.low.beyond, radius)
 }

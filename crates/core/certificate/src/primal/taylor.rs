@@ -1,35 +1,35 @@
 //! Taylor models: functions of a small offset `d` in the plane, known to within a rigorous remainder.
 
-use crate::plane::stretches;
+use crate::plane::singular_values;
 use crate::wire::{Reader, Writer};
 use glam::DVec2;
 use std::ops::{Add, Mul, Sub};
 
-/// For every `|d| <= radius`, a function within `error + spread |d|²` of `value + slope·d + bowl |d|²`.
+/// For every `|d| <= radius`, a function within `error + spread |d|²` of `value + slope·d + curvature |d|²`.
 ///
-/// Whatever is of second or higher order in `d` goes into `spread`, so a generous radius costs almost nothing
+/// Whatever is of second or higher order in `d` goes into `curvature_error`, so a generous radius costs almost nothing
 /// when the true `d` turns out to be small.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Enclosure {
+pub struct TaylorModel {
     pub value: f64,
     pub slope: DVec2,
-    pub bowl: f64,
-    pub spread: f64,
+    pub curvature: f64,
+    pub curvature_error: f64,
     pub error: f64,
     /// Zero for a constant, which holds for any `d`.
     pub radius: f64,
-    /// Whether `d` keeps to the first axis. Every quadratic is then a bowl.
-    pub on_axis: bool,
+    /// Whether `d` keeps to the first axis. Every quadratic is then a curvature.
+    pub univariate: bool,
 }
 
-impl Enclosure {
+impl TaylorModel {
     pub fn constant(value: f64) -> Self {
         Self { value, ..Self::default() }
     }
 
     /// A single quantity within `radius` of `middle`, as a function of its own offset.
     pub fn variable(middle: f64, radius: f64) -> Self {
-        Self { value: middle, slope: DVec2::X, radius, on_axis: true, ..Self::default() }
+        Self { value: middle, slope: DVec2::X, radius, univariate: true, ..Self::default() }
     }
 
     pub fn widened(self, error: f64) -> Self {
@@ -37,47 +37,51 @@ impl Enclosure {
     }
 
     /// The most that the function can differ from `value`.
-    pub fn reach(&self) -> f64 {
-        (self.slope.length() + self.bend() * self.radius) * self.radius + self.error
+    pub fn max_deviation(&self) -> f64 {
+        (self.slope.length() + self.max_curvature() * self.radius) * self.radius + self.error
     }
 
     /// The same function with only `value`, `slope` and `error`.
-    pub fn flattened(self) -> Self {
+    pub fn linearised(self) -> Self {
         let area = self.radius * self.radius;
-        let (least, most) = ((self.bowl - self.spread).min(0.0), (self.bowl + self.spread).max(0.0));
+        let (least, most) = (
+            (self.curvature - self.curvature_error).min(0.0),
+            (self.curvature + self.curvature_error).max(0.0),
+        );
         Self {
             value: self.value + (most + least) / 2.0 * area,
             error: self.error + (most - least) / 2.0 * area,
-            bowl: 0.0,
-            spread: 0.0,
+            curvature: 0.0,
+            curvature_error: 0.0,
             ..self
         }
     }
 
     /// `1 / (a + u) = 1/a - u/a² + u² / (a² (a + u))`, unless the function may not be positive.
     pub fn reciprocal(self) -> Option<Self> {
-        let (a, reach) = (self.value, self.reach());
-        (a > reach).then(|| {
+        let (a, max_deviation) = (self.value, self.max_deviation());
+        (a > max_deviation).then(|| {
             let u = self + -a;
-            let last = Self::constant(a).widened(reach) * (1.0 / ((a - reach) * (a + reach)));
+            let last = Self::constant(a).widened(max_deviation)
+                * (1.0 / ((a - max_deviation) * (a + max_deviation)));
             (u * u * last - u + a) * (1.0 / (a * a))
         })
     }
 
     /// This function at the offset `d`, itself a function of some other offset.
-    pub fn at(&self, d: &Flow) -> Self {
+    pub fn at(&self, d: &FlowModel) -> Self {
         let square = d.length_squared();
-        let mut result = d.dot(self.slope) + square * self.bowl + self.value;
-        // Near its least value `square` has no slope to speak of, so this is seldom more than its bowl.
-        result.error +=
-            self.error + self.spread * (square.value + square.slope.length() * square.radius + square.error);
-        result.spread += self.spread * square.bend();
+        let mut result = d.dot(self.slope) + square * self.curvature + self.value;
+        // Near its least value `square` has no slope to speak of, so this is seldom more than its curvature.
+        result.error += self.error
+            + self.curvature_error * (square.value + square.slope.length() * square.radius + square.error);
+        result.curvature_error += self.curvature_error * square.max_curvature();
         result
     }
 
     /// The most that the terms in `|d|²` can be, for `|d| = 1`.
-    fn bend(&self) -> f64 {
-        self.bowl.abs() + self.spread
+    fn max_curvature(&self) -> f64 {
+        self.curvature.abs() + self.curvature_error
     }
 
     /// The product, but for the term `(self.slope·d) (other.slope·d)`.
@@ -88,55 +92,67 @@ impl Enclosure {
         Self {
             value: self.value * other.value,
             slope: self.slope * other.value + other.slope * self.value,
-            bowl: self.bowl * other.value + other.bowl * self.value,
-            spread: self.spread * other.value.abs()
-                + other.spread * self.value.abs()
-                + self.bend() * (other_tilt + other.error + other.bend() * radius * radius)
-                + other.bend() * (own_tilt + self.error),
+            curvature: self.curvature * other.value + other.curvature * self.value,
+            curvature_error: self.curvature_error * other.value.abs()
+                + other.curvature_error * self.value.abs()
+                + self.max_curvature() * (other_tilt + other.error + other.max_curvature() * radius * radius)
+                + other.max_curvature() * (own_tilt + self.error),
             error: self.error * (swing(&other) + other.error) + other.error * swing(&self),
             radius,
-            on_axis: self.on_axis || other.on_axis,
+            univariate: self.univariate || other.univariate,
         }
     }
 
     /// Adds a quadratic form in `d` with these two eigenvalues.
     fn plus_form(self, least: f64, most: f64) -> Self {
-        if self.on_axis {
-            return Self { bowl: self.bowl + least + most, ..self };
+        if self.univariate {
+            return Self { curvature: self.curvature + least + most, ..self };
         }
-        Self { bowl: self.bowl + (most + least) / 2.0, spread: self.spread + (most - least) / 2.0, ..self }
+        Self {
+            curvature: self.curvature + (most + least) / 2.0,
+            curvature_error: self.curvature_error + (most - least) / 2.0,
+            ..self
+        }
     }
 
     pub fn write(&self, out: &mut Writer, radius: f64) {
         let error = self.error + out.near(self.value) + out.vector(self.slope) * radius;
-        let spread = self.spread + out.near(self.bowl);
-        out.up(spread);
+        let curvature_error = self.curvature_error + out.near(self.curvature);
+        out.up(curvature_error);
         out.up(error);
     }
 
     pub fn read(input: &mut Reader, radius: f64) -> Option<Self> {
-        let (value, slope, bowl) = (input.finite()?, input.vector()?, input.finite()?);
-        Some(Self { value, slope, bowl, spread: input.size()?, error: input.size()?, radius, on_axis: false })
+        let (value, slope, curvature) = (input.finite()?, input.vector()?, input.finite()?);
+        Some(Self {
+            value,
+            slope,
+            curvature,
+            curvature_error: input.size()?,
+            error: input.size()?,
+            radius,
+            univariate: false,
+        })
     }
 }
 
-impl Add for Enclosure {
+impl Add for TaylorModel {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
         Self {
             value: self.value + other.value,
             slope: self.slope + other.slope,
-            bowl: self.bowl + other.bowl,
-            spread: self.spread + other.spread,
+            curvature: self.curvature + other.curvature,
+            curvature_error: self.curvature_error + other.curvature_error,
             error: self.error + other.error,
             radius: self.radius.max(other.radius),
-            on_axis: self.on_axis || other.on_axis,
+            univariate: self.univariate || other.univariate,
         }
     }
 }
 
-impl Add<f64> for Enclosure {
+impl Add<f64> for TaylorModel {
     type Output = Self;
 
     fn add(self, constant: f64) -> Self {
@@ -144,7 +160,7 @@ impl Add<f64> for Enclosure {
     }
 }
 
-impl Sub for Enclosure {
+impl Sub for TaylorModel {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
@@ -152,22 +168,22 @@ impl Sub for Enclosure {
     }
 }
 
-impl Mul<f64> for Enclosure {
+impl Mul<f64> for TaylorModel {
     type Output = Self;
 
     fn mul(self, factor: f64) -> Self {
         Self {
             value: self.value * factor,
             slope: self.slope * factor,
-            bowl: self.bowl * factor,
-            spread: self.spread * factor.abs(),
+            curvature: self.curvature * factor,
+            curvature_error: self.curvature_error * factor.abs(),
             error: self.error * factor.abs(),
             ..self
         }
     }
 }
 
-impl Mul for Enclosure {
+impl Mul for TaylorModel {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
@@ -178,16 +194,16 @@ impl Mul for Enclosure {
 
 /// Real and reactive power, each a function of the same offset.
 #[derive(Clone, Copy, Debug)]
-pub struct Flow {
-    pub p: Enclosure,
-    pub q: Enclosure,
+pub struct FlowModel {
+    pub p: TaylorModel,
+    pub q: TaylorModel,
 }
 
-impl Flow {
+impl FlowModel {
     /// The function `centre + d`.
     pub fn around(centre: DVec2, radius: f64) -> Self {
         let component =
-            |slope: DVec2| Enclosure { value: centre.dot(slope), slope, radius, ..Enclosure::default() };
+            |slope: DVec2| TaylorModel { value: centre.dot(slope), slope, radius, ..TaylorModel::default() };
         Self { p: component(DVec2::X), q: component(DVec2::Y) }
     }
 
@@ -195,13 +211,13 @@ impl Flow {
         DVec2::new(self.p.value, self.q.value)
     }
 
-    pub fn dot(&self, weights: DVec2) -> Enclosure {
+    pub fn dot(&self, weights: DVec2) -> TaylorModel {
         self.p * weights.x + self.q * weights.y
     }
 
-    /// `p² + q²`. Taken together, the two squares of a flow that follows `d` make a round bowl.
-    pub fn length_squared(&self) -> Enclosure {
-        let (least, most) = stretches(self.p.slope, self.q.slope);
+    /// `p² + q²`. Taken together, the two squares of a flow that follows `d` make a round curvature.
+    pub fn length_squared(&self) -> TaylorModel {
+        let (least, most) = singular_values(self.p.slope, self.q.slope);
         (self.p.partial_product(self.p) + self.q.partial_product(self.q))
             .plus_form(least * least, most * most)
     }
@@ -209,13 +225,13 @@ impl Flow {
     /// A radius of `d`, at most the present one, within which the flow is no longer than `length`.
     pub fn radius_within(&self, length: f64) -> Option<f64> {
         let room = length - self.value().length() - DVec2::new(self.p.error, self.q.error).length();
-        let bend = DVec2::new(self.p.bend(), self.q.bend()).length();
-        let growth = stretches(self.p.slope, self.q.slope).1 + bend * self.p.radius;
+        let bend = DVec2::new(self.p.max_curvature(), self.q.max_curvature()).length();
+        let growth = singular_values(self.p.slope, self.q.slope).1 + bend * self.p.radius;
         (room >= 0.0).then(|| self.p.radius.min(room / growth))
     }
 }
 
-impl Add for Flow {
+impl Add for FlowModel {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -223,7 +239,7 @@ impl Add for Flow {
     }
 }
 
-impl Sub<DVec2> for Flow {
+impl Sub<DVec2> for FlowModel {
     type Output = Self;
 
     fn sub(self, origin: DVec2) -> Self {
@@ -243,20 +259,34 @@ pub(super) mod tests {
     }
 
     /// A model, and which edge of it the true function follows.
-    pub fn models() -> impl Strategy<Value = (Enclosure, f64)> {
+    pub fn models() -> impl Strategy<Value = (TaylorModel, f64)> {
         let size = || prop_oneof![Just(0.0), 0.0..0.3];
         (-3.0..3.0, vectors(1.5), -1.0..1.0, size(), size(), prop_oneof![Just(-1.0), Just(1.0)]).prop_map(
-            |(value, slope, bowl, spread, error, edge)| {
-                (Enclosure { value, slope, bowl, spread, error, radius: RADIUS, on_axis: false }, edge)
+            |(value, slope, curvature, curvature_error, error, edge)| {
+                (
+                    TaylorModel {
+                        value,
+                        slope,
+                        curvature,
+                        curvature_error,
+                        error,
+                        radius: RADIUS,
+                        univariate: false,
+                    },
+                    edge,
+                )
             },
         )
     }
 
-    pub fn edge(f: &Enclosure, side: f64, d: DVec2) -> f64 {
-        f.value + f.slope.dot(d) + (f.bowl + side * f.spread) * d.length_squared() + side * f.error
+    pub fn edge(f: &TaylorModel, side: f64, d: DVec2) -> f64 {
+        f.value
+            + f.slope.dot(d)
+            + (f.curvature + side * f.curvature_error) * d.length_squared()
+            + side * f.error
     }
 
-    pub fn encloses(f: &Enclosure, d: DVec2, truth: f64) -> bool {
+    pub fn encloses(f: &TaylorModel, d: DVec2, truth: f64) -> bool {
         (edge(f, -1.0, d) - 1e-12..=edge(f, 1.0, d) + 1e-12).contains(&truth)
     }
 
@@ -267,10 +297,10 @@ pub(super) mod tests {
         fn every_operation_encloses_its_result(
             (f, f_side) in models(), (g, g_side) in models(), (h, h_side) in models(), d in vectors(RADIUS),
         ) {
-            let (a, b, flow) = (edge(&f, f_side, d), edge(&g, g_side, d), Flow { p: f, q: g });
+            let (a, b, flow) = (edge(&f, f_side, d), edge(&g, g_side, d), FlowModel { p: f, q: g });
             prop_assert!(encloses(&(f * g), d, a * b));
             prop_assert!(encloses(&(f - g * -2.0), d, a + 2.0 * b));
-            prop_assert!(encloses(&f.flattened(), d, a));
+            prop_assert!(encloses(&f.linearised(), d, a));
             prop_assert!(f.reciprocal().is_none_or(|reciprocal| encloses(&reciprocal, d, 1.0 / a)));
             prop_assert!(encloses(&flow.length_squared(), d, a * a + b * b));
             prop_assert!(encloses(&h.at(&flow), d, edge(&h, h_side, DVec2::new(a, b))));
@@ -279,11 +309,11 @@ pub(super) mod tests {
 
         #[test]
         fn products_on_the_axis_enclose_their_results((f, f_side) in models(), (g, g_side) in models(), t in -RADIUS..RADIUS) {
-            let [f, g] = [f, g].map(|model| Enclosure { slope: model.slope * DVec2::X, on_axis: true, ..model });
+            let [f, g] = [f, g].map(|model| TaylorModel { slope: model.slope * DVec2::X, univariate: true, ..model });
             let d = t * DVec2::X;
             let (a, b) = (edge(&f, f_side, d), edge(&g, g_side, d));
             prop_assert!(encloses(&(f * g), d, a * b));
-            let flow = Flow { p: f, q: g };
+            let flow = FlowModel { p: f, q: g };
             prop_assert!(encloses(&flow.length_squared(), d, a * a + b * b));
         }
 
@@ -291,7 +321,7 @@ pub(super) mod tests {
         fn the_wire_only_widens_a_model((f, side) in models(), d in vectors(RADIUS)) {
             let mut bytes = Vec::new();
             f.write(&mut Writer(&mut bytes), RADIUS);
-            prop_assert!(encloses(&Enclosure::read(&mut Reader(&bytes), RADIUS).unwrap(), d, edge(&f, side, d)));
+            prop_assert!(encloses(&TaylorModel::read(&mut Reader(&bytes), RADIUS).unwrap(), d, edge(&f, side, d)));
         }
     }
 }

@@ -3,7 +3,7 @@
 //! The solver never invents losses, so it may believe prices at which losing power would earn money. On an unrated
 //! line the relaxation would then burn power until that stopped, and no bound exists at such prices.
 
-use super::branch::believed_cost_of_l;
+use super::line::believed_cost_of_l;
 use crate::Frozen;
 use crate::plane::impedance;
 use feederwide_model::Beliefs;
@@ -18,7 +18,7 @@ const LIFT: f64 = 1.25;
 ///
 /// Where the cause is the bus's own voltage limit, its multiplier is cut back. Where it lies elsewhere, the bus
 /// counts on the lines above it to steer the price to a harmless one.
-pub fn tempered(own: &Frozen) -> Option<Beliefs> {
+pub fn corrected(own: &Frozen) -> Option<Beliefs> {
     let Frozen { forecast, mut beliefs, .. } = *own;
     let z = impedance(&own.site.line.filter(|line| line.i_max_pu.is_none())?);
     let kappa = Some(believed_cost_of_l(own, z)).filter(|kappa| *kappa < 0.0)?;

@@ -1,8 +1,8 @@
 //! A subtree's power flow, as a function of the voltage at its top.
 
-use super::draw::Draw;
-use super::window::Window;
-use super::{Crossing, overload};
+use super::equivalent_load::EquivalentLoad;
+use super::voltage_range::VoltageRange;
+use super::{LineFlow, overload};
 use crate::plane::vector;
 use crate::wire::{Reader, Writer};
 use crate::{Frozen, Obstacle};
@@ -11,20 +11,20 @@ use glam::DVec2;
 
 /// The parent's `v` must rise at least this fast with the child's. It stops rising at the point of collapse,
 /// beyond which lie the power flow's other, unphysical solutions.
-const LEAST_STIFFNESS: f64 = 0.25;
+const MIN_VOLTAGE_SENSITIVITY: f64 = 0.25;
 
-/// For every `v` in `window`, the subtree has an AC solution within its limits, which draws `draw`.
+/// For every `v` in `v_range`, the subtree has an AC solution within its limits, which draws `load`.
 #[derive(Clone, Copy, Debug)]
-pub struct Below {
-    pub(super) window: Window,
-    pub(super) draw: Draw,
+pub struct Downstream {
+    pub(super) v_range: VoltageRange,
+    pub(super) load: EquivalentLoad,
     /// At least the subtree's terms of the cost that do not depend on the power flow.
     pub(super) cost: f64,
     /// At most its fixed real load.
     pub(super) fixed_load: f64,
 }
 
-impl Below {
+impl Downstream {
     /// The bus alone.
     pub fn own(own: &Frozen) -> Result<Self, Obstacle> {
         let Frozen { site, forecast, setpoints, beliefs } = own;
@@ -43,8 +43,8 @@ impl Below {
             }
         }
         Ok(Self {
-            window: Window::own(site, beliefs),
-            draw: Draw::fixed(flow),
+            v_range: VoltageRange::own(site, beliefs),
+            load: EquivalentLoad::fixed(flow),
             cost: cost - forecast.loss_price * flow.x,
             fixed_load: forecast.load.p,
         })
@@ -52,8 +52,8 @@ impl Below {
 
     /// Adds a subtree that hangs from the same bus.
     pub fn join(&mut self, other: &Self) {
-        self.window.narrow(other.window);
-        self.draw += other.draw;
+        self.v_range.narrow(other.v_range);
+        self.load += other.load;
         self.cost += other.cost;
         self.fixed_load += other.fixed_load;
     }
@@ -62,37 +62,38 @@ impl Below {
     ///
     /// Everything is explicit in the bus's own `v`, so that is the variable, and the parent's replaces it last.
     pub fn across(mut self, line: &Line, beliefs: &Beliefs) -> Result<(Self, DVec2), Obstacle> {
-        self.window.check(beliefs.v)?;
-        let v = self.window.voltage();
-        if let Some(excess) = overload(line, &self.draw.at(v), v) {
-            self.window.require(excess, Obstacle::Current)?;
+        self.v_range.check(beliefs.v)?;
+        let v = self.v_range.voltage();
+        if let Some(excess) = overload(line, &self.load.at(v), v) {
+            self.v_range.require(excess, Obstacle::Current)?;
         }
-        let v = self.window.voltage();
-        let crossing = Crossing::new(line, &self.draw.at(v), v).ok_or(Obstacle::VoltageLow)?;
-        let parent = v + crossing.drop;
-        let flat = parent.flattened();
-        let stiffness =
-            Some(flat.slope.x).filter(|slope| *slope >= LEAST_STIFFNESS).ok_or(Obstacle::VoltageLow)?;
-        let window = self.window.moved(flat.value, stiffness * v.radius - flat.error);
-        window.check(beliefs.v + crossing.drop.value)?;
+        let v = self.v_range.voltage();
+        let line_flow = LineFlow::new(line, &self.load.at(v), v).ok_or(Obstacle::VoltageLow)?;
+        let parent = v + line_flow.drop;
+        let linear = parent.linearised();
+        let sensitivity = Some(linear.slope.x)
+            .filter(|slope| *slope >= MIN_VOLTAGE_SENSITIVITY)
+            .ok_or(Obstacle::VoltageLow)?;
+        let v_range = self.v_range.moved(linear.value, sensitivity * v.radius - linear.error);
+        v_range.check(beliefs.v + line_flow.drop.value)?;
 
-        let likely_v = beliefs.v.clamp(self.window.low.v, self.window.high.v);
-        let current = self.draw.likely(likely_v) / likely_v;
-        Ok((Self { window, draw: Draw::fitted(&crossing.sent, parent), ..self }, current))
+        let likely_v = beliefs.v.clamp(self.v_range.low.v, self.v_range.high.v);
+        let current = self.load.likely(likely_v) / likely_v;
+        Ok((Self { v_range, load: EquivalentLoad::fitted(&line_flow.sent, parent), ..self }, current))
     }
 
     pub fn write(&self, out: &mut Writer) {
-        let window = self.window.write(out);
-        self.draw.write(out, &window);
+        let v_range = self.v_range.write(out);
+        self.load.write(out, &v_range);
         out.up(self.cost);
         out.down(self.fixed_load);
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        let window = Window::read(input)?;
+        let v_range = VoltageRange::read(input)?;
         Some(Self {
-            window,
-            draw: Draw::read(input, &window)?,
+            v_range,
+            load: EquivalentLoad::read(input, &v_range)?,
             cost: input.finite()?,
             fixed_load: input.finite()?,
         })

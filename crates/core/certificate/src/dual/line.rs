@@ -1,8 +1,8 @@
 //! A line's part in the price equations and in the bound.
 
-use super::algebra::{Affine, Map, Quadratic};
-use super::device::Ranged;
-use super::{Sums, believed_price, kink_width};
+use super::algebra::{Affine, AffineMap, Quadratic};
+use super::device::BoxQuadratic;
+use super::{Totals, believed_price, smoothing};
 use crate::Frozen;
 use crate::plane::{Disc, impedance};
 use feederwide_model::Line;
@@ -14,68 +14,68 @@ const NEARLY_FREE: f64 = 4.0;
 /// A rating is too far off to be of use when it is more than this many times the size of the subtree.
 const USEFUL_RATING: f64 = 4.0;
 
-/// A price is steered this many [`price_resolution`](feederwide_model::Beliefs) inside the safe ones.
-const STEERING_MARGIN: f64 = 0.25;
+/// A price is restoring_feasibility this many [`price_resolution`](feederwide_model::Beliefs) inside the safe ones.
+const RESTORATION_MARGIN: f64 = 0.25;
 
 /// Steering is worked out to first order, so it aims this much farther than seems necessary.
-const OVERSTEER: f64 = 1.1;
+const OVERSHOOT: f64 = 1.1;
 
 /// The share of its believed `kappa` that a line which gives way must be sure of.
-const SURE_SHARE: f64 = 0.1;
+const MIN_KAPPA_SHARE: f64 = 0.1;
 
 /// How a line's `l` is kept from running away in the Lagrangian.
 #[derive(Clone, Copy, Debug)]
-enum Restraint {
+enum LineConstraint {
     /// By the tangent plane at `current = S / v`, and the multiplier `nu` of `l <= l_max`. `nu` is 0 if the line is
     /// unrated. This needs `kappa >= 0`.
     Tangent { current: DVec2, nu: f64, l_max: f64 },
     /// By `0 <= l <= l_max` alone, like a device. This holds at any price, and suits losses that are free or
     /// profitable.
-    Rating { l_max: f64, believed_cost: f64, kink_width: f64 },
+    Rating { l_max: f64, believed_cost: f64, smoothing: f64 },
 }
 
 /// A line, with the choices that its bus has made from its beliefs.
 #[derive(Clone, Copy, Debug)]
-pub struct Branch {
+pub struct DualLine {
     z: DVec2,
     loss_price: f64,
-    restraint: Restraint,
+    constraint: LineConstraint,
     believed_kappa: f64,
-    steering_margin: f64,
-    pub(super) sums: Sums,
+    restoration_margin: f64,
+    pub(super) totals: Totals,
 }
 
 /// Lets a line's tangent point follow the flow that its subtree wants at the true prices, so that the line takes up
 /// part of any error in them. That is worth most where linear costs make the subtree's own response sharp.
 ///
 /// Touching the cone at `g + shift / (2 kappa)` adds `shift·(S - g v) - |shift|² v / (4 kappa)` to the Lagrangian.
-/// With `kappa >= least_kappa` and `v <= v_max²`, the best `shift` is `2 stiffness (S - g v)`.
+/// With `kappa >= min_kappa` and `v <= v_max²`, the best `shift` is `2 stiffness (S - g v)`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Give {
-    least_kappa: f64,
-    /// `least_kappa / v_max²`.
-    stiffness: f64,
+pub(super) struct TangentShift {
+    min_kappa: f64,
+    /// `min_kappa / v_max²`.
+    gain: f64,
     /// `S - g v`.
-    miss: Map,
+    mismatch: AffineMap,
 }
 
-impl Give {
-    pub const NONE: Self = Self { least_kappa: 0.0, stiffness: 0.0, miss: Map::ZERO };
+impl TangentShift {
+    pub const NONE: Self = Self { min_kappa: 0.0, gain: 0.0, mismatch: AffineMap::ZERO };
 }
 
 /// What follows from the prices at a line's far end.
-pub(super) struct Crossed {
+pub(super) struct LineTerms {
     /// The prices at the near end.
-    pub price: Map,
+    pub price: AffineMap,
     /// The cost of raising the near end's `v`.
     pub price_v: Affine,
     /// What `kappa` has to spare, which must not be negative.
-    pub headroom: Affine,
+    pub slack: Affine,
     /// The line's term of the bound.
-    pub floor: Quadratic,
+    pub bound: Quadratic,
 }
 
-impl Branch {
+impl DualLine {
     /// `current` is where to touch the cone: the line's likely `S / v`.
     pub fn new(own: &Frozen, line: &Line, current: DVec2) -> Self {
         let Frozen { forecast, beliefs, .. } = own;
@@ -83,41 +83,41 @@ impl Branch {
         let l_max = line.i_max_pu.map(|i_max| i_max * i_max);
         let nu = l_max.map_or(0.0, |_| beliefs.current_multiplier.max(0.0));
         let believed_cost = believed_cost_of_l(own, z);
-        let (kappa, kink_width) = (believed_cost + nu, kink_width(beliefs) * z.length());
+        let (kappa, smoothing) = (believed_cost + nu, smoothing(beliefs) * z.length());
         let nearly_free = kappa < NEARLY_FREE * beliefs.price_resolution * z.length();
-        let restraint = match l_max {
+        let constraint = match l_max {
             Some(l_max)
                 if kappa < 0.0 || nearly_free && l_max < (USEFUL_RATING * beliefs.size_mva).powi(2) =>
             {
-                Restraint::Rating { l_max, believed_cost, kink_width }
+                LineConstraint::Rating { l_max, believed_cost, smoothing }
             }
-            _ => Restraint::Tangent { current, nu, l_max: l_max.unwrap_or(0.0) },
+            _ => LineConstraint::Tangent { current, nu, l_max: l_max.unwrap_or(0.0) },
         };
         let (l_max, plate_cost) =
             (l_max.unwrap_or(f64::INFINITY), (forecast.energy_price + loss_price) * z.x);
-        let sums = Sums {
-            plate: if plate_cost < 0.0 { plate_cost * l_max } else { 0.0 },
-            invented: if kappa < -kink_width {
+        let totals = Totals {
+            copper_plate: if plate_cost < 0.0 { plate_cost * l_max } else { 0.0 },
+            fictitious_gain: if kappa < -smoothing {
                 -kappa * (l_max - current.length_squared()).max(0.0)
             } else {
                 0.0
             },
         };
-        let steering_margin = STEERING_MARGIN * beliefs.price_resolution;
-        Self { z, loss_price, restraint, believed_kappa: kappa, steering_margin, sums }
+        let restoration_margin = RESTORATION_MARGIN * beliefs.price_resolution;
+        Self { z, loss_price, constraint, believed_kappa: kappa, restoration_margin, totals }
     }
 
-    /// Moves the far bus's price from `price` into the `safe` ones. It is `2 kappa g` above the parent's.
+    /// Moves the far bus's price from `price` into the `feasible` ones. It is `2 kappa g` above the parent's.
     ///
     /// Lowering `nu` comes first. Then `g` moves, by at most `most`: a `step` costs the bound only `kappa |step|²`.
-    pub(super) fn steered(mut self, price: DVec2, safe: Disc, most: f64) -> Self {
-        let inner = (safe.radius - self.steering_margin).max(safe.radius / 2.0);
-        let to_centre = safe.centre - price;
-        let Restraint::Tangent { current, nu, .. } = &mut self.restraint else { return self };
+    pub(super) fn restoring_feasibility(mut self, price: DVec2, feasible: Disc, most: f64) -> Self {
+        let inner = (feasible.radius - self.restoration_margin).max(feasible.radius / 2.0);
+        let to_centre = feasible.centre - price;
+        let LineConstraint::Tangent { current, nu, .. } = &mut self.constraint else { return self };
         if self.believed_kappa > 0.0 && (0.0..to_centre.length()).contains(&inner) {
-            let mut shortfall = OVERSTEER * (to_centre - to_centre.clamp_length_max(inner));
+            let mut shortfall = OVERSHOOT * (to_centre - to_centre.clamp_length_max(inner));
             let useful = -shortfall.dot(*current) / (2.0 * current.length_squared());
-            let cut = useful.max(0.0).min(*nu).min(self.believed_kappa / OVERSTEER);
+            let cut = useful.max(0.0).min(*nu).min(self.believed_kappa / OVERSHOOT);
             *nu -= cut;
             self.believed_kappa -= cut;
             shortfall += 2.0 * cut * *current;
@@ -127,38 +127,39 @@ impl Branch {
     }
 
     /// How this line gives way to a subtree that wants `flow`.
-    pub(super) fn give(&self, flow: Map, own: &Frozen) -> Give {
-        let Restraint::Tangent { current, .. } = self.restraint else { return Give::NONE };
-        let least_kappa = SURE_SHARE * self.believed_kappa.max(0.0);
-        Give {
-            least_kappa,
-            stiffness: least_kappa / own.site.v_max_pu.powi(2),
-            miss: flow - current * own.beliefs.v,
+    pub(super) fn shift(&self, flow: AffineMap, own: &Frozen) -> TangentShift {
+        let LineConstraint::Tangent { current, .. } = self.constraint else { return TangentShift::NONE };
+        let min_kappa = MIN_KAPPA_SHARE * self.believed_kappa.max(0.0);
+        TangentShift {
+            min_kappa,
+            gain: min_kappa / own.site.v_max_pu.powi(2),
+            mismatch: flow - current * own.beliefs.v,
         }
     }
 
     /// Solves the line's equations, given the far bus's `price` and the cost `price_v` of raising its `v`.
-    pub(super) fn cross(&self, price: Map, price_v: Affine, give: Give) -> Crossed {
+    pub(super) fn eliminate(&self, price: AffineMap, price_v: Affine, shift: TangentShift) -> LineTerms {
         let z = self.z;
         let cost_of_l = price.dot(z) + price_v * z.length_squared() + self.loss_price * z.x;
-        match self.restraint {
-            Restraint::Tangent { current, nu, l_max } => {
-                let (l, shift) = (current.length_squared(), give.miss * (2.0 * give.stiffness));
-                let kappa = (cost_of_l + nu + shift.dot(-z - z.length_squared() * current))
+        match self.constraint {
+            LineConstraint::Tangent { current, nu, l_max } => {
+                let (l, h) = (current.length_squared(), shift.mismatch * (2.0 * shift.gain));
+                let kappa = (cost_of_l + nu + h.dot(-z - z.length_squared() * current))
                     * (1.0 + 2.0 * current.dot(z) + l * z.length_squared()).recip();
-                let per_v = kappa * -l + shift.dot(-current);
+                let per_v = kappa * -l + h.dot(-current);
                 let price_v = price_v + per_v;
-                Crossed {
-                    price: price + price_v.along(2.0 * z) + kappa.along(-2.0 * current) + shift * -1.0,
+                LineTerms {
+                    price: price + price_v.along(2.0 * z) + kappa.along(-2.0 * current) + h * -1.0,
                     price_v,
-                    headroom: kappa + -give.least_kappa,
-                    floor: Quadratic::dome(give.stiffness).after(&give.miss) + (per_v + -nu * l_max).into(),
+                    slack: kappa + -shift.min_kappa,
+                    bound: Quadratic::isotropic(shift.gain).after(&shift.mismatch)
+                        + (per_v + -nu * l_max).into(),
                 }
             }
-            Restraint::Rating { l_max, believed_cost, kink_width } => {
-                let l = Ranged { low: 0.0, high: l_max, linear: 0.0, square: 0.0 };
-                let floor = l.floor(cost_of_l * -1.0, -believed_cost, kink_width);
-                Crossed { price: price + price_v.along(2.0 * z), price_v, headroom: Affine::default(), floor }
+            LineConstraint::Rating { l_max, believed_cost, smoothing } => {
+                let l = BoxQuadratic { low: 0.0, high: l_max, linear: 0.0, square: 0.0 };
+                let bound = l.bound(cost_of_l * -1.0, -believed_cost, smoothing);
+                LineTerms { price: price + price_v.along(2.0 * z), price_v, slack: Affine::default(), bound }
             }
         }
     }
@@ -186,22 +187,22 @@ mod tests {
         /// The flow is taken where the tangent plane touches the cone, which is where a mistake would show.
         #[test]
         fn a_line_costs_no_less_than_its_floor(
-            (z, current, miss) in (vectors(0.01, 0.1), vectors(-1.0, 1.0), vectors(-1.0, 1.0)),
-            (price, price_v, least_kappa) in (vectors(0.0, 100.0), -100.0..100.0f64, 0.0..15.0f64),
+            (z, current, mismatch) in (vectors(0.01, 0.1), vectors(-1.0, 1.0), vectors(-1.0, 1.0)),
+            (price, price_v, min_kappa) in (vectors(0.0, 100.0), -100.0..100.0f64, 0.0..15.0f64),
             (v, invented) in (0.8..1.2f64, prop_oneof![Just(0.0), 0.0..1.0f64]),
         ) {
-            let (restraint, loss_price) = (Restraint::Tangent { current, nu: 0.0, l_max: 0.0 }, 50.0);
-            let sums = Sums { plate: 0.0, invented: 0.0 };
-            let branch = Branch { z, loss_price, restraint, believed_kappa: 0.0, steering_margin: 0.0, sums };
-            let give = Give { least_kappa, stiffness: least_kappa / v, miss: Map::shift(miss) };
-            let crossed = branch.cross(Map::shift(price), Affine::constant(price_v), give);
+            let (constraint, loss_price) = (LineConstraint::Tangent { current, nu: 0.0, l_max: 0.0 }, 50.0);
+            let totals = Totals { copper_plate: 0.0, fictitious_gain: 0.0 };
+            let line = DualLine { z, loss_price, constraint, believed_kappa: 0.0, restoration_margin: 0.0, totals };
+            let shift = TangentShift { min_kappa, gain: min_kappa / v, mismatch: AffineMap::shift(mismatch) };
+            let terms = line.eliminate(AffineMap::shift(price), Affine::constant(price_v), shift);
 
-            let flow = current * v + miss * least_kappa / (least_kappa + crossed.headroom.value);
+            let flow = current * v + mismatch * min_kappa / (min_kappa + terms.slack.value);
             let l = flow.length_squared() / v + invented;
             let parent_v = v + 2.0 * z.dot(flow) + z.length_squared() * l;
-            let cost = loss_price * z.x * l + crossed.price.value.dot(flow + z * l) - price.dot(flow);
-            let floor = crossed.floor.value + crossed.price_v.value * (parent_v - 1.0) - price_v * (v - 1.0);
-            prop_assert!(crossed.headroom.value < 0.0 || cost >= floor - 1e-9);
+            let cost = loss_price * z.x * l + terms.price.value.dot(flow + z * l) - price.dot(flow);
+            let bound = terms.bound.value + terms.price_v.value * (parent_v - 1.0) - price_v * (v - 1.0);
+            prop_assert!(terms.slack.value < 0.0 || cost >= bound - 1e-9);
         }
     }
 }

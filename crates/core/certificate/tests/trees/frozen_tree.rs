@@ -1,7 +1,7 @@
 //! A tree with frozen setpoints and beliefs at every bus.
 
 use crate::random::log_uniform;
-use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, appraise, conclude, summarise};
+use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, bound_cost, conclude, summarise};
 use feederwide_grid::{BusSpec, Case, Network, Problem};
 use feederwide_model::{Beliefs, Instant, Port, Power, Session};
 use feederwide_solver::{Method, Solver};
@@ -12,14 +12,14 @@ pub const SESSION: Session = Session(1);
 type Judge = fn(&Frozen, &[(Port, Summary)]) -> Result<Certificate, Obstacle>;
 
 #[derive(Clone)]
-pub struct Ballot {
+pub struct FrozenTree {
     pub case: Case,
     pub setpoints: Vec<Power>,
     pub beliefs: Vec<Beliefs>,
 }
 
-impl Ballot {
-    /// With the true flows and voltages and a flat price, unless the voltages are far from normal.
+impl FrozenTree {
+    /// With the true flows and voltages and a linear price, unless the voltages are far from normal.
     pub fn exact(case: Case, setpoints: Vec<Power>) -> Option<Self> {
         let problem = case.problem(&case.network().trees()[0], SESSION);
         let state =
@@ -155,8 +155,8 @@ impl Ballot {
         self.at(centre, &self.votes(centre)?, judge)
     }
 
-    pub fn appraise(&self, centre: usize) -> Result<Certificate, Obstacle> {
-        self.judge(centre, appraise)
+    pub fn bound_cost(&self, centre: usize) -> Result<Certificate, Obstacle> {
+        self.judge(centre, bound_cost)
     }
 
     pub fn conclude(&self, centre: usize) -> Result<Certificate, Obstacle> {

@@ -1,0 +1,110 @@
+//! The power that a subtree draws, as a function of the voltage at its top.
+
+use super::taylor::{FlowModel, TaylorModel};
+use super::voltage_range::VoltageRange;
+use crate::wire::{Reader, Writer};
+use glam::DVec2;
+use std::ops::AddAssign;
+
+/// `value + slope (v - 1) + curvature (v - 1)²`, give or take `error` in each component.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EquivalentLoad {
+    value: DVec2,
+    slope: DVec2,
+    curvature: DVec2,
+    error: f64,
+}
+
+impl EquivalentLoad {
+    pub fn fixed(value: DVec2) -> Self {
+        Self { value, ..Self::default() }
+    }
+
+    /// `flow` as a function of `v`, when both are given as functions of a third quantity.
+    pub fn fitted(flow: &FlowModel, v: TaylorModel) -> Self {
+        let rise = v + -v.value;
+        let fit = |f: TaylorModel| {
+            let slope = f.slope.x / v.slope.x;
+            let curvature = (f.curvature - slope * v.curvature) / v.slope.x.powi(2);
+            let rest = (f - rise * slope - rise * rise * curvature).linearised();
+            [rest.value, slope, curvature, rest.max_deviation()]
+        };
+        let (p, q) = (fit(flow.p), fit(flow.q));
+        let [value, slope, curvature, error] = std::array::from_fn(|term| DVec2::new(p[term], q[term]));
+        Self { value, slope, curvature, error: error.max_element() }.shifted(1.0 - v.value)
+    }
+
+    pub fn at(&self, v: TaylorModel) -> FlowModel {
+        let rise = v + -1.0;
+        let square = rise * rise;
+        let component = |axis: usize| {
+            (square * self.curvature[axis] + rise * self.slope[axis] + self.value[axis]).widened(self.error)
+        };
+        FlowModel { p: component(0), q: component(1) }
+    }
+
+    pub fn likely(&self, v: f64) -> DVec2 {
+        self.shifted(v - 1.0).value
+    }
+
+    /// The coefficients about a point higher by `rise`.
+    fn shifted(self, rise: f64) -> Self {
+        let value = self.value + (self.slope + self.curvature * rise) * rise;
+        Self { value, slope: self.slope + 2.0 * rise * self.curvature, ..self }
+    }
+
+    /// Losses go as `1 / v`, so the curvature is close to `-slope / v`. The wire leaves it out and pays the difference.
+    pub fn write(&self, out: &mut Writer, v_range: &VoltageRange) {
+        let TaylorModel { value: middle, radius, .. } = v_range.voltage();
+        let Self { value, slope, curvature, error } = self.shifted(middle - 1.0);
+        let half_miss = (curvature + slope / middle) * radius * radius / 2.0;
+        let rounding =
+            out.vector(value + half_miss) + out.vector(slope) * radius.abs() * (1.0 + radius / middle);
+        out.up(error + half_miss.abs().max_element() + rounding);
+    }
+
+    pub fn read(input: &mut Reader, v_range: &VoltageRange) -> Option<Self> {
+        let (middle, value, slope) = (v_range.middle(), input.vector()?, input.vector()?);
+        Some(Self { value, slope, curvature: -slope / middle, error: input.size()? }.shifted(1.0 - middle))
+    }
+}
+
+impl AddAssign for EquivalentLoad {
+    fn add_assign(&mut self, other: Self) {
+        self.value += other.value;
+        self.slope += other.slope;
+        self.curvature += other.curvature;
+        self.error += other.error;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::taylor::tests::{encloses, vectors};
+    use super::*;
+    use feederwide_model::{Beliefs, BusId, Site};
+    use proptest::prelude::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn the_wire_only_widens_a_draw(
+            [value, slope, curvature] in prop::array::uniform3(vectors(3.0)),
+            width in prop_oneof![0.0..1e-4, 0.0..0.1],
+            share in 0.0..1.0,
+        ) {
+            let (bus, neighbours, devices) = (BusId(0), Vec::new(), Vec::new());
+            let site = Site { bus, line: None, neighbours, v_min_pu: 0.9, v_max_pu: 0.9 + width, devices };
+            let mut bytes = Vec::new();
+            let v_range = VoltageRange::own(&site, &Beliefs::default());
+            let load = EquivalentLoad { value, slope, curvature, error: 0.0 };
+            load.write(&mut Writer(&mut bytes), &v_range);
+
+            let v = v_range.low.v + share * (v_range.high.v - v_range.low.v);
+            let flow = EquivalentLoad::read(&mut Reader(&bytes), &v_range).unwrap().at(TaylorModel::constant(v));
+            prop_assert!(encloses(&flow.p, DVec2::ZERO, load.likely(v).x));
+            prop_assert!(encloses(&flow.q, DVec2::ZERO, load.likely(v).y));
+        }
+    }
+}
