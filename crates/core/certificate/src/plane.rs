@@ -1,81 +1,92 @@
 //! Geometry in the plane of real and reactive power, or of their prices.
 
 use feederwide_model::{Line, Power};
-use glam::{DMat2, DVec2};
+
+/// A vector `(real, reactive)`.
+pub type Vec2 = nalgebra::Vector2<f64>;
+
+/// A linear map of such vectors.
+pub type Mat2 = nalgebra::Matrix2<f64>;
 
 /// A flow or a setpoint as the vector `(p, q)`.
-pub fn vector(power: Power) -> DVec2 {
-    DVec2::new(power.p, power.q)
+pub fn vector(power: Power) -> Vec2 {
+    Vec2::new(power.p, power.q)
 }
 
 /// A line's impedance as the vector `z = (r, x)`.
-pub fn impedance(line: &Line) -> DVec2 {
-    DVec2::new(line.r_pu, line.x_pu)
+pub fn impedance(line: &Line) -> Vec2 {
+    Vec2::new(line.r_pu, line.x_pu)
 }
 
 /// The matrix `a bᵀ`.
-pub fn outer(a: DVec2, b: DVec2) -> DMat2 {
-    DMat2::from_cols(a * b.x, a * b.y)
+pub fn outer(a: Vec2, b: Vec2) -> Mat2 {
+    a * b.transpose()
+}
+
+/// The vector turned by a right angle.
+fn turned(a: Vec2) -> Vec2 {
+    Vec2::new(-a.y, a.x)
 }
 
 /// The least and the greatest factor by which the matrix with these rows singular_values a vector.
-pub fn singular_values(a: DVec2, b: DVec2) -> (f64, f64) {
-    let turning = DVec2::new(a.x + b.y, a.y - b.x).length() / 2.0;
-    let mirroring = DVec2::new(a.x - b.y, a.y + b.x).length() / 2.0;
+pub fn singular_values(a: Vec2, b: Vec2) -> (f64, f64) {
+    let turning = Vec2::new(a.x + b.y, a.y - b.x).norm() / 2.0;
+    let mirroring = Vec2::new(a.x - b.y, a.y + b.x).norm() / 2.0;
     ((turning - mirroring).abs(), turning + mirroring)
 }
 
 /// The points within `radius` of `centre`: none if the radius is negative, and all if it is infinite.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Disc {
-    pub centre: DVec2,
+    pub centre: Vec2,
     pub radius: f64,
 }
 
 impl Disc {
     /// The single point zero.
-    pub const ORIGIN: Self = Self { centre: DVec2::ZERO, radius: 0.0 };
+    pub const ORIGIN: Self = Self { centre: Vec2::new(0.0, 0.0), radius: 0.0 };
 
     /// No point at all.
-    pub const EMPTY: Self = Self { centre: DVec2::ZERO, radius: -1.0 };
+    pub const EMPTY: Self = Self { centre: Vec2::new(0.0, 0.0), radius: -1.0 };
 
-    pub fn contains(&self, point: DVec2) -> bool {
+    pub fn contains(&self, point: Vec2) -> bool {
         self.margin_at(point) >= 0.0
     }
 
     /// How far `point` is inside the rim.
-    pub fn margin_at(&self, point: DVec2) -> f64 {
-        self.radius - self.centre.distance(point)
+    pub fn margin_at(&self, point: Vec2) -> f64 {
+        self.radius - self.centre.metric_distance(&point)
     }
 
     /// The largest disc inside both.
     pub fn inside_both(self, other: Self) -> Self {
-        let distance = self.centre.distance(other.centre);
+        let distance = self.centre.metric_distance(&other.centre);
         if self.radius < 0.0 || distance + self.radius <= other.radius {
             self
         } else if other.radius < 0.0 || distance + other.radius <= self.radius {
             other
         } else {
             let radius = (self.radius + other.radius - distance) / 2.0;
-            Self { centre: self.centre.lerp(other.centre, (self.radius - radius) / distance), radius }
+            Self { centre: self.centre.lerp(&other.centre, (self.radius - radius) / distance), radius }
         }
     }
 
     /// The disc inside this one, of at most the given radius, that is centred as near to `focus` as it can be.
-    pub fn shrunk_towards(self, focus: DVec2, radius: f64) -> Self {
+    pub fn shrunk_towards(self, focus: Vec2, radius: f64) -> Self {
         let radius = radius.min(self.radius);
-        Self { centre: self.centre + (focus - self.centre).clamp_length_max(self.radius - radius), radius }
+        Self { centre: self.centre + (focus - self.centre).cap_magnitude(self.radius - radius), radius }
     }
 
     /// A disc inside the ellipse that `matrix` makes of this finite one, with much room round the image of `focus`.
-    pub fn inside_image(self, matrix: DMat2, focus: DVec2) -> Self {
-        let (least, most) = singular_values(matrix.row(0), matrix.row(1));
+    pub fn inside_image(self, matrix: Mat2, focus: Vec2) -> Self {
+        let (least, most) = singular_values(matrix.row(0).transpose(), matrix.row(1).transpose());
         let central = Self { centre: matrix * self.centre, radius: self.radius * least };
 
         // No part of the ellipse curves more sharply than a circle of this radius.
         let radius = central.radius * least / most;
-        let outwards = (focus - self.centre).normalize_or(DVec2::X);
-        let inwards = (matrix * outwards.perp()).perp().normalize_or_zero() * matrix.determinant().signum();
+        let outwards = (focus - self.centre).try_normalize(0.0).unwrap_or(Vec2::x());
+        let inwards = turned(matrix * turned(outwards)).try_normalize(0.0).unwrap_or_default()
+            * matrix.determinant().signum();
         let touching =
             Self { centre: central.centre + matrix * outwards * self.radius + inwards * radius, radius };
 
@@ -87,16 +98,16 @@ impl Disc {
     }
 
     /// The interval of `t` for which `start + t * step` is in the disc. It is empty if its ends are reversed.
-    pub fn chord(&self, start: DVec2, step: DVec2) -> (f64, f64) {
+    pub fn chord(&self, start: Vec2, step: Vec2) -> (f64, f64) {
         const EMPTY: (f64, f64) = (f64::INFINITY, f64::NEG_INFINITY);
-        let Some(direction) = step.try_normalize() else {
+        let Some(direction) = step.try_normalize(0.0) else {
             return if self.contains(start) { (f64::NEG_INFINITY, f64::INFINITY) } else { EMPTY };
         };
         let to_centre = self.centre - start;
-        let (along, aside) = (direction.dot(to_centre), direction.perp_dot(to_centre).abs());
+        let (along, aside) = (direction.dot(&to_centre), direction.perp(&to_centre).abs());
         if aside <= self.radius {
             let half = ((self.radius - aside) * (self.radius + aside)).sqrt();
-            ((along - half) / step.length(), (along + half) / step.length())
+            ((along - half) / step.norm(), (along + half) / step.norm())
         } else {
             EMPTY
         }
@@ -108,8 +119,8 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    fn points() -> impl Strategy<Value = DVec2> {
-        [-2.0..2.0, -2.0..2.0].prop_map(DVec2::from)
+    fn points() -> impl Strategy<Value = Vec2> {
+        [-2.0..2.0, -2.0..2.0].prop_map(Vec2::from)
     }
 
     fn discs() -> impl Strategy<Value = Disc> {
@@ -127,7 +138,7 @@ mod tests {
 
         #[test]
         fn a_stretched_disc_is_inside_the_ellipse(disc in discs(), [a, b, focus, point] in prop::array::uniform4(points())) {
-            let matrix = DMat2::IDENTITY + DMat2::from_cols(a, b) * 0.4;
+            let matrix = Mat2::identity() + Mat2::from_columns(&[a, b]) * 0.4;
             prop_assert!(!disc.inside_image(matrix, focus).contains(matrix * point) || disc.contains(point));
         }
 
@@ -140,7 +151,7 @@ mod tests {
         #[test]
         fn stretches_bound_a_matrix(a in points(), b in points(), point in points()) {
             let (least, most) = singular_values(a, b);
-            let stretch = DVec2::new(a.dot(point), b.dot(point)).length() / point.length();
+            let stretch = Vec2::new(a.dot(&point), b.dot(&point)).norm() / point.norm();
             prop_assert!((least - 1e-12..=most + 1e-12).contains(&stretch));
         }
     }

@@ -1,7 +1,7 @@
 //! Numbers on the wire. Each is rounded the safe way, or its rounding is charged to an error term.
 
 use crate::Obstacle;
-use glam::DVec2;
+use crate::plane::Vec2;
 
 /// The greatest relative error of [`nearest`].
 pub const ROUNDING: f64 = f32::EPSILON as f64 / 2.0;
@@ -12,8 +12,8 @@ pub fn nearest(number: f64) -> f64 {
 }
 
 /// The nearest vector that the wire carries exactly.
-pub fn nearest_vector(vector: DVec2) -> DVec2 {
-    vector.as_vec2().as_dvec2()
+pub fn nearest_vector(vector: Vec2) -> Vec2 {
+    vector.map(nearest)
 }
 
 /// Appends little-endian fields to a buffer.
@@ -35,8 +35,8 @@ impl Writer<'_> {
     }
 
     /// Writes the nearest pair of `f32`, and returns the length of the error.
-    pub fn vector(&mut self, vector: DVec2) -> f64 {
-        DVec2::new(self.near(vector.x), self.near(vector.y)).length()
+    pub fn vector(&mut self, vector: Vec2) -> f64 {
+        Vec2::new(self.near(vector.x), self.near(vector.y)).norm()
     }
 
     /// Writes and returns an `f32` that is no less than `number`.
@@ -95,8 +95,8 @@ impl Reader<'_> {
         self.finite().filter(|number| *number >= 0.0)
     }
 
-    pub fn vector(&mut self) -> Option<DVec2> {
-        Some(DVec2::new(self.finite()?, self.finite()?))
+    pub fn vector(&mut self) -> Option<Vec2> {
+        Some(Vec2::new(self.finite()?, self.finite()?))
     }
 
     pub fn exact(&mut self) -> Option<f64> {

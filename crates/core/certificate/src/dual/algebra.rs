@@ -1,7 +1,6 @@
 //! Affine and concave quadratic functions of an offset `d` in the plane.
 
-use crate::plane::{Disc, outer};
-use glam::{DMat2, DVec2};
+use crate::plane::{Disc, Mat2, Vec2, outer};
 use std::ops::{Add, Mul, Sub};
 
 /// Maps that shrink areas more than this are not inverted. Real ones are close to the identity.
@@ -14,16 +13,16 @@ const ARITHMETIC: f64 = 64.0 * f64::EPSILON;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Affine {
     pub value: f64,
-    pub slope: DVec2,
+    pub slope: Vec2,
 }
 
 impl Affine {
     pub fn constant(value: f64) -> Self {
-        Self { value, slope: DVec2::ZERO }
+        Self { value, slope: Vec2::zeros() }
     }
 
-    pub fn at(&self, d: DVec2) -> f64 {
-        self.value + self.slope.dot(d)
+    pub fn at(&self, d: Vec2) -> f64 {
+        self.value + self.slope.dot(&d)
     }
 
     /// This function of the result of `map`.
@@ -33,8 +32,8 @@ impl Affine {
 
     /// A disc on which this function is not negative: the largest about `focus`, up to the radius `most`. If that
     /// is smaller than `least`, the nearest one of that radius.
-    pub fn disc_where_positive(&self, focus: DVec2, least: f64, most: f64) -> Disc {
-        let (value, steepness) = (self.at(focus), self.slope.length());
+    pub fn disc_where_positive(&self, focus: Vec2, least: f64, most: f64) -> Disc {
+        let (value, steepness) = (self.at(focus), self.slope.norm());
         if value >= most * steepness {
             Disc { centre: focus, radius: most }
         } else if steepness > 0.0 && value.is_finite() {
@@ -46,7 +45,7 @@ impl Affine {
     }
 
     /// This function times a fixed vector.
-    pub fn along(self, direction: DVec2) -> AffineMap {
+    pub fn along(self, direction: Vec2) -> AffineMap {
         AffineMap { value: self.value * direction, matrix: outer(direction, self.slope) }
     }
 }
@@ -78,36 +77,35 @@ impl Mul<f64> for Affine {
 /// `value + matrix d`.
 #[derive(Clone, Copy, Debug)]
 pub struct AffineMap {
-    pub value: DVec2,
-    pub matrix: DMat2,
+    pub value: Vec2,
+    pub matrix: Mat2,
 }
 
 impl AffineMap {
-    pub const ZERO: Self = Self { value: DVec2::ZERO, matrix: DMat2::ZERO };
+    pub const ZERO: Self = Self { value: Vec2::new(0.0, 0.0), matrix: Mat2::new(0.0, 0.0, 0.0, 0.0) };
 
     /// `by + d`.
-    pub fn shift(by: DVec2) -> Self {
-        Self { value: by, matrix: DMat2::IDENTITY }
+    pub fn shift(by: Vec2) -> Self {
+        Self { value: by, matrix: Mat2::identity() }
     }
 
     /// `start + step * d.x`.
-    pub fn line(start: DVec2, step: DVec2) -> Self {
-        Self { value: start, matrix: DMat2::from_cols(step, DVec2::ZERO) }
+    pub fn line(start: Vec2, step: Vec2) -> Self {
+        Self { value: start, matrix: Mat2::from_columns(&[step, Vec2::zeros()]) }
     }
 
-    pub fn at(&self, d: DVec2) -> DVec2 {
+    pub fn at(&self, d: Vec2) -> Vec2 {
         self.value + self.matrix * d
     }
 
-    pub fn dot(&self, weights: DVec2) -> Affine {
+    pub fn dot(&self, weights: &Vec2) -> Affine {
         Affine { value: self.value.dot(weights), slope: self.matrix.transpose() * weights }
     }
 
     pub fn inverse(&self) -> Option<Self> {
-        (self.matrix.determinant().abs() >= MIN_DETERMINANT).then(|| {
-            let matrix = self.matrix.inverse();
-            Self { value: -(matrix * self.value), matrix }
-        })
+        let (m, determinant) = (self.matrix, self.matrix.determinant());
+        let matrix = Mat2::new(m.m22, -m.m12, -m.m21, m.m11) * determinant.recip();
+        (determinant.abs() >= MIN_DETERMINANT).then(|| Self { value: -(matrix * self.value), matrix })
     }
 }
 
@@ -127,10 +125,10 @@ impl Mul<f64> for AffineMap {
     }
 }
 
-impl Sub<DVec2> for AffineMap {
+impl Sub<Vec2> for AffineMap {
     type Output = Self;
 
-    fn sub(self, origin: DVec2) -> Self {
+    fn sub(self, origin: Vec2) -> Self {
         Self { value: self.value - origin, ..self }
     }
 }
@@ -139,14 +137,14 @@ impl Sub<DVec2> for AffineMap {
 #[derive(Clone, Copy, Debug)]
 pub struct Quadratic {
     pub value: f64,
-    pub slope: DVec2,
-    pub concavity: DMat2,
+    pub slope: Vec2,
+    pub concavity: Mat2,
 }
 
 impl Quadratic {
     /// `-concavity |d|²`.
     pub fn isotropic(concavity: f64) -> Self {
-        Self { value: 0.0, slope: DVec2::ZERO, concavity: DMat2::IDENTITY * concavity }
+        Self { value: 0.0, slope: Vec2::zeros(), concavity: Mat2::identity() * concavity }
     }
 
     pub fn gradient(&self) -> AffineMap {
@@ -154,9 +152,9 @@ impl Quadratic {
     }
 
     /// At most the value at `d`, even if huge terms cancel there.
-    pub fn at(&self, d: DVec2) -> f64 {
-        let terms = self.value.abs() + (self.slope.abs() + self.concavity.abs() * d.abs()).dot(d.abs());
-        self.value + (self.slope - self.concavity * d).dot(d) - ARITHMETIC * terms
+    pub fn at(&self, d: Vec2) -> f64 {
+        let terms = self.value.abs() + (self.slope.abs() + self.concavity.abs() * d.abs()).dot(&d.abs());
+        self.value + (self.slope - self.concavity * d).dot(&d) - ARITHMETIC * terms
     }
 
     /// This function of the result of `map`.
@@ -172,7 +170,7 @@ impl Quadratic {
 
 impl From<Affine> for Quadratic {
     fn from(Affine { value, slope }: Affine) -> Self {
-        Self { value, slope, concavity: DMat2::ZERO }
+        Self { value, slope, concavity: Mat2::zeros() }
     }
 }
 

@@ -22,8 +22,8 @@ pub fn corrected(own: &Frozen) -> Option<Beliefs> {
     let Frozen { forecast, mut beliefs, .. } = *own;
     let z = impedance(&own.site.line.filter(|line| line.i_max_pu.is_none())?);
     let kappa = Some(believed_cost_of_l(own, z)).filter(|kappa| *kappa < 0.0)?;
-    let margin = CUT_MARGIN * (forecast.energy_price + forecast.loss_price).abs() * z.length();
-    let needed = (margin - kappa) / z.length_squared();
+    let margin = CUT_MARGIN * (forecast.energy_price + forecast.loss_price).abs() * z.norm();
+    let needed = (margin - kappa) / z.norm_squared();
 
     let cut = needed.min(beliefs.voltage_multiplier.max(0.0));
     beliefs.voltage_multiplier -= cut;

@@ -6,9 +6,8 @@
 //! price, unless the response jumps there: then a little is, to keep the quadratic from being too sharp.
 
 use super::algebra::{Affine, Quadratic};
-use crate::plane::outer;
+use crate::plane::{Vec2, outer};
 use feederwide_model::{Device, DeviceRange};
-use glam::DVec2;
 
 /// Halvings in the search for a circle's multiplier. Any multiplier is valid, and the loss is of second order.
 const BISECTIONS: usize = 24;
@@ -58,9 +57,9 @@ impl BoxQuadratic {
 }
 
 /// The bound for one device, as a function of the price's offset from `believed`.
-pub fn bound(device: &Device, range: &DeviceRange, believed: DVec2, smoothing: f64) -> Quadratic {
-    let direction = DVec2::new(1.0, device.q_per_p.unwrap_or(0.0));
-    let p_max = device.s_max_mva / direction.length();
+pub fn bound(device: &Device, range: &DeviceRange, believed: Vec2, smoothing: f64) -> Quadratic {
+    let direction = Vec2::new(1.0, device.q_per_p.unwrap_or(0.0));
+    let p_max = device.s_max_mva / direction.norm();
     let mut real = BoxQuadratic {
         low: range.p_min.clamp(-p_max, p_max),
         high: range.p_max.clamp(-p_max, p_max),
@@ -77,14 +76,14 @@ pub fn bound(device: &Device, range: &DeviceRange, believed: DVec2, smoothing: f
         real.square += multiplier;
         reactive.square += multiplier;
         rest.value -= multiplier * device.s_max_mva.powi(2);
-        rest = rest + reactive.bound(Affine { value: believed.y, slope: DVec2::Y }, believed.y, smoothing);
+        rest = rest + reactive.bound(Affine { value: believed.y, slope: Vec2::y() }, believed.y, smoothing);
     }
-    let price = believed.dot(direction);
+    let price = believed.dot(&direction);
     rest + real.bound(Affine { value: price, slope: direction }, price, smoothing)
 }
 
 /// The least multiple of `p² + q²` that, added to the cost, keeps the response to `price` in the circle.
-fn circle_multiplier(real: &BoxQuadratic, reactive: &BoxQuadratic, price: DVec2, s_max: f64) -> f64 {
+fn circle_multiplier(real: &BoxQuadratic, reactive: &BoxQuadratic, price: Vec2, s_max: f64) -> f64 {
     let is_outside = |multiplier: f64| {
         let p = BoxQuadratic { square: real.square + multiplier, ..*real }.response(price.x);
         let q = BoxQuadratic { square: reactive.square + multiplier, ..*reactive }.response(price.y);
@@ -93,7 +92,7 @@ fn circle_multiplier(real: &BoxQuadratic, reactive: &BoxQuadratic, price: DVec2,
     if !is_outside(0.0) {
         return 0.0;
     }
-    let (mut low, mut high) = (0.0, DVec2::new(price.x - real.linear, price.y).length() / (2.0 * s_max));
+    let (mut low, mut high) = (0.0, Vec2::new(price.x - real.linear, price.y).norm() / (2.0 * s_max));
     for _ in 0..BISECTIONS {
         let middle = (low + high) / 2.0;
         *(if is_outside(middle) { &mut low } else { &mut high }) = middle;
@@ -121,14 +120,14 @@ mod tests {
     }
 
     /// Tries many values of `p`, each with its best `q`.
-    fn least_by_search(device: &Device, range: &DeviceRange, price: DVec2) -> f64 {
+    fn least_by_search(device: &Device, range: &DeviceRange, price: Vec2) -> f64 {
         let p_max = range.p_max.min(1.0 / device.q_per_p.unwrap_or(0.0).hypot(1.0));
         let term = |step: u32| {
             let p = range.p_min + (p_max - range.p_min) * (f64::from(step) / 2000.0 * FRAC_PI_2).sin();
             let room = (1.0 - p * p).max(0.0).sqrt();
             let free_q = (price.y / (2.0 * device.cost_qq + 1e-300)).clamp(-room, room);
             let q = device.q_per_p.map_or(free_q, |ratio| ratio * p);
-            device.cost(range.p_ref, Power { p, q }) - price.dot(DVec2::new(p, q))
+            device.cost(range.p_ref, Power { p, q }) - price.dot(&Vec2::new(p, q))
         };
         (0..=2000).map(term).fold(f64::INFINITY, f64::min)
     }
@@ -139,8 +138,8 @@ mod tests {
         #[test]
         fn the_floor_is_below_the_term_and_touches_it_at_the_believed_price(
             (device, range) in devices(),
-            believed in [-150.0..150.0, -20.0..20.0].prop_map(DVec2::from),
-            mismatch in [-10.0..10.0, -10.0..10.0].prop_map(DVec2::from),
+            believed in [-150.0..150.0, -20.0..20.0].prop_map(Vec2::from),
+            mismatch in [-10.0..10.0, -10.0..10.0].prop_map(Vec2::from),
             smoothing in 1e-3..1.0,
         ) {
             let bound = bound(&device, &range, believed, smoothing);

@@ -4,10 +4,9 @@ use super::algebra::{Affine, AffineMap, Quadratic};
 use super::line::{LineTerms, TangentShift};
 use super::{DualLine, MIN_SMOOTHING, Totals, believed_price, device, smoothing};
 use crate::Frozen;
-use crate::plane::{Disc, vector};
+use crate::plane::{Disc, Mat2, Vec2, vector};
 use crate::wire::{ROUNDING, Reader, Writer, nearest_vector};
 use feederwide_model::DeviceKind;
-use glam::{DMat2, DVec2};
 
 /// To steer its price, a line touches its cone at a flow that is off by up to this share of the subtree's size.
 const MAX_RESTORATION_SHARE: f64 = 0.25;
@@ -37,7 +36,7 @@ impl Downstream {
     /// The bus alone.
     pub fn own(own: &Frozen) -> Self {
         let Frozen { site, forecast, beliefs, .. } = own;
-        let energy_price = DVec2::new(forecast.energy_price, 0.0);
+        let energy_price = Vec2::new(forecast.energy_price, 0.0);
         let copper_plate = bus_bound(own, energy_price, MIN_SMOOTHING);
         let totals = Totals { copper_plate: copper_plate.value, fictitious_gain: 0.0 };
         let any_price = |centre| Disc { centre, radius: f64::INFINITY };
@@ -84,14 +83,14 @@ impl Downstream {
             self.prices,
             MAX_RESTORATION_SHARE * own.beliefs.size_mva.abs(),
         );
-        let scale = (believed + DVec2::X * own.forecast.loss_price).length();
+        let scale = (believed + Vec2::x() * own.forecast.loss_price).norm();
         let (least, most) = (MIN_RADIUS_SHARE * scale, MAX_RADIUS_SHARE * (1.0 + scale));
         let eliminate = |shift| line.eliminate(AffineMap::shift(self.prices.centre), self.price_v, shift);
         let feasible = |terms: &LineTerms, d| {
             terms
                 .slack
                 .disc_where_positive(d, least, most)
-                .inside_both(Disc { centre: DVec2::ZERO, ..self.prices })
+                .inside_both(Disc { centre: Vec2::zeros(), ..self.prices })
         };
 
         // Giving way takes some of the room round the believed price, so it is done only where there is plenty.
@@ -122,7 +121,7 @@ impl Downstream {
         Self { prices: Disc::EMPTY, bound: Affine::default().into(), price_v: Affine::default(), totals }
     }
 
-    fn bound_at(&self, price: DVec2, v: f64) -> f64 {
+    fn bound_at(&self, price: Vec2, v: f64) -> f64 {
         let d = price - self.prices.centre;
         if self.prices.contains(price) {
             self.bound.at(d) + self.price_v.at(d) * (v - 1.0)
@@ -140,7 +139,7 @@ impl Downstream {
     /// The sender cannot pay for rounding `price_v`, since only the receiver knows the limits of its `v`.
     fn allowing_for_rounding(&self, v_min_pu: f64, v_max_pu: f64) -> Self {
         let lever = (v_min_pu.powi(2) - 1.0).abs().max((v_max_pu.powi(2) - 1.0).abs());
-        let most_price_v = self.price_v.value.abs() + self.price_v.slope.length() * self.prices.radius;
+        let most_price_v = self.price_v.value.abs() + self.price_v.slope.norm() * self.prices.radius;
         let value = self.bound.value - ROUNDING * most_price_v * lever;
         Self { bound: Quadratic { value, ..self.bound }, ..*self }
     }
@@ -150,9 +149,9 @@ impl Downstream {
         out.down(self.prices.radius);
         let rounding = out.vector(self.bound.slope) * self.prices.radius;
         out.down(self.bound.value - rounding);
-        let rounding = out.near(self.bound.concavity.x_axis.y);
-        out.up(self.bound.concavity.x_axis.x + rounding);
-        out.up(self.bound.concavity.y_axis.y + rounding);
+        let rounding = out.near(self.bound.concavity.m21);
+        out.up(self.bound.concavity.m11 + rounding);
+        out.up(self.bound.concavity.m22 + rounding);
         out.near(self.price_v.value);
         out.vector(self.price_v.slope);
         self.totals.write(out);
@@ -162,7 +161,7 @@ impl Downstream {
         let prices = Disc { centre: input.vector()?, radius: input.finite()? };
         let (slope, value, across, diagonal) =
             (input.vector()?, input.finite()?, input.finite()?, input.vector()?);
-        let concavity = DMat2::from_cols_array(&[diagonal.x, across, across, diagonal.y]);
+        let concavity = Mat2::new(diagonal.x, across, across, diagonal.y);
         let price_v = Affine { value: input.finite()?, slope: input.vector()? };
         Some(Self {
             prices,
@@ -174,8 +173,8 @@ impl Downstream {
 }
 
 /// The terms of a bus's load and devices, as a function of the price's offset from `price`.
-fn bus_bound(own: &Frozen, price: DVec2, smoothing: f64) -> Quadratic {
-    let mut bound = Quadratic::from(AffineMap::shift(price).dot(vector(own.forecast.load)));
+fn bus_bound(own: &Frozen, price: Vec2, smoothing: f64) -> Quadratic {
+    let mut bound = Quadratic::from(AffineMap::shift(price).dot(&vector(own.forecast.load)));
     for (device, range) in own.site.devices.iter().zip(&own.forecast.ranges) {
         bound = bound + device::bound(device, range, price, smoothing);
         if device.kind == DeviceKind::Solar {
@@ -191,8 +190,8 @@ mod tests {
     use crate::plane::outer;
     use proptest::prelude::*;
 
-    fn vectors(most: f64) -> impl Strategy<Value = DVec2> {
-        prop_oneof![Just(DVec2::ZERO), [-most..most, -most..most].prop_map(DVec2::from)]
+    fn vectors(most: f64) -> impl Strategy<Value = Vec2> {
+        prop_oneof![Just(Vec2::zeros()), [-most..most, -most..most].prop_map(Vec2::from)]
     }
 
     proptest! {
@@ -205,7 +204,7 @@ mod tests {
             v_pu in 0.9..1.1f64,
         ) {
             let sent = Downstream {
-                prices: Disc { centre: DVec2::ZERO, radius: 150.0 },
+                prices: Disc { centre: Vec2::zeros(), radius: 150.0 },
                 bound: Quadratic { value: values.x, slope, concavity: outer(bend, bend) },
                 price_v: Affine { value: values.y, slope: price_v_slope },
                 totals: Totals { copper_plate: 0.0, fictitious_gain: 0.0 },

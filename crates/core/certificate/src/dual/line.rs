@@ -4,9 +4,8 @@ use super::algebra::{Affine, AffineMap, Quadratic};
 use super::device::BoxQuadratic;
 use super::{Totals, believed_price, smoothing};
 use crate::Frozen;
-use crate::plane::{Disc, impedance};
+use crate::plane::{Disc, Vec2, impedance};
 use feederwide_model::Line;
-use glam::DVec2;
 
 /// Losses count as nearly free when priced below this many [`price_resolution`](feederwide_model::Beliefs).
 const NEARLY_FREE: f64 = 4.0;
@@ -28,7 +27,7 @@ const MIN_KAPPA_SHARE: f64 = 0.1;
 enum LineConstraint {
     /// By the tangent plane at `current = S / v`, and the multiplier `nu` of `l <= l_max`. `nu` is 0 if the line is
     /// unrated. This needs `kappa >= 0`.
-    Tangent { current: DVec2, nu: f64, l_max: f64 },
+    Tangent { current: Vec2, nu: f64, l_max: f64 },
     /// By `0 <= l <= l_max` alone, like a device. This holds at any price, and suits losses that are free or
     /// profitable.
     Rating { l_max: f64, believed_cost: f64, smoothing: f64 },
@@ -37,7 +36,7 @@ enum LineConstraint {
 /// A line, with the choices that its bus has made from its beliefs.
 #[derive(Clone, Copy, Debug)]
 pub struct DualLine {
-    z: DVec2,
+    z: Vec2,
     loss_price: f64,
     constraint: LineConstraint,
     believed_kappa: f64,
@@ -77,14 +76,14 @@ pub(super) struct LineTerms {
 
 impl DualLine {
     /// `current` is where to touch the cone: the line's likely `S / v`.
-    pub fn new(own: &Frozen, line: &Line, current: DVec2) -> Self {
+    pub fn new(own: &Frozen, line: &Line, current: Vec2) -> Self {
         let Frozen { forecast, beliefs, .. } = own;
         let (z, loss_price) = (impedance(line), forecast.loss_price);
         let l_max = line.i_max_pu.map(|i_max| i_max * i_max);
         let nu = l_max.map_or(0.0, |_| beliefs.current_multiplier.max(0.0));
         let believed_cost = believed_cost_of_l(own, z);
-        let (kappa, smoothing) = (believed_cost + nu, smoothing(beliefs) * z.length());
-        let nearly_free = kappa < NEARLY_FREE * beliefs.price_resolution * z.length();
+        let (kappa, smoothing) = (believed_cost + nu, smoothing(beliefs) * z.norm());
+        let nearly_free = kappa < NEARLY_FREE * beliefs.price_resolution * z.norm();
         let constraint = match l_max {
             Some(l_max)
                 if kappa < 0.0 || nearly_free && l_max < (USEFUL_RATING * beliefs.size_mva).powi(2) =>
@@ -98,7 +97,7 @@ impl DualLine {
         let totals = Totals {
             copper_plate: if plate_cost < 0.0 { plate_cost * l_max } else { 0.0 },
             fictitious_gain: if kappa < -smoothing {
-                -kappa * (l_max - current.length_squared()).max(0.0)
+                -kappa * (l_max - current.norm_squared()).max(0.0)
             } else {
                 0.0
             },
@@ -110,18 +109,18 @@ impl DualLine {
     /// Moves the far bus's price from `price` into the `feasible` ones. It is `2 kappa g` above the parent's.
     ///
     /// Lowering `nu` comes first. Then `g` moves, by at most `most`: a `step` costs the bound only `kappa |step|²`.
-    pub(super) fn restoring_feasibility(mut self, price: DVec2, feasible: Disc, most: f64) -> Self {
+    pub(super) fn restoring_feasibility(mut self, price: Vec2, feasible: Disc, most: f64) -> Self {
         let inner = (feasible.radius - self.restoration_margin).max(feasible.radius / 2.0);
         let to_centre = feasible.centre - price;
         let LineConstraint::Tangent { current, nu, .. } = &mut self.constraint else { return self };
-        if self.believed_kappa > 0.0 && (0.0..to_centre.length()).contains(&inner) {
-            let mut shortfall = OVERSHOOT * (to_centre - to_centre.clamp_length_max(inner));
-            let useful = -shortfall.dot(*current) / (2.0 * current.length_squared());
+        if self.believed_kappa > 0.0 && (0.0..to_centre.norm()).contains(&inner) {
+            let mut shortfall = OVERSHOOT * (to_centre - to_centre.cap_magnitude(inner));
+            let useful = -shortfall.dot(current) / (2.0 * current.norm_squared());
             let cut = useful.max(0.0).min(*nu).min(self.believed_kappa / OVERSHOOT);
             *nu -= cut;
             self.believed_kappa -= cut;
             shortfall += 2.0 * cut * *current;
-            *current += (shortfall / (2.0 * self.believed_kappa)).clamp_length_max(most);
+            *current += (shortfall / (2.0 * self.believed_kappa)).cap_magnitude(most);
         }
         self
     }
@@ -140,13 +139,13 @@ impl DualLine {
     /// Solves the line's equations, given the far bus's `price` and the cost `price_v` of raising its `v`.
     pub(super) fn eliminate(&self, price: AffineMap, price_v: Affine, shift: TangentShift) -> LineTerms {
         let z = self.z;
-        let cost_of_l = price.dot(z) + price_v * z.length_squared() + self.loss_price * z.x;
+        let cost_of_l = price.dot(&z) + price_v * z.norm_squared() + self.loss_price * z.x;
         match self.constraint {
             LineConstraint::Tangent { current, nu, l_max } => {
-                let (l, h) = (current.length_squared(), shift.mismatch * (2.0 * shift.gain));
-                let kappa = (cost_of_l + nu + h.dot(-z - z.length_squared() * current))
-                    * (1.0 + 2.0 * current.dot(z) + l * z.length_squared()).recip();
-                let per_v = kappa * -l + h.dot(-current);
+                let (l, h) = (current.norm_squared(), shift.mismatch * (2.0 * shift.gain));
+                let kappa = (cost_of_l + nu + h.dot(&(-z - z.norm_squared() * current)))
+                    * (1.0 + 2.0 * current.dot(&z) + l * z.norm_squared()).recip();
+                let per_v = kappa * -l + h.dot(&-current);
                 let price_v = price_v + per_v;
                 LineTerms {
                     price: price + price_v.along(2.0 * z) + kappa.along(-2.0 * current) + h * -1.0,
@@ -166,10 +165,10 @@ impl DualLine {
 }
 
 /// What one more unit of `l` in the bus's line is believed to cost, leaving its rating aside.
-pub(super) fn believed_cost_of_l(own: &Frozen, z: DVec2) -> f64 {
-    believed_price(&own.beliefs).dot(z)
+pub(super) fn believed_cost_of_l(own: &Frozen, z: Vec2) -> f64 {
+    believed_price(&own.beliefs).dot(&z)
         + own.forecast.loss_price * z.x
-        + own.beliefs.price_v * z.length_squared()
+        + own.beliefs.price_v * z.norm_squared()
 }
 
 #[cfg(test)]
@@ -177,8 +176,8 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    fn vectors(low: f64, high: f64) -> impl Strategy<Value = DVec2> {
-        [low..high, low..high].prop_map(DVec2::from)
+    fn vectors(low: f64, high: f64) -> impl Strategy<Value = Vec2> {
+        [low..high, low..high].prop_map(Vec2::from)
     }
 
     proptest! {
@@ -198,9 +197,9 @@ mod tests {
             let terms = line.eliminate(AffineMap::shift(price), Affine::constant(price_v), shift);
 
             let flow = current * v + mismatch * min_kappa / (min_kappa + terms.slack.value);
-            let l = flow.length_squared() / v + invented;
-            let parent_v = v + 2.0 * z.dot(flow) + z.length_squared() * l;
-            let cost = loss_price * z.x * l + terms.price.value.dot(flow + z * l) - price.dot(flow);
+            let l = flow.norm_squared() / v + invented;
+            let parent_v = v + 2.0 * z.dot(&flow) + z.norm_squared() * l;
+            let cost = loss_price * z.x * l + terms.price.value.dot(&(flow + z * l)) - price.dot(&flow);
             let bound = terms.bound.value + terms.price_v.value * (parent_v - 1.0) - price_v * (v - 1.0);
             prop_assert!(terms.slack.value < 0.0 || cost >= bound - 1e-9);
         }

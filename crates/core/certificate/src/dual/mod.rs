@@ -26,9 +26,9 @@ pub use downstream::Downstream;
 pub use line::DualLine;
 pub use upstream::Upstream;
 
+use crate::plane::Vec2;
 use crate::wire::{Reader, Writer};
 use feederwide_model::Beliefs;
-use glam::DVec2;
 
 /// A device whose response jumps is given up to this many [`Beliefs::price_resolution`] of slack in its price.
 const SMOOTHING_SHARE: f64 = 0.5;
@@ -36,8 +36,8 @@ const SMOOTHING_SHARE: f64 = 0.5;
 /// The width of price over which a jump in a response is spread, when the price is known exactly.
 const MIN_SMOOTHING: f64 = 1e-12;
 
-fn believed_price(beliefs: &Beliefs) -> DVec2 {
-    DVec2::new(beliefs.price_p, beliefs.price_q)
+fn believed_price(beliefs: &Beliefs) -> Vec2 {
+    Vec2::new(beliefs.price_p, beliefs.price_q)
 }
 
 fn smoothing(beliefs: &Beliefs) -> f64 {

@@ -4,9 +4,9 @@ use super::algebra::{Affine, AffineMap, Quadratic};
 use super::line::TangentShift;
 use super::{Downstream, DualLine, Totals};
 use crate::Frozen;
+use crate::plane::{Mat2, Vec2};
 use crate::wire::{Reader, Writer, nearest};
 use feederwide_model::Beliefs;
-use glam::{DMat2, DVec2};
 
 /// For every price of voltage `m = reference + t` with `t` in `span`, and every point of the relaxation,
 ///
@@ -21,8 +21,8 @@ pub struct Upstream {
     /// Where no `kappa` on this side is negative. It is empty if its ends are reversed.
     span: (f64, f64),
     bound: Quadratic,
-    price: DVec2,
-    price_per_m: DVec2,
+    price: Vec2,
+    price_per_m: Vec2,
     totals: Totals,
 }
 
@@ -30,7 +30,7 @@ impl Upstream {
     /// The source, with `rest` hanging from it.
     pub fn source(own: &Frozen, rest: &Downstream) -> Self {
         let bound =
-            Affine { value: rest.totals.copper_plate, slope: DVec2::X * (own.site.v_max_pu.powi(2) - 1.0) };
+            Affine { value: rest.totals.copper_plate, slope: Vec2::x() * (own.site.v_max_pu.powi(2) - 1.0) };
         if bound.value == f64::NEG_INFINITY {
             return Self::infeasible(rest.totals);
         }
@@ -39,7 +39,7 @@ impl Upstream {
             span: (f64::NEG_INFINITY, f64::INFINITY),
             bound: bound.into(),
             price: rest.prices.centre,
-            price_per_m: DVec2::ZERO,
+            price_per_m: Vec2::zeros(),
             totals: rest.totals,
         }
     }
@@ -65,11 +65,11 @@ impl Upstream {
             let mismatch = terms.price + old_t.along(-self.price_per_m) - self.price;
             (terms, old_t, mismatch)
         };
-        let t = Affine { value: 0.0, slope: DVec2::X };
-        let Some(cure) = eliminate(AffineMap::shift(DVec2::ZERO), Affine::default()).2.inverse() else {
+        let t = Affine { value: 0.0, slope: Vec2::x() };
+        let Some(cure) = eliminate(AffineMap::shift(Vec2::zeros()), Affine::default()).2.inverse() else {
             return Self::infeasible(totals);
         };
-        let mismatch_per_t = eliminate(AffineMap::ZERO, t).2.matrix.x_axis;
+        let mismatch_per_t = eliminate(AffineMap::ZERO, t).2.matrix * Vec2::x();
         let price_per_m = -(cure.matrix * mismatch_per_t);
         let d = AffineMap::line(cure.value, price_per_m);
         let (terms, old_t, _) = eliminate(d, t);
@@ -81,9 +81,9 @@ impl Upstream {
             preimage(terms.slack, (0.0, f64::INFINITY)),
         ];
         let span = spans.into_iter().fold(EVERYTHING, |a, b| (a.0.max(b.0), a.1.min(b.1)));
-        let bound = self.bound.after(&old_t.along(DVec2::X)) + terms.bound + rest.bound.after(&d);
+        let bound = self.bound.after(&old_t.along(Vec2::x())) + terms.bound + rest.bound.after(&d);
         let is_sane =
-            (bound.value + bound.concavity.x_axis.x).abs() < f32::MAX.into() && self.span.0 <= self.span.1;
+            (bound.value + bound.concavity.m11).abs() < f32::MAX.into() && self.span.0 <= self.span.1;
         if is_sane {
             Self { reference, span, bound, price, price_per_m, totals }
         } else {
@@ -94,7 +94,14 @@ impl Upstream {
     /// A side for which only the copper plate's bound holds.
     fn infeasible(totals: Totals) -> Self {
         let bound = Affine::default().into();
-        Self { reference: 0.0, span: NOTHING, bound, price: DVec2::ZERO, price_per_m: DVec2::ZERO, totals }
+        Self {
+            reference: 0.0,
+            span: NOTHING,
+            bound,
+            price: Vec2::zeros(),
+            price_per_m: Vec2::zeros(),
+            totals,
+        }
     }
 
     /// At most the optimum of the relaxation, if nothing lies beyond the cut.
@@ -102,7 +109,7 @@ impl Upstream {
         let t = -self.reference;
         let is_valid = (self.span.0..=self.span.1).contains(&t);
         if is_valid {
-            self.totals.copper_plate.max(self.bound.at(DVec2::X * t))
+            self.totals.copper_plate.max(self.bound.at(Vec2::x() * t))
         } else {
             self.totals.copper_plate
         }
@@ -119,9 +126,9 @@ impl Upstream {
         out.up(self.span.0);
         out.down(self.span.1);
         out.down(self.bound.value);
-        out.up(self.bound.concavity.x_axis.x);
+        out.up(self.bound.concavity.m11);
         out.exact(self.bound.slope.x);
-        [self.price, self.price_per_m].iter().flat_map(DVec2::to_array).for_each(|number| out.exact(number));
+        [self.price, self.price_per_m].iter().flatten().for_each(|number| out.exact(*number));
         self.totals.write(out);
     }
 
@@ -133,11 +140,11 @@ impl Upstream {
             span,
             bound: Quadratic {
                 value,
-                slope: DVec2::X * slope,
-                concavity: DMat2::from_diagonal(DVec2::X * concavity),
+                slope: Vec2::x() * slope,
+                concavity: Mat2::new(concavity, 0.0, 0.0, 0.0),
             },
-            price: DVec2::new(input.exact()?, input.exact()?),
-            price_per_m: DVec2::new(input.exact()?, input.exact()?),
+            price: Vec2::new(input.exact()?, input.exact()?),
+            price_per_m: Vec2::new(input.exact()?, input.exact()?),
             totals: Totals::read(input)?,
         })
     }

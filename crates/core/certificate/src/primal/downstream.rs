@@ -3,11 +3,10 @@
 use super::equivalent_load::EquivalentLoad;
 use super::voltage_range::VoltageRange;
 use super::{LineFlow, overload};
-use crate::plane::vector;
+use crate::plane::{Vec2, vector};
 use crate::wire::{Reader, Writer};
 use crate::{Frozen, Obstacle};
 use feederwide_model::{Beliefs, Device, DeviceKind, DeviceRange, Line, Power, tolerance};
-use glam::DVec2;
 
 /// The parent's `v` must rise at least this fast with the child's. It stops rising at the point of collapse,
 /// beyond which lie the power flow's other, unphysical solutions.
@@ -61,7 +60,7 @@ impl Downstream {
     /// The same subtree as its parent sees it through `line`. Also gives an estimate of the line's `S / v`.
     ///
     /// Everything is explicit in the bus's own `v`, so that is the variable, and the parent's replaces it last.
-    pub fn across(mut self, line: &Line, beliefs: &Beliefs) -> Result<(Self, DVec2), Obstacle> {
+    pub fn across(mut self, line: &Line, beliefs: &Beliefs) -> Result<(Self, Vec2), Obstacle> {
         self.v_range.check(beliefs.v)?;
         let v = self.v_range.voltage();
         if let Some(excess) = overload(line, &self.load.at(v), v) {
@@ -103,7 +102,7 @@ impl Downstream {
 /// Only half of this tolerance is used: it is so small that printing a setpoint may take the rest.
 fn is_within_range(device: &Device, range: &DeviceRange, setpoint: Power) -> bool {
     let off_tie = device.q_per_p.map_or(0.0, |ratio| (setpoint.q - ratio * setpoint.p).abs());
-    let off_circle = vector(setpoint).length() - device.s_max_mva;
+    let off_circle = vector(setpoint).norm() - device.s_max_mva;
     [range.p_min - setpoint.p, setpoint.p - range.p_max, off_circle, off_tie]
         .iter()
         .all(|excess| *excess <= tolerance::DEVICE_MW / 2.0)

@@ -2,21 +2,21 @@
 
 use super::taylor::{FlowModel, TaylorModel};
 use super::voltage_range::VoltageRange;
+use crate::plane::Vec2;
 use crate::wire::{Reader, Writer};
-use glam::DVec2;
 use std::ops::AddAssign;
 
 /// `value + slope (v - 1) + curvature (v - 1)²`, give or take `error` in each component.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct EquivalentLoad {
-    value: DVec2,
-    slope: DVec2,
-    curvature: DVec2,
+    value: Vec2,
+    slope: Vec2,
+    curvature: Vec2,
     error: f64,
 }
 
 impl EquivalentLoad {
-    pub fn fixed(value: DVec2) -> Self {
+    pub fn fixed(value: Vec2) -> Self {
         Self { value, ..Self::default() }
     }
 
@@ -30,8 +30,8 @@ impl EquivalentLoad {
             [rest.value, slope, curvature, rest.max_deviation()]
         };
         let (p, q) = (fit(flow.p), fit(flow.q));
-        let [value, slope, curvature, error] = std::array::from_fn(|term| DVec2::new(p[term], q[term]));
-        Self { value, slope, curvature, error: error.max_element() }.shifted(1.0 - v.value)
+        let [value, slope, curvature, error] = std::array::from_fn(|term| Vec2::new(p[term], q[term]));
+        Self { value, slope, curvature, error: error.max() }.shifted(1.0 - v.value)
     }
 
     pub fn at(&self, v: TaylorModel) -> FlowModel {
@@ -43,7 +43,7 @@ impl EquivalentLoad {
         FlowModel { p: component(0), q: component(1) }
     }
 
-    pub fn likely(&self, v: f64) -> DVec2 {
+    pub fn likely(&self, v: f64) -> Vec2 {
         self.shifted(v - 1.0).value
     }
 
@@ -60,7 +60,7 @@ impl EquivalentLoad {
         let half_miss = (curvature + slope / middle) * radius * radius / 2.0;
         let rounding =
             out.vector(value + half_miss) + out.vector(slope) * radius.abs() * (1.0 + radius / middle);
-        out.up(error + half_miss.abs().max_element() + rounding);
+        out.up(error + half_miss.abs().max() + rounding);
     }
 
     pub fn read(input: &mut Reader, v_range: &VoltageRange) -> Option<Self> {
@@ -103,8 +103,8 @@ mod tests {
 
             let v = v_range.low.v + share * (v_range.high.v - v_range.low.v);
             let flow = EquivalentLoad::read(&mut Reader(&bytes), &v_range).unwrap().at(TaylorModel::constant(v));
-            prop_assert!(encloses(&flow.p, DVec2::ZERO, load.likely(v).x));
-            prop_assert!(encloses(&flow.q, DVec2::ZERO, load.likely(v).y));
+            prop_assert!(encloses(&flow.p, Vec2::zeros(), load.likely(v).x));
+            prop_assert!(encloses(&flow.q, Vec2::zeros(), load.likely(v).y));
         }
     }
 }

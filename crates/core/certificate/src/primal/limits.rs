@@ -2,9 +2,9 @@
 
 use super::taylor::{FlowModel, TaylorModel};
 use crate::Obstacle;
+use crate::plane::Vec2;
 use crate::wire::{Reader, Writer};
 use arrayvec::ArrayVec;
-use glam::DVec2;
 
 /// How many conditions a summary carries: enough for a high voltage, a low one and two currents.
 const CARRIED: usize = 4;
@@ -19,7 +19,7 @@ const LIKELY_OFFSET: f64 = 0.1;
 #[derive(Clone, Copy, Debug)]
 pub struct UpperBound {
     pub value: f64,
-    slope: DVec2,
+    slope: Vec2,
     curvature: f64,
 }
 
@@ -31,18 +31,18 @@ impl UpperBound {
 
     /// This bound at the offset `d`, itself a function of some other offset.
     pub fn at(&self, d: &FlowModel) -> TaylorModel {
-        d.dot(self.slope) + d.length_squared() * self.curvature + self.value
+        d.dot(&self.slope) + d.norm_squared() * self.curvature + self.value
     }
 
     /// The same bound, with `d` measured from `origin`.
-    fn about(self, origin: DVec2) -> Self {
-        let value = self.value + self.slope.dot(origin) + self.curvature * origin.length_squared();
+    fn about(self, origin: Vec2) -> Self {
+        let value = self.value + self.slope.dot(&origin) + self.curvature * origin.norm_squared();
         Self { value, slope: self.slope + 2.0 * self.curvature * origin, ..self }
     }
 
     /// A positive multiple that grows by one for each unit of distance, out to about `length`.
     fn normalised(self, length: f64) -> Self {
-        let scale = self.slope.length() + self.curvature.abs() * length;
+        let scale = self.slope.norm() + self.curvature.abs() * length;
         Self { value: self.value / scale, slope: self.slope / scale, curvature: self.curvature / scale }
     }
 
@@ -51,7 +51,7 @@ impl UpperBound {
     ///
     /// It rests on `turn * |d| <= lead + turn² |d|² / (4 lead)`, for any positive `lead`.
     fn covering(self, other: Self, length: f64) -> Self {
-        let turn = self.slope.distance(other.slope);
+        let turn = self.slope.metric_distance(&other.slope);
         let spare = if other.value < 0.0 { -other.value / 2.0 } else { f64::INFINITY };
         let lead = (self.value - other.value).max(spare.min(turn * length / 2.0));
         let extra_curvature = if turn > 0.0 { turn * turn / (4.0 * lead) } else { 0.0 };
@@ -88,7 +88,7 @@ impl Limits {
     /// Adds the condition `excess <= 0`, unless it holds for all `|d| <= radius`. Fails if it holds for none.
     pub fn require(&mut self, excess: TaylorModel, broken: Obstacle, radius: f64) -> Result<(), Obstacle> {
         let excess = UpperBound::over(excess);
-        let (tilt, bend) = (excess.slope.length() * radius, excess.curvature * radius * radius);
+        let (tilt, bend) = (excess.slope.norm() * radius, excess.curvature * radius * radius);
         if excess.value + tilt + bend.max(0.0) <= 0.0 {
             Ok(())
         } else if excess.value - tilt + bend.min(0.0) <= 0.0 {
@@ -108,7 +108,7 @@ impl Limits {
 
     /// Replaces pairs of conditions by single, stricter ones until a summary can carry them. It gives up as
     /// little as it can near `focus`.
-    pub fn merge_down(&mut self, focus: DVec2, radius: f64) {
+    pub fn merge_down(&mut self, focus: Vec2, radius: f64) {
         let length = LIKELY_OFFSET * radius;
         while self.0.len() > CARRIED {
             let near: ArrayVec<UpperBound, { CARRIED + ADDED }> =
@@ -149,7 +149,7 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    fn hold(limits: &Limits, d: DVec2) -> bool {
+    fn hold(limits: &Limits, d: Vec2) -> bool {
         limits.0.iter().all(|limit| limit.excess.about(d).value <= 0.0)
     }
 

@@ -40,10 +40,10 @@ impl LineFlow {
     /// `None` if `v` may not be positive.
     fn new(line: &Line, delivered: &FlowModel, v: TaylorModel) -> Option<Self> {
         let z = impedance(line);
-        let l = delivered.length_squared() * v.reciprocal()?;
+        let l = delivered.norm_squared() * v.reciprocal()?;
         Some(Self {
             sent: FlowModel { p: delivered.p + l * z.x, q: delivered.q + l * z.y },
-            drop: delivered.dot(2.0 * z) + l * z.length_squared(),
+            drop: delivered.dot(&(2.0 * z)) + l * z.norm_squared(),
         })
     }
 }
@@ -51,5 +51,5 @@ impl LineFlow {
 /// A quantity that is positive if a rated line's current is out of tolerance.
 fn overload(line: &Line, delivered: &FlowModel, v: TaylorModel) -> Option<TaylorModel> {
     let i_max = line.i_max_pu? * (1.0 + USABLE * tolerance::CURRENT_SHARE);
-    Some(delivered.length_squared() - v * (i_max * i_max))
+    Some(delivered.norm_squared() - v * (i_max * i_max))
 }

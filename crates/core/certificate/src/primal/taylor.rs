@@ -1,8 +1,7 @@
 //! Taylor models: functions of a small offset `d` in the plane, known to within a rigorous remainder.
 
-use crate::plane::singular_values;
+use crate::plane::{Vec2, singular_values};
 use crate::wire::{Reader, Writer};
-use glam::DVec2;
 use std::ops::{Add, Mul, Sub};
 
 /// For every `|d| <= radius`, a function within `error + spread |d|²` of `value + slope·d + curvature |d|²`.
@@ -12,7 +11,7 @@ use std::ops::{Add, Mul, Sub};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TaylorModel {
     pub value: f64,
-    pub slope: DVec2,
+    pub slope: Vec2,
     pub curvature: f64,
     pub curvature_error: f64,
     pub error: f64,
@@ -29,7 +28,7 @@ impl TaylorModel {
 
     /// A single quantity within `radius` of `middle`, as a function of its own offset.
     pub fn variable(middle: f64, radius: f64) -> Self {
-        Self { value: middle, slope: DVec2::X, radius, univariate: true, ..Self::default() }
+        Self { value: middle, slope: Vec2::x(), radius, univariate: true, ..Self::default() }
     }
 
     pub fn widened(self, error: f64) -> Self {
@@ -38,7 +37,7 @@ impl TaylorModel {
 
     /// The most that the function can differ from `value`.
     pub fn max_deviation(&self) -> f64 {
-        (self.slope.length() + self.max_curvature() * self.radius) * self.radius + self.error
+        (self.slope.norm() + self.max_curvature() * self.radius) * self.radius + self.error
     }
 
     /// The same function with only `value`, `slope` and `error`.
@@ -70,11 +69,11 @@ impl TaylorModel {
 
     /// This function at the offset `d`, itself a function of some other offset.
     pub fn at(&self, d: &FlowModel) -> Self {
-        let square = d.length_squared();
-        let mut result = d.dot(self.slope) + square * self.curvature + self.value;
+        let square = d.norm_squared();
+        let mut result = d.dot(&self.slope) + square * self.curvature + self.value;
         // Near its least value `square` has no slope to speak of, so this is seldom more than its curvature.
         result.error += self.error
-            + self.curvature_error * (square.value + square.slope.length() * square.radius + square.error);
+            + self.curvature_error * (square.value + square.slope.norm() * square.radius + square.error);
         result.curvature_error += self.curvature_error * square.max_curvature();
         result
     }
@@ -87,8 +86,8 @@ impl TaylorModel {
     /// The product, but for the term `(self.slope·d) (other.slope·d)`.
     fn partial_product(self, other: Self) -> Self {
         let radius = self.radius.max(other.radius);
-        let swing = |f: &Self| f.value.abs() + f.slope.length() * radius;
-        let (own_tilt, other_tilt) = (self.slope.length() * radius, other.slope.length() * radius);
+        let swing = |f: &Self| f.value.abs() + f.slope.norm() * radius;
+        let (own_tilt, other_tilt) = (self.slope.norm() * radius, other.slope.norm() * radius);
         Self {
             value: self.value * other.value,
             slope: self.slope * other.value + other.slope * self.value,
@@ -187,7 +186,7 @@ impl Mul for TaylorModel {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
-        let (along, full) = (self.slope.dot(other.slope), self.slope.length() * other.slope.length());
+        let (along, full) = (self.slope.dot(&other.slope), self.slope.norm() * other.slope.norm());
         self.partial_product(other).plus_form((along - full) / 2.0, (along + full) / 2.0)
     }
 }
@@ -201,22 +200,22 @@ pub struct FlowModel {
 
 impl FlowModel {
     /// The function `centre + d`.
-    pub fn around(centre: DVec2, radius: f64) -> Self {
+    pub fn around(centre: Vec2, radius: f64) -> Self {
         let component =
-            |slope: DVec2| TaylorModel { value: centre.dot(slope), slope, radius, ..TaylorModel::default() };
-        Self { p: component(DVec2::X), q: component(DVec2::Y) }
+            |slope: Vec2| TaylorModel { value: centre.dot(&slope), slope, radius, ..TaylorModel::default() };
+        Self { p: component(Vec2::x()), q: component(Vec2::y()) }
     }
 
-    pub fn value(&self) -> DVec2 {
-        DVec2::new(self.p.value, self.q.value)
+    pub fn value(&self) -> Vec2 {
+        Vec2::new(self.p.value, self.q.value)
     }
 
-    pub fn dot(&self, weights: DVec2) -> TaylorModel {
+    pub fn dot(&self, weights: &Vec2) -> TaylorModel {
         self.p * weights.x + self.q * weights.y
     }
 
     /// `p² + q²`. Taken together, the two squares of a flow that follows `d` make a round curvature.
-    pub fn length_squared(&self) -> TaylorModel {
+    pub fn norm_squared(&self) -> TaylorModel {
         let (least, most) = singular_values(self.p.slope, self.q.slope);
         (self.p.partial_product(self.p) + self.q.partial_product(self.q))
             .plus_form(least * least, most * most)
@@ -224,8 +223,8 @@ impl FlowModel {
 
     /// A radius of `d`, at most the present one, within which the flow is no longer than `length`.
     pub fn radius_within(&self, length: f64) -> Option<f64> {
-        let room = length - self.value().length() - DVec2::new(self.p.error, self.q.error).length();
-        let bend = DVec2::new(self.p.max_curvature(), self.q.max_curvature()).length();
+        let room = length - self.value().norm() - Vec2::new(self.p.error, self.q.error).norm();
+        let bend = Vec2::new(self.p.max_curvature(), self.q.max_curvature()).norm();
         let growth = singular_values(self.p.slope, self.q.slope).1 + bend * self.p.radius;
         (room >= 0.0).then(|| self.p.radius.min(room / growth))
     }
@@ -239,10 +238,10 @@ impl Add for FlowModel {
     }
 }
 
-impl Sub<DVec2> for FlowModel {
+impl Sub<Vec2> for FlowModel {
     type Output = Self;
 
-    fn sub(self, origin: DVec2) -> Self {
+    fn sub(self, origin: Vec2) -> Self {
         Self { p: self.p + -origin.x, q: self.q + -origin.y }
     }
 }
@@ -254,8 +253,9 @@ pub(super) mod tests {
 
     pub const RADIUS: f64 = 0.5;
 
-    pub fn vectors(most: f64) -> impl Strategy<Value = DVec2> {
-        (0.0..=most, 0.0..std::f64::consts::TAU).prop_map(|(length, angle)| length * DVec2::from_angle(angle))
+    pub fn vectors(most: f64) -> impl Strategy<Value = Vec2> {
+        (0.0..=most, 0.0..std::f64::consts::TAU)
+            .prop_map(|(length, angle)| length * Vec2::new(angle.cos(), angle.sin()))
     }
 
     /// A model, and which edge of it the true function follows.
@@ -279,14 +279,14 @@ pub(super) mod tests {
         )
     }
 
-    pub fn edge(f: &TaylorModel, side: f64, d: DVec2) -> f64 {
+    pub fn edge(f: &TaylorModel, side: f64, d: Vec2) -> f64 {
         f.value
-            + f.slope.dot(d)
-            + (f.curvature + side * f.curvature_error) * d.length_squared()
+            + f.slope.dot(&d)
+            + (f.curvature + side * f.curvature_error) * d.norm_squared()
             + side * f.error
     }
 
-    pub fn encloses(f: &TaylorModel, d: DVec2, truth: f64) -> bool {
+    pub fn encloses(f: &TaylorModel, d: Vec2, truth: f64) -> bool {
         (edge(f, -1.0, d) - 1e-12..=edge(f, 1.0, d) + 1e-12).contains(&truth)
     }
 
@@ -302,19 +302,19 @@ pub(super) mod tests {
             prop_assert!(encloses(&(f - g * -2.0), d, a + 2.0 * b));
             prop_assert!(encloses(&f.linearised(), d, a));
             prop_assert!(f.reciprocal().is_none_or(|reciprocal| encloses(&reciprocal, d, 1.0 / a)));
-            prop_assert!(encloses(&flow.length_squared(), d, a * a + b * b));
-            prop_assert!(encloses(&h.at(&flow), d, edge(&h, h_side, DVec2::new(a, b))));
-            prop_assert!(flow.radius_within(2.0).is_none_or(|radius| d.length() > radius || a.hypot(b) <= 2.0));
+            prop_assert!(encloses(&flow.norm_squared(), d, a * a + b * b));
+            prop_assert!(encloses(&h.at(&flow), d, edge(&h, h_side, Vec2::new(a, b))));
+            prop_assert!(flow.radius_within(2.0).is_none_or(|radius| d.norm() > radius || a.hypot(b) <= 2.0));
         }
 
         #[test]
         fn products_on_the_axis_enclose_their_results((f, f_side) in models(), (g, g_side) in models(), t in -RADIUS..RADIUS) {
-            let [f, g] = [f, g].map(|model| TaylorModel { slope: model.slope * DVec2::X, univariate: true, ..model });
-            let d = t * DVec2::X;
+            let [f, g] = [f, g].map(|model| TaylorModel { slope: model.slope.x * Vec2::x(), univariate: true, ..model });
+            let d = t * Vec2::x();
             let (a, b) = (edge(&f, f_side, d), edge(&g, g_side, d));
             prop_assert!(encloses(&(f * g), d, a * b));
             let flow = FlowModel { p: f, q: g };
-            prop_assert!(encloses(&flow.length_squared(), d, a * a + b * b));
+            prop_assert!(encloses(&flow.norm_squared(), d, a * a + b * b));
         }
 
         #[test]

@@ -4,11 +4,10 @@ use super::limits::{Limits, UpperBound};
 use super::taylor::{FlowModel, TaylorModel};
 use super::voltage_range::VoltageRange;
 use super::{Downstream, LineFlow, overload};
-use crate::plane::{Disc, impedance, vector};
+use crate::plane::{Disc, Vec2, impedance, vector};
 use crate::wire::{Reader, Writer, nearest_vector};
 use crate::{Frozen, Obstacle};
 use feederwide_model::{Beliefs, Line};
-use glam::DVec2;
 
 /// The trusted disc is no wider than moves `v` by this much...
 const TRUST_REGION_V: f64 = 0.04;
@@ -43,7 +42,7 @@ impl Upstream {
     /// The source, with `rest` hanging from it. Without a given `outflow`, any plausible one is allowed for.
     pub fn source(own: &Frozen, rest: &Downstream, outflow: Option<Disc>) -> Result<Self, Obstacle> {
         let plausible = 4.0 * (own.beliefs.size_mva.abs() + MIN_SIZE_MVA);
-        let outflow = outflow.unwrap_or(Disc { centre: DVec2::ZERO, radius: plausible });
+        let outflow = outflow.unwrap_or(Disc { centre: Vec2::zeros(), radius: plausible });
         let v = TaylorModel::constant(own.site.v_max_pu.powi(2));
         let supplied = rest.load.at(v) + FlowModel::around(outflow.centre, outflow.radius);
         let cost = supplied.p * (own.forecast.energy_price + own.forecast.loss_price) + rest.cost;
@@ -60,7 +59,7 @@ impl Upstream {
         rest: &Downstream,
         beliefs: &Beliefs,
         outflow: Option<Disc>,
-    ) -> Result<(Self, DVec2), Obstacle> {
+    ) -> Result<(Self, Vec2), Obstacle> {
         rest.v_range.check(beliefs.v)?;
         let believed = vector(beliefs.inflow) - rest.load.likely(beliefs.v);
         let Disc { centre, radius } =
@@ -75,22 +74,22 @@ impl Upstream {
             limits.require(excess, Obstacle::Current, radius)?;
         }
         keep_within(&mut limits, &rest.v_range, v, radius)?;
-        let focus = (believed - centre).clamp_length_max(radius);
+        let focus = (believed - centre).cap_magnitude(radius);
         limits.merge_down(focus, radius);
 
         let cost = UpperBound::over(self.cost.at(&offset) + rest.cost);
         let fixed_load = self.fixed_load + rest.fixed_load;
-        let current = (delivered.value() + focus) / (v.value + v.slope.dot(focus));
+        let current = (delivered.value() + focus) / (v.value + v.slope.dot(&focus));
         Ok((Self { outflow: Disc { centre, radius }, v, limits, cost, fixed_load }, current))
     }
 
     /// The outflows from the next bus that keep the flow through this cut in its disc, roughly, cut down to
     /// those near the `believed` one.
-    fn trust_region(&self, line: &Line, rest: &Downstream, beliefs: &Beliefs, believed: DVec2) -> Disc {
+    fn trust_region(&self, line: &Line, rest: &Downstream, beliefs: &Beliefs, believed: Vec2) -> Disc {
         let z = impedance(line);
         let radius =
-            (TRUST_REGION_V / (self.v.slope - 2.0 * z).length()).min(beliefs.size_mva.abs() + MIN_SIZE_MVA);
-        let loss = z * vector(beliefs.inflow).length_squared() / beliefs.v.max(SEARCH_SHARE);
+            (TRUST_REGION_V / (self.v.slope - 2.0 * z).norm()).min(beliefs.size_mva.abs() + MIN_SIZE_MVA);
+        let loss = z * vector(beliefs.inflow).norm_squared() / beliefs.v.max(SEARCH_SHARE);
         let centre = self.outflow.centre - loss - rest.load.likely(beliefs.v);
         let disc = Disc { centre, ..self.outflow }.shrunk_towards(believed, radius);
         Disc { centre: nearest_vector(disc.centre), ..disc }
