@@ -3,7 +3,7 @@
 use crate::plane::Disc;
 use crate::summary::Contents;
 use crate::{Frozen, Obstacle, Summary, dual, primal};
-use feederwide_model::{Beliefs, Line, Port, Site};
+use feederwide_model::{Estimate, Line, Port, Site};
 
 /// A bus together with the subtrees that it has heard from, and the rest of the tree if it has heard from that.
 pub struct Bus<'a> {
@@ -20,11 +20,11 @@ impl<'a> Bus<'a> {
         heard: &[(Port, Summary)],
         towards: Option<Port>,
     ) -> Result<Self, Obstacle> {
-        if !is_usable(&own.beliefs) || !covers_every_port(own.site, heard, towards) {
+        if !is_usable(&own.estimate) || !covers_every_port(own.site, heard, towards) {
             return Err(Obstacle::Residual);
         }
         let corrected = dual::corrected(own);
-        let own = Frozen { beliefs: corrected.unwrap_or(own.beliefs), ..*own };
+        let own = Frozen { estimate: corrected.unwrap_or(own.estimate), ..*own };
         let mut bus = Self {
             own,
             primal: primal::Downstream::own(&own)?,
@@ -49,7 +49,7 @@ impl<'a> Bus<'a> {
 
     /// Describes this bus and its subtrees as the parent sees them through `line`.
     pub fn as_subtree(&self, line: &Line) -> Result<Contents, Obstacle> {
-        let (primal, current) = self.primal.across(line, &self.own.beliefs)?;
+        let (primal, current) = self.primal.across(line, &self.own.estimate)?;
         Ok(Contents::Downstream(
             primal,
             self.dual.across(&dual::DualLine::new(&self.own, line, current), &self.own),
@@ -68,15 +68,15 @@ impl<'a> Bus<'a> {
                 dual::Upstream::source(own, &self.dual),
             ));
         };
-        let (primal, current) = primal.across(line, &self.primal, &own.beliefs, outflow)?;
-        Ok((primal, dual.across(&dual::DualLine::new(own, line, current), &self.dual, &own.beliefs)))
+        let (primal, current) = primal.across(line, &self.primal, &own.estimate, outflow)?;
+        Ok((primal, dual.across(&dual::DualLine::new(own, line, current), &self.dual, &own.estimate)))
     }
 }
 
-/// Beliefs so large that `f64` could not cancel them again are refused, as are NaNs.
-fn is_usable(beliefs: &Beliefs) -> bool {
-    let Beliefs { v, inflow, price_p, price_q, price_v, size_mva, price_resolution, .. } = *beliefs;
-    let multipliers = [price_v, beliefs.voltage_multiplier, beliefs.current_multiplier];
+/// Estimate so large that `f64` could not cancel them again are refused, as are NaNs.
+fn is_usable(estimate: &Estimate) -> bool {
+    let Estimate { v, inflow, price_p, price_q, price_v, size_mva, price_resolution, .. } = *estimate;
+    let multipliers = [price_v, estimate.voltage_multiplier, estimate.current_multiplier];
     let others = [v, inflow.p, inflow.q, price_p, price_q, size_mva, price_resolution];
     others.iter().all(|number| number.abs() < 1e9) && multipliers.iter().all(|number| number.abs() < 1e13)
 }

@@ -7,7 +7,7 @@
 //! - the *primal* half encloses the exact AC power flow, and so gives the limits and an upper bound on the cost;
 //! - the *dual* half is a lower bound on the optimum of the relaxation.
 //!
-//! Both hold whatever the solver believes: poor [`Beliefs`] can delay a certificate, and cannot forge one.
+//! Both hold whatever the solver believes: poor [`Estimate`] can delay a certificate, and cannot forge one.
 //! `docs/certificate.md` has the mathematics in one piece.
 
 mod bus;
@@ -22,7 +22,7 @@ pub use obstacle::Obstacle;
 pub use summary::Summary;
 
 use bus::Bus;
-use feederwide_model::{Beliefs, Forecast, Port, Power, Site, tolerance};
+use feederwide_model::{Estimate, Forecast, Port, Power, Site, tolerance};
 use plane::Disc;
 use serde::{Deserialize, Serialize};
 use summary::Contents;
@@ -41,7 +41,7 @@ pub struct Frozen<'a> {
     /// One setpoint for each of its devices.
     pub setpoints: &'a [Power],
     /// Its solver's estimates when the setpoints were frozen.
-    pub beliefs: Beliefs,
+    pub estimate: Estimate,
 }
 
 /// What has been proved about a whole tree's setpoints.

@@ -4,7 +4,7 @@
 //! know nothing of each other:
 //!
 //! ```text
-//!              iterates                 setpoints, beliefs
+//!              iterates                 setpoints, estimate
 //!   links <---------------> solver ------------------------> certificate
 //!     ^                                                           | summaries
 //!     +-------------------> agreement <---------------------------+

@@ -13,16 +13,16 @@
 //! | `r`, `x` | a line's resistance and reactance |
 //! | price | money per MWh or Mvarh; a cost is money per hour |
 
-mod beliefs;
 mod charge;
+mod estimate;
 mod forecast;
 mod ids;
 mod site;
 mod time;
 pub mod tolerance;
 
-pub use beliefs::Beliefs;
 pub use charge::Charge;
+pub use estimate::Estimate;
 pub use forecast::{DeviceRange, Forecast, Power};
 pub use ids::{BusId, DeviceId, Port, Session};
 pub use site::{Device, DeviceKind, Line, Site};

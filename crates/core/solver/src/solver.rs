@@ -8,7 +8,7 @@ use crate::scale::{Bearings, PriceScale, Totals};
 use crate::side::{Facing, Reply, Side, Voice};
 use crate::subproblem::{Point, Subproblem};
 use crate::{Message, Method};
-use feederwide_model::{Beliefs, Forecast, Instant, Line, Port, Power, Site};
+use feederwide_model::{Estimate, Forecast, Instant, Line, Port, Power, Site};
 use nalgebra::Vector2;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -315,9 +315,9 @@ impl Solver {
     }
 
     /// This bus's estimate of the optimum around it.
-    pub fn beliefs(&self) -> Beliefs {
+    pub fn estimate(&self) -> Estimate {
         let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = self.point;
-        Beliefs {
+        Estimate {
             v: supply.z,
             inflow: Power { p: demand.x, q: demand.y },
             price_p: supply.x,

@@ -62,7 +62,7 @@ impl<'a> Votes<'a> {
                 site: &self.case.sites()[bus],
                 forecast: &self.forecasts[index],
                 setpoints: solvers[index].setpoints(),
-                beliefs: solvers[index].beliefs(),
+                estimate: solvers[index].estimate(),
             };
             let refusal = match voter.inward {
                 Some(port) => summarise(&own, &heard, port).map(|vote| self.latest[index] = Some(vote)).err(),

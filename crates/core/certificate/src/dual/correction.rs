@@ -1,12 +1,12 @@
-//! Beliefs that are right for the physics, bent towards those of an inexact relaxation.
+//! Estimate that are right for the physics, bent towards those of an inexact relaxation.
 //!
 //! The solver never invents losses, so it may believe prices at which losing power would earn money. On an unrated
 //! line the relaxation would then burn power until that stopped, and no bound exists at such prices.
 
-use super::line::believed_cost_of_l;
+use super::line::estimated_cost_of_l;
 use crate::Frozen;
 use crate::plane::impedance;
-use feederwide_model::Beliefs;
+use feederwide_model::Estimate;
 
 /// Cutting a multiplier back leaves a line's losses priced at this share of their price at the source.
 const CUT_MARGIN: f64 = 0.01;
@@ -14,24 +14,24 @@ const CUT_MARGIN: f64 = 0.01;
 /// A price that makes real losses profitable is raised this many times as far as makes them free.
 const LIFT: f64 = 1.25;
 
-/// Better beliefs for the bound, if the bus's own would make losses in its unrated line profitable.
+/// Better estimates for the bound, if the bus's own would make losses in its unrated line profitable.
 ///
 /// Where the cause is the bus's own voltage limit, its multiplier is cut back. Where it lies elsewhere, the bus
 /// counts on the lines above it to steer the price to a harmless one.
-pub fn corrected(own: &Frozen) -> Option<Beliefs> {
-    let Frozen { forecast, mut beliefs, .. } = *own;
+pub fn corrected(own: &Frozen) -> Option<Estimate> {
+    let Frozen { forecast, mut estimate, .. } = *own;
     let z = impedance(&own.site.line.filter(|line| line.i_max_pu.is_none())?);
-    let kappa = Some(believed_cost_of_l(own, z)).filter(|kappa| *kappa < 0.0)?;
+    let kappa = Some(estimated_cost_of_l(own, z)).filter(|kappa| *kappa < 0.0)?;
     let margin = CUT_MARGIN * (forecast.energy_price + forecast.loss_price).abs() * z.norm();
     let needed = (margin - kappa) / z.norm_squared();
 
-    let cut = needed.min(beliefs.voltage_multiplier.max(0.0));
-    beliefs.voltage_multiplier -= cut;
-    beliefs.price_v -= cut;
-    beliefs.price_p += 2.0 * cut * z.x;
-    beliefs.price_q += 2.0 * cut * z.y;
+    let cut = needed.min(estimate.voltage_multiplier.max(0.0));
+    estimate.voltage_multiplier -= cut;
+    estimate.price_v -= cut;
+    estimate.price_p += 2.0 * cut * z.x;
+    estimate.price_q += 2.0 * cut * z.y;
     if cut < needed {
-        beliefs.price_p += LIFT * (-beliefs.price_p - forecast.loss_price).max(0.0);
+        estimate.price_p += LIFT * (-estimate.price_p - forecast.loss_price).max(0.0);
     }
-    (beliefs != own.beliefs).then_some(beliefs)
+    (estimate != own.estimate).then_some(estimate)
 }

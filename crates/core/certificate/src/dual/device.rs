@@ -2,7 +2,7 @@
 //!
 //! Its range says `(p - low) (p - high) <= 0` and its circle `p² + q² - s_max² <= 0`. Adding any positive
 //! multiples of those to the cost, and then letting `p` and `q` go anywhere, can only lower the minimum, and
-//! makes it exactly quadratic in the price. The multiples are chosen so that nothing is lost at the believed
+//! makes it exactly quadratic in the price. The multiples are chosen so that nothing is lost at the estimated
 //! price, unless the response jumps there: then a little is, to keep the quadratic from being too sharp.
 
 use super::algebra::{Affine, Quadratic};
@@ -34,12 +34,12 @@ impl BoxQuadratic {
         }
     }
 
-    /// A lower bound on `min cost(y) - price * y`, tight where the price is `believed` unless a jump in the
+    /// A lower bound on `min cost(y) - price * y`, tight where the price is `estimated` unless a jump in the
     /// response is within `smoothing` of that.
-    pub fn bound(&self, price: Affine, believed: f64, smoothing: f64) -> Quadratic {
-        let (gain, width) = (believed - self.linear, self.high - self.low);
+    pub fn bound(&self, price: Affine, estimated: f64, smoothing: f64) -> Quadratic {
+        let (gain, width) = (estimated - self.linear, self.high - self.low);
         let (y, multiplier, concavity) = if width > 0.0 {
-            let pressure = (gain - 2.0 * self.square * self.response(believed)).abs();
+            let pressure = (gain - 2.0 * self.square * self.response(estimated)).abs();
             let multiplier = pressure.max(smoothing - self.square * width) / width;
             let square = self.square + multiplier;
             ((gain + multiplier * (self.low + self.high)) / (2.0 * square), multiplier, 0.25 / square)
@@ -47,7 +47,7 @@ impl BoxQuadratic {
             (self.low, 0.0, 0.0)
         };
         let least = (self.square * y - gain) * y + multiplier * (y - self.low) * (y - self.high);
-        let mismatch = price.value - believed;
+        let mismatch = price.value - estimated;
         Quadratic {
             value: least - (y + concavity * mismatch) * mismatch,
             slope: -(y + 2.0 * concavity * mismatch) * price.slope,
@@ -56,8 +56,8 @@ impl BoxQuadratic {
     }
 }
 
-/// The bound for one device, as a function of the price's offset from `believed`.
-pub fn bound(device: &Device, range: &DeviceRange, believed: Vec2, smoothing: f64) -> Quadratic {
+/// The bound for one device, as a function of the price's offset from `estimated`.
+pub fn bound(device: &Device, range: &DeviceRange, estimated: Vec2, smoothing: f64) -> Quadratic {
     let direction = Vec2::new(1.0, device.q_per_p.unwrap_or(0.0));
     let p_max = device.s_max_mva / direction.norm();
     let mut real = BoxQuadratic {
@@ -72,13 +72,13 @@ pub fn bound(device: &Device, range: &DeviceRange, believed: Vec2, smoothing: f6
         let least_p = real.low.max(0.0).max(-real.high);
         let q_max = (p_max * p_max - least_p * least_p).sqrt();
         let mut reactive = BoxQuadratic { low: -q_max, high: q_max, linear: 0.0, square: device.cost_qq };
-        let multiplier = circle_multiplier(&real, &reactive, believed, device.s_max_mva);
+        let multiplier = circle_multiplier(&real, &reactive, estimated, device.s_max_mva);
         real.square += multiplier;
         reactive.square += multiplier;
         rest.value -= multiplier * device.s_max_mva.powi(2);
-        rest = rest + reactive.bound(Affine { value: believed.y, slope: Vec2::y() }, believed.y, smoothing);
+        rest = rest + reactive.bound(Affine { value: estimated.y, slope: Vec2::y() }, estimated.y, smoothing);
     }
-    let price = believed.dot(&direction);
+    let price = estimated.dot(&direction);
     rest + real.bound(Affine { value: price, slope: direction }, price, smoothing)
 }
 
@@ -136,15 +136,15 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
         #[test]
-        fn the_floor_is_below_the_term_and_touches_it_at_the_believed_price(
+        fn the_floor_is_below_the_term_and_touches_it_at_the_estimated_price(
             (device, range) in devices(),
-            believed in [-150.0..150.0, -20.0..20.0].prop_map(Vec2::from),
+            estimated in [-150.0..150.0, -20.0..20.0].prop_map(Vec2::from),
             mismatch in [-10.0..10.0, -10.0..10.0].prop_map(Vec2::from),
             smoothing in 1e-3..1.0,
         ) {
-            let bound = bound(&device, &range, believed, smoothing);
-            prop_assert!(bound.at(mismatch) <= least_by_search(&device, &range, believed + mismatch) + 1e-9);
-            prop_assert!(bound.value >= least_by_search(&device, &range, believed) - smoothing - 1e-3);
+            let bound = bound(&device, &range, estimated, smoothing);
+            prop_assert!(bound.at(mismatch) <= least_by_search(&device, &range, estimated + mismatch) + 1e-9);
+            prop_assert!(bound.value >= least_by_search(&device, &range, estimated) - smoothing - 1e-3);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::line::{LineTerms, TangentShift};
-use super::{DualLine, MIN_SMOOTHING, Totals, believed_price, device, smoothing};
+use super::{DualLine, MIN_SMOOTHING, Totals, device, estimated_price, smoothing};
 use crate::Frozen;
 use crate::plane::{Disc, Mat2, Vec2, vector};
 use crate::wire::{ROUNDING, Reader, Writer, nearest_vector};
@@ -12,7 +12,7 @@ use feederwide_model::DeviceKind;
 const MAX_RESTORATION_SHARE: f64 = 0.25;
 
 /// A line's safe prices are a disc with a radius of at least this share of the price of its losses, even if that
-/// leaves out the believed price. The lines above then steer the price into it.
+/// leaves out the estimated price. The lines above then steer the price into it.
 const MIN_RADIUS_SHARE: f64 = 0.1;
 
 /// A larger disc than this is of no use, and its centre could wander so far that rounding would cost dearly.
@@ -35,7 +35,7 @@ pub struct Downstream {
 impl Downstream {
     /// The bus alone.
     pub fn own(own: &Frozen) -> Self {
-        let Frozen { site, forecast, beliefs, .. } = own;
+        let Frozen { site, forecast, estimate, .. } = own;
         let energy_price = Vec2::new(forecast.energy_price, 0.0);
         let copper_plate = bus_bound(own, energy_price, MIN_SMOOTHING);
         let totals = Totals { copper_plate: copper_plate.value, fictitious_gain: 0.0 };
@@ -48,10 +48,10 @@ impl Downstream {
                 totals,
             };
         }
-        let (believed, mu) = (believed_price(beliefs), beliefs.voltage_multiplier);
-        let mut bound = bus_bound(own, believed, smoothing(beliefs));
+        let (estimated, mu) = (estimated_price(estimate), estimate.voltage_multiplier);
+        let mut bound = bus_bound(own, estimated, smoothing(estimate));
         bound.value += mu * (1.0 - if mu > 0.0 { site.v_max_pu } else { site.v_min_pu }.powi(2));
-        Self { prices: any_price(believed), bound, price_v: Affine::constant(mu), totals }
+        Self { prices: any_price(estimated), bound, price_v: Affine::constant(mu), totals }
     }
 
     /// Has any gap in the cost blamed on an inexact relaxation.
@@ -77,13 +77,13 @@ impl Downstream {
 
     /// The same subtree as its parent sees it through `line`.
     pub fn across(&self, line: &DualLine, own: &Frozen) -> Self {
-        let believed = believed_price(&own.beliefs);
+        let estimated = estimated_price(&own.estimate);
         let line = line.restoring_feasibility(
-            believed,
+            estimated,
             self.prices,
-            MAX_RESTORATION_SHARE * own.beliefs.size_mva.abs(),
+            MAX_RESTORATION_SHARE * own.estimate.size_mva.abs(),
         );
-        let scale = (believed + Vec2::x() * own.forecast.loss_price).norm();
+        let scale = (estimated + Vec2::x() * own.forecast.loss_price).norm();
         let (least, most) = (MIN_RADIUS_SHARE * scale, MAX_RADIUS_SHARE * (1.0 + scale));
         let eliminate = |shift| line.eliminate(AffineMap::shift(self.prices.centre), self.price_v, shift);
         let feasible = |terms: &LineTerms, d| {
@@ -93,11 +93,11 @@ impl Downstream {
                 .inside_both(Disc { centre: Vec2::zeros(), ..self.prices })
         };
 
-        // Giving way takes some of the room round the believed price, so it is done only where there is plenty.
-        let (mut terms, believed) = (eliminate(TangentShift::NONE), believed - self.prices.centre);
-        let parent_price = terms.price.at(believed);
-        if feasible(&terms, believed).margin_at(believed) > least {
-            let flow = self.bound.gradient() - self.price_v.slope * (1.0 - own.beliefs.v);
+        // Giving way takes some of the room round the estimated price, so it is done only where there is plenty.
+        let (mut terms, estimated) = (eliminate(TangentShift::NONE), estimated - self.prices.centre);
+        let parent_price = terms.price.at(estimated);
+        if feasible(&terms, estimated).margin_at(estimated) > least {
+            let flow = self.bound.gradient() - self.price_v.slope * (1.0 - own.estimate.v);
             terms = eliminate(line.shift(flow, own));
         }
 

@@ -2,24 +2,24 @@
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::device::BoxQuadratic;
-use super::{Totals, believed_price, smoothing};
+use super::{Totals, estimated_price, smoothing};
 use crate::Frozen;
 use crate::plane::{Disc, Vec2, impedance};
 use feederwide_model::Line;
 
-/// Losses count as nearly free when priced below this many [`price_resolution`](feederwide_model::Beliefs).
+/// Losses count as nearly free when priced below this many [`price_resolution`](feederwide_model::Estimate).
 const NEARLY_FREE: f64 = 4.0;
 
 /// A rating is too far off to be of use when it is more than this many times the size of the subtree.
 const USEFUL_RATING: f64 = 4.0;
 
-/// A price is restoring_feasibility this many [`price_resolution`](feederwide_model::Beliefs) inside the safe ones.
+/// A price is restoring_feasibility this many [`price_resolution`](feederwide_model::Estimate) inside the safe ones.
 const RESTORATION_MARGIN: f64 = 0.25;
 
 /// Steering is worked out to first order, so it aims this much farther than seems necessary.
 const OVERSHOOT: f64 = 1.1;
 
-/// The share of its believed `kappa` that a line which gives way must be sure of.
+/// The share of its estimated `kappa` that a line which gives way must be sure of.
 const MIN_KAPPA_SHARE: f64 = 0.1;
 
 /// How a line's `l` is kept from running away in the Lagrangian.
@@ -30,16 +30,16 @@ enum LineConstraint {
     Tangent { current: Vec2, nu: f64, l_max: f64 },
     /// By `0 <= l <= l_max` alone, like a device. This holds at any price, and suits losses that are free or
     /// profitable.
-    Rating { l_max: f64, believed_cost: f64, smoothing: f64 },
+    Rating { l_max: f64, estimated_cost: f64, smoothing: f64 },
 }
 
-/// A line, with the choices that its bus has made from its beliefs.
+/// A line, with the choices that its bus has made from its estimates.
 #[derive(Clone, Copy, Debug)]
 pub struct DualLine {
     z: Vec2,
     loss_price: f64,
     constraint: LineConstraint,
-    believed_kappa: f64,
+    estimated_kappa: f64,
     restoration_margin: f64,
     pub(super) totals: Totals,
 }
@@ -77,18 +77,18 @@ pub(super) struct LineTerms {
 impl DualLine {
     /// `current` is where to touch the cone: the line's likely `S / v`.
     pub fn new(own: &Frozen, line: &Line, current: Vec2) -> Self {
-        let Frozen { forecast, beliefs, .. } = own;
+        let Frozen { forecast, estimate, .. } = own;
         let (z, loss_price) = (impedance(line), forecast.loss_price);
         let l_max = line.i_max_pu.map(|i_max| i_max * i_max);
-        let nu = l_max.map_or(0.0, |_| beliefs.current_multiplier.max(0.0));
-        let believed_cost = believed_cost_of_l(own, z);
-        let (kappa, smoothing) = (believed_cost + nu, smoothing(beliefs) * z.norm());
-        let nearly_free = kappa < NEARLY_FREE * beliefs.price_resolution * z.norm();
+        let nu = l_max.map_or(0.0, |_| estimate.current_multiplier.max(0.0));
+        let estimated_cost = estimated_cost_of_l(own, z);
+        let (kappa, smoothing) = (estimated_cost + nu, smoothing(estimate) * z.norm());
+        let nearly_free = kappa < NEARLY_FREE * estimate.price_resolution * z.norm();
         let constraint = match l_max {
             Some(l_max)
-                if kappa < 0.0 || nearly_free && l_max < (USEFUL_RATING * beliefs.size_mva).powi(2) =>
+                if kappa < 0.0 || nearly_free && l_max < (USEFUL_RATING * estimate.size_mva).powi(2) =>
             {
-                LineConstraint::Rating { l_max, believed_cost, smoothing }
+                LineConstraint::Rating { l_max, estimated_cost, smoothing }
             }
             _ => LineConstraint::Tangent { current, nu, l_max: l_max.unwrap_or(0.0) },
         };
@@ -102,8 +102,8 @@ impl DualLine {
                 0.0
             },
         };
-        let restoration_margin = RESTORATION_MARGIN * beliefs.price_resolution;
-        Self { z, loss_price, constraint, believed_kappa: kappa, restoration_margin, totals }
+        let restoration_margin = RESTORATION_MARGIN * estimate.price_resolution;
+        Self { z, loss_price, constraint, estimated_kappa: kappa, restoration_margin, totals }
     }
 
     /// Moves the far bus's price from `price` into the `feasible` ones. It is `2 kappa g` above the parent's.
@@ -113,14 +113,14 @@ impl DualLine {
         let inner = (feasible.radius - self.restoration_margin).max(feasible.radius / 2.0);
         let to_centre = feasible.centre - price;
         let LineConstraint::Tangent { current, nu, .. } = &mut self.constraint else { return self };
-        if self.believed_kappa > 0.0 && (0.0..to_centre.norm()).contains(&inner) {
+        if self.estimated_kappa > 0.0 && (0.0..to_centre.norm()).contains(&inner) {
             let mut shortfall = OVERSHOOT * (to_centre - to_centre.cap_magnitude(inner));
             let useful = -shortfall.dot(current) / (2.0 * current.norm_squared());
-            let cut = useful.max(0.0).min(*nu).min(self.believed_kappa / OVERSHOOT);
+            let cut = useful.max(0.0).min(*nu).min(self.estimated_kappa / OVERSHOOT);
             *nu -= cut;
-            self.believed_kappa -= cut;
+            self.estimated_kappa -= cut;
             shortfall += 2.0 * cut * *current;
-            *current += (shortfall / (2.0 * self.believed_kappa)).cap_magnitude(most);
+            *current += (shortfall / (2.0 * self.estimated_kappa)).cap_magnitude(most);
         }
         self
     }
@@ -128,11 +128,11 @@ impl DualLine {
     /// How this line gives way to a subtree that wants `flow`.
     pub(super) fn shift(&self, flow: AffineMap, own: &Frozen) -> TangentShift {
         let LineConstraint::Tangent { current, .. } = self.constraint else { return TangentShift::NONE };
-        let min_kappa = MIN_KAPPA_SHARE * self.believed_kappa.max(0.0);
+        let min_kappa = MIN_KAPPA_SHARE * self.estimated_kappa.max(0.0);
         TangentShift {
             min_kappa,
             gain: min_kappa / own.site.v_max_pu.powi(2),
-            mismatch: flow - current * own.beliefs.v,
+            mismatch: flow - current * own.estimate.v,
         }
     }
 
@@ -155,20 +155,20 @@ impl DualLine {
                         + (per_v + -nu * l_max).into(),
                 }
             }
-            LineConstraint::Rating { l_max, believed_cost, smoothing } => {
+            LineConstraint::Rating { l_max, estimated_cost, smoothing } => {
                 let l = BoxQuadratic { low: 0.0, high: l_max, linear: 0.0, square: 0.0 };
-                let bound = l.bound(cost_of_l * -1.0, -believed_cost, smoothing);
+                let bound = l.bound(cost_of_l * -1.0, -estimated_cost, smoothing);
                 LineTerms { price: price + price_v.along(2.0 * z), price_v, slack: Affine::default(), bound }
             }
         }
     }
 }
 
-/// What one more unit of `l` in the bus's line is believed to cost, leaving its rating aside.
-pub(super) fn believed_cost_of_l(own: &Frozen, z: Vec2) -> f64 {
-    believed_price(&own.beliefs).dot(&z)
+/// What one more unit of `l` in the bus's line is estimated to cost, leaving its rating aside.
+pub(super) fn estimated_cost_of_l(own: &Frozen, z: Vec2) -> f64 {
+    estimated_price(&own.estimate).dot(&z)
         + own.forecast.loss_price * z.x
-        + own.beliefs.price_v * z.norm_squared()
+        + own.estimate.price_v * z.norm_squared()
 }
 
 #[cfg(test)]
@@ -192,7 +192,7 @@ mod tests {
         ) {
             let (constraint, loss_price) = (LineConstraint::Tangent { current, nu: 0.0, l_max: 0.0 }, 50.0);
             let totals = Totals { copper_plate: 0.0, fictitious_gain: 0.0 };
-            let line = DualLine { z, loss_price, constraint, believed_kappa: 0.0, restoration_margin: 0.0, totals };
+            let line = DualLine { z, loss_price, constraint, estimated_kappa: 0.0, restoration_margin: 0.0, totals };
             let shift = TangentShift { min_kappa, gain: min_kappa / v, mismatch: AffineMap::shift(mismatch) };
             let terms = line.eliminate(AffineMap::shift(price), Affine::constant(price_v), shift);
 

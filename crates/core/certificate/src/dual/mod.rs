@@ -11,7 +11,7 @@
 //! ```
 //!
 //! and the source's price is the energy price. These linear equations fix the *true* prices, and are eliminated
-//! as the votes travel. What remains of the Lagrangian is a lower bound if no `kappa` is negative. The believed
+//! as the votes travel. What remains of the Lagrangian is a lower bound if no `kappa` is negative. The estimated
 //! prices only say where the devices' terms should be tight.
 
 mod algebra;
@@ -28,27 +28,27 @@ pub use upstream::Upstream;
 
 use crate::plane::Vec2;
 use crate::wire::{Reader, Writer};
-use feederwide_model::Beliefs;
+use feederwide_model::Estimate;
 
-/// A device whose response jumps is given up to this many [`Beliefs::price_resolution`] of slack in its price.
+/// A device whose response jumps is given up to this many [`Estimate::price_resolution`] of slack in its price.
 const SMOOTHING_SHARE: f64 = 0.5;
 
 /// The width of price over which a jump in a response is spread, when the price is known exactly.
 const MIN_SMOOTHING: f64 = 1e-12;
 
-fn believed_price(beliefs: &Beliefs) -> Vec2 {
-    Vec2::new(beliefs.price_p, beliefs.price_q)
+fn estimated_price(estimate: &Estimate) -> Vec2 {
+    Vec2::new(estimate.price_p, estimate.price_q)
 }
 
-fn smoothing(beliefs: &Beliefs) -> f64 {
-    (SMOOTHING_SHARE * beliefs.price_resolution).max(MIN_SMOOTHING)
+fn smoothing(estimate: &Estimate) -> f64 {
+    (SMOOTHING_SHARE * estimate.price_resolution).max(MIN_SMOOTHING)
 }
 
 /// Plain sums over one side of a cut.
 #[derive(Clone, Copy, Debug)]
 struct Totals {
     /// A second lower bound, which takes the network for a copper plate: every price is the energy price. It
-    /// needs no beliefs, and is tight where the first is most fragile: when losses cost nothing.
+    /// needs no estimates, and is tight where the first is most fragile: when losses cost nothing.
     copper_plate: f64,
     /// What the relaxation seems to gain by inventing losses. It only words the reason for a failure.
     fictitious_gain: f64,

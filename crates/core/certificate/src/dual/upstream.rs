@@ -6,7 +6,7 @@ use super::{Downstream, DualLine, Totals};
 use crate::Frozen;
 use crate::plane::{Mat2, Vec2};
 use crate::wire::{Reader, Writer, nearest};
-use feederwide_model::Beliefs;
+use feederwide_model::Estimate;
 
 /// For every price of voltage `m = reference + t` with `t` in `span`, and every point of the relaxation,
 ///
@@ -45,15 +45,15 @@ impl Upstream {
     }
 
     /// Moves the cut past `line` and the bus at its far end, from which `rest` hangs.
-    pub fn across(&self, line: &DualLine, rest: &Downstream, beliefs: &Beliefs) -> Self {
+    pub fn across(&self, line: &DualLine, rest: &Downstream, estimate: &Estimate) -> Self {
         // No line but this one can still steer the price into those that are safe for `rest`.
-        let price = self.solve(line, rest, beliefs).price;
-        self.solve(&line.restoring_feasibility(price, rest.prices, f64::INFINITY), rest, beliefs)
+        let price = self.solve(line, rest, estimate).price;
+        self.solve(&line.restoring_feasibility(price, rest.prices, f64::INFINITY), rest, estimate)
     }
 
-    fn solve(&self, line: &DualLine, rest: &Downstream, beliefs: &Beliefs) -> Self {
+    fn solve(&self, line: &DualLine, rest: &Downstream, estimate: &Estimate) -> Self {
         let totals = self.totals.plus(line.totals).plus(rest.totals);
-        let reference = nearest(beliefs.price_v - rest.price_v.value);
+        let reference = nearest(estimate.price_v - rest.price_v.value);
         // The line's equations at the offset `d` from the middle of `rest`'s prices, and the new `t`.
         let eliminate = |d: AffineMap, t: Affine| {
             let terms = line.eliminate(

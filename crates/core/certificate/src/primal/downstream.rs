@@ -6,7 +6,7 @@ use super::{LineFlow, overload};
 use crate::plane::{Vec2, vector};
 use crate::wire::{Reader, Writer};
 use crate::{Frozen, Obstacle};
-use feederwide_model::{Beliefs, Device, DeviceKind, DeviceRange, Line, Power, tolerance};
+use feederwide_model::{Device, DeviceKind, DeviceRange, Estimate, Line, Power, tolerance};
 
 /// The parent's `v` must rise at least this fast with the child's. It stops rising at the point of collapse,
 /// beyond which lie the power flow's other, unphysical solutions.
@@ -26,7 +26,7 @@ pub struct Downstream {
 impl Downstream {
     /// The bus alone.
     pub fn own(own: &Frozen) -> Result<Self, Obstacle> {
-        let Frozen { site, forecast, setpoints, beliefs } = own;
+        let Frozen { site, forecast, setpoints, estimate } = own;
         if setpoints.len() != site.devices.len() || forecast.ranges.len() != site.devices.len() {
             return Err(Obstacle::DeviceRange);
         }
@@ -42,7 +42,7 @@ impl Downstream {
             }
         }
         Ok(Self {
-            v_range: VoltageRange::own(site, beliefs),
+            v_range: VoltageRange::own(site, estimate),
             load: EquivalentLoad::fixed(flow),
             cost: cost - forecast.loss_price * flow.x,
             fixed_load: forecast.load.p,
@@ -60,8 +60,8 @@ impl Downstream {
     /// The same subtree as its parent sees it through `line`. Also gives an estimate of the line's `S / v`.
     ///
     /// Everything is explicit in the bus's own `v`, so that is the variable, and the parent's replaces it last.
-    pub fn across(mut self, line: &Line, beliefs: &Beliefs) -> Result<(Self, Vec2), Obstacle> {
-        self.v_range.check(beliefs.v)?;
+    pub fn across(mut self, line: &Line, estimate: &Estimate) -> Result<(Self, Vec2), Obstacle> {
+        self.v_range.check(estimate.v)?;
         let v = self.v_range.voltage();
         if let Some(excess) = overload(line, &self.load.at(v), v) {
             self.v_range.require(excess, Obstacle::Current)?;
@@ -74,9 +74,9 @@ impl Downstream {
             .filter(|slope| *slope >= MIN_VOLTAGE_SENSITIVITY)
             .ok_or(Obstacle::VoltageLow)?;
         let v_range = self.v_range.moved(linear.value, sensitivity * v.radius - linear.error);
-        v_range.check(beliefs.v + line_flow.drop.value)?;
+        v_range.check(estimate.v + line_flow.drop.value)?;
 
-        let likely_v = beliefs.v.clamp(self.v_range.low.v, self.v_range.high.v);
+        let likely_v = estimate.v.clamp(self.v_range.low.v, self.v_range.high.v);
         let current = self.load.likely(likely_v) / likely_v;
         Ok((Self { v_range, load: EquivalentLoad::fitted(&line_flow.sent, parent), ..self }, current))
     }

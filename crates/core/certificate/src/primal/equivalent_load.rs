@@ -82,7 +82,7 @@ impl AddAssign for EquivalentLoad {
 mod tests {
     use super::super::taylor::tests::{encloses, vectors};
     use super::*;
-    use feederwide_model::{Beliefs, BusId, Site};
+    use feederwide_model::{BusId, Estimate, Site};
     use proptest::prelude::*;
 
     proptest! {
@@ -97,7 +97,7 @@ mod tests {
             let (bus, neighbours, devices) = (BusId(0), Vec::new(), Vec::new());
             let site = Site { bus, line: None, neighbours, v_min_pu: 0.9, v_max_pu: 0.9 + width, devices };
             let mut bytes = Vec::new();
-            let v_range = VoltageRange::own(&site, &Beliefs::default());
+            let v_range = VoltageRange::own(&site, &Estimate::default());
             let load = EquivalentLoad { value, slope, curvature, error: 0.0 };
             load.write(&mut Writer(&mut bytes), &v_range);
 

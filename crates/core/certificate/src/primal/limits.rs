@@ -12,7 +12,7 @@ const CARRIED: usize = 4;
 /// How many a bus adds: the two ends of its window, and its line's current.
 const ADDED: usize = 3;
 
-/// How far the true flow is expected to lie from the believed one, as a share of the trusted radius.
+/// How far the true flow is expected to lie from the estimated one, as a share of the trusted radius.
 const LIKELY_OFFSET: f64 = 0.1;
 
 /// The upper bound `value + slope·d + curvature |d|²` on some function of the offset `d`.

@@ -7,7 +7,7 @@ use super::{Downstream, LineFlow, overload};
 use crate::plane::{Disc, Vec2, impedance, vector};
 use crate::wire::{Reader, Writer, nearest_vector};
 use crate::{Frozen, Obstacle};
-use feederwide_model::{Beliefs, Line};
+use feederwide_model::{Estimate, Line};
 
 /// The trusted disc is no wider than moves `v` by this much...
 const TRUST_REGION_V: f64 = 0.04;
@@ -41,7 +41,7 @@ pub struct Upstream {
 impl Upstream {
     /// The source, with `rest` hanging from it. Without a given `outflow`, any plausible one is allowed for.
     pub fn source(own: &Frozen, rest: &Downstream, outflow: Option<Disc>) -> Result<Self, Obstacle> {
-        let plausible = 4.0 * (own.beliefs.size_mva.abs() + MIN_SIZE_MVA);
+        let plausible = 4.0 * (own.estimate.size_mva.abs() + MIN_SIZE_MVA);
         let outflow = outflow.unwrap_or(Disc { centre: Vec2::zeros(), radius: plausible });
         let v = TaylorModel::constant(own.site.v_max_pu.powi(2));
         let supplied = rest.load.at(v) + FlowModel::around(outflow.centre, outflow.radius);
@@ -52,20 +52,20 @@ impl Upstream {
     }
 
     /// Moves the cut past `line` and the bus at its far end, from which `rest` hangs. Without a given
-    /// `outflow`, those near the believed one are allowed for. Also gives an estimate of the line's `S / v`.
+    /// `outflow`, those near the estimated one are allowed for. Also gives an estimate of the line's `S / v`.
     pub fn across(
         &self,
         line: &Line,
         rest: &Downstream,
-        beliefs: &Beliefs,
+        estimate: &Estimate,
         outflow: Option<Disc>,
     ) -> Result<(Self, Vec2), Obstacle> {
-        rest.v_range.check(beliefs.v)?;
-        let believed = vector(beliefs.inflow) - rest.load.likely(beliefs.v);
+        rest.v_range.check(estimate.v)?;
+        let estimated = vector(estimate.inflow) - rest.load.likely(estimate.v);
         let Disc { centre, radius } =
-            outflow.unwrap_or_else(|| self.trust_region(line, rest, beliefs, believed));
+            outflow.unwrap_or_else(|| self.trust_region(line, rest, estimate, estimated));
         let onward = FlowModel::around(centre, radius);
-        let (v, offset) = self.solve(line, rest, &onward, beliefs.v).ok_or(Obstacle::Residual)?;
+        let (v, offset) = self.solve(line, rest, &onward, estimate.v).ok_or(Obstacle::Residual)?;
         let radius = offset.radius_within(self.outflow.radius).ok_or(Obstacle::Residual)?;
 
         let delivered = rest.load.at(v) + onward;
@@ -74,7 +74,7 @@ impl Upstream {
             limits.require(excess, Obstacle::Current, radius)?;
         }
         keep_within(&mut limits, &rest.v_range, v, radius)?;
-        let focus = (believed - centre).cap_magnitude(radius);
+        let focus = (estimated - centre).cap_magnitude(radius);
         limits.merge_down(focus, radius);
 
         let cost = UpperBound::over(self.cost.at(&offset) + rest.cost);
@@ -84,14 +84,14 @@ impl Upstream {
     }
 
     /// The outflows from the next bus that keep the flow through this cut in its disc, roughly, cut down to
-    /// those near the `believed` one.
-    fn trust_region(&self, line: &Line, rest: &Downstream, beliefs: &Beliefs, believed: Vec2) -> Disc {
+    /// those near the `estimated` one.
+    fn trust_region(&self, line: &Line, rest: &Downstream, estimate: &Estimate, estimated: Vec2) -> Disc {
         let z = impedance(line);
         let radius =
-            (TRUST_REGION_V / (self.v.slope - 2.0 * z).norm()).min(beliefs.size_mva.abs() + MIN_SIZE_MVA);
-        let loss = z * vector(beliefs.inflow).norm_squared() / beliefs.v.max(SEARCH_SHARE);
-        let centre = self.outflow.centre - loss - rest.load.likely(beliefs.v);
-        let disc = Disc { centre, ..self.outflow }.shrunk_towards(believed, radius);
+            (TRUST_REGION_V / (self.v.slope - 2.0 * z).norm()).min(estimate.size_mva.abs() + MIN_SIZE_MVA);
+        let loss = z * vector(estimate.inflow).norm_squared() / estimate.v.max(SEARCH_SHARE);
+        let centre = self.outflow.centre - loss - rest.load.likely(estimate.v);
+        let disc = Disc { centre, ..self.outflow }.shrunk_towards(estimated, radius);
         Disc { centre: nearest_vector(disc.centre), ..disc }
     }
 

@@ -3,7 +3,7 @@
 use super::taylor::TaylorModel;
 use crate::wire::{Reader, Writer};
 use crate::{Obstacle, USABLE};
-use feederwide_model::{Beliefs, Site, tolerance};
+use feederwide_model::{Estimate, Site, tolerance};
 
 /// One end of a window.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +22,7 @@ pub struct VoltageRange {
 
 impl VoltageRange {
     /// Within tolerance of the bus's limits and, unless it is held at one voltage, of its iterate.
-    pub fn own(site: &Site, beliefs: &Beliefs) -> Self {
+    pub fn own(site: &Site, estimate: &Estimate) -> Self {
         let end = |magnitude: f64, beyond| Endpoint { v: magnitude.max(0.0).powi(2), beyond };
         let slack = USABLE * tolerance::VOLTAGE_PU;
         let mut v_range = Self {
@@ -30,10 +30,10 @@ impl VoltageRange {
             high: end(site.v_max_pu + slack, Obstacle::VoltageHigh),
         };
         if site.line.is_some() {
-            let believed = beliefs.v.max(0.0).sqrt();
+            let estimated = estimate.v.max(0.0).sqrt();
             v_range.narrow(Self {
-                low: end(believed - tolerance::RESIDUAL_PU, Obstacle::Residual),
-                high: end(believed + tolerance::RESIDUAL_PU, Obstacle::Residual),
+                low: end(estimated - tolerance::RESIDUAL_PU, Obstacle::Residual),
+                high: end(estimated + tolerance::RESIDUAL_PU, Obstacle::Residual),
             });
         }
         v_range
@@ -66,12 +66,12 @@ impl VoltageRange {
     }
 
     /// Fails if the window is empty. A real limit is blamed sooner than a residual, and of two real limits the
-    /// one that `believed` breaks.
-    pub fn check(&self, believed: f64) -> Result<(), Obstacle> {
+    /// one that `estimated` breaks.
+    pub fn check(&self, estimated: f64) -> Result<(), Obstacle> {
         match (self.low.beyond, self.high.beyond) {
             _ if self.low.v <= self.high.v => Ok(()),
             (Obstacle::Residual, other) | (other, Obstacle::Residual) => Err(other),
-            (low, high) => Err(if believed < self.middle() { low } else { high }),
+            (low, high) => Err(if estimated < self.middle() { low } else { high }),
         }
     }
 

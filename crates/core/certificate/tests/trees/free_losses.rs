@@ -1,9 +1,9 @@
-//! Chains on which the relaxation could invent losses in an unrated line, with beliefs worked out exactly.
+//! Chains on which the relaxation could invent losses in an unrated line, with estimates worked out exactly.
 
 use crate::frozen_tree::FrozenTree;
 use feederwide_certificate::Obstacle;
 use feederwide_grid::{BusSpec, Case, Conditions, Network};
-use feederwide_model::{Beliefs, BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
+use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Estimate, Line, Power};
 
 const CURTAILMENT_PRICE: f64 = -200.0;
 
@@ -44,27 +44,27 @@ fn priced(mut tree: FrozenTree) -> FrozenTree {
     for _ in 0..100 {
         let mut from_below = 0.0;
         for &(bus, parent, Line { r_pu: r, x_pu: x, .. }) in lines.iter().rev() {
-            let (above, own) = (tree.beliefs[parent], tree.beliefs[bus]);
+            let (above, own) = (tree.estimates[parent], tree.estimates[bus]);
             let price_v = from_below + own.voltage_multiplier;
             let free = (above.price_p + 50.0) * r + above.price_q * x - price_v * (r * r + x * x);
             let kappa = (free + own.current_multiplier).max(0.0);
             let price_p = above.price_p + 2.0 * (kappa * own.inflow.p / own.v - price_v * r);
             let price_q = above.price_q + 2.0 * (kappa * own.inflow.q / own.v - price_v * x);
             from_below = price_v - kappa * tree.current(bus).powi(2) / own.v;
-            tree.beliefs[bus] = Beliefs { price_p, price_q, price_v, ..own };
+            tree.estimates[bus] = Estimate { price_p, price_q, price_v, ..own };
         }
     }
     tree
 }
 
 /// Raises one of a bus's multipliers until the inverter is content to be curtailed.
-fn curtailed(tree: FrozenTree, bus: usize, multiplier: fn(&mut Beliefs) -> &mut f64) -> FrozenTree {
+fn curtailed(tree: FrozenTree, bus: usize, multiplier: fn(&mut Estimate) -> &mut f64) -> FrozenTree {
     let with = |value: f64| {
         let mut tree = tree.clone();
-        *multiplier(&mut tree.beliefs[bus]) = value;
+        *multiplier(&mut tree.estimates[bus]) = value;
         priced(tree)
     };
-    let excess = |value| with(value).beliefs.last().unwrap().price_p - CURTAILMENT_PRICE;
+    let excess = |value| with(value).estimates.last().unwrap().price_p - CURTAILMENT_PRICE;
     with((0..20).fold(1.0, |value, _| value - excess(value) / (excess(value + 1.0) - excess(value))))
 }
 
@@ -76,14 +76,14 @@ fn behind_a_voltage_limit(available: f64) -> FrozenTree {
     let mut tree = chain(&[line(0.03, 0.01), line(12.0, 12.0)], Power { p: 2.0, q: 0.0 }, 0.008, available);
     let reached = tree.voltage(2);
     tree.edit(2, |spec| spec.v_max_pu = reached);
-    curtailed(tree, 2, |beliefs| &mut beliefs.voltage_multiplier)
+    curtailed(tree, 2, |estimates| &mut estimates.voltage_multiplier)
 }
 
 /// Capacitive load makes reactive power worth less than nothing, and a switch could burn any amount of it.
 #[test]
 fn a_switch_without_resistance_does_not_void_the_bound() {
     let tree = chain(&[line(0.02, 0.002), line(0.0, 1e-7)], Power { p: 2.0, q: -0.1 }, 0.1, 0.1);
-    assert!(tree.beliefs[2].price_q < -0.1);
+    assert!(tree.estimates[2].price_q < -0.1);
     (0..2).for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
 }
 
@@ -107,7 +107,7 @@ fn slight_curtailment_behind_a_rating_is_certified() {
     let mut tree = chain(&lines, Power { p: 3.0, q: 0.0 }, 0.02, 0.021);
     let reached = tree.current(2);
     tree.edit(2, |spec| spec.feed.as_mut().unwrap().1.i_max_pu = Some(reached));
-    let tree = curtailed(tree, 2, |beliefs| &mut beliefs.current_multiplier);
+    let tree = curtailed(tree, 2, |estimates| &mut estimates.current_multiplier);
     assert!(!is_exact(&tree));
     (0..3).for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
 }

@@ -1,9 +1,9 @@
-//! A tree with frozen setpoints and beliefs at every bus.
+//! A tree with frozen setpoints and estimates at every bus.
 
 use crate::random::log_uniform;
 use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, bound_cost, conclude, summarise};
 use feederwide_grid::{BusSpec, Case, Network, Problem};
-use feederwide_model::{Beliefs, Instant, Port, Power, Session};
+use feederwide_model::{Estimate, Instant, Port, Power, Session};
 use feederwide_solver::{Method, Solver};
 use rand::Rng;
 
@@ -15,7 +15,7 @@ type Judge = fn(&Frozen, &[(Port, Summary)]) -> Result<Certificate, Obstacle>;
 pub struct FrozenTree {
     pub case: Case,
     pub setpoints: Vec<Power>,
-    pub beliefs: Vec<Beliefs>,
+    pub estimates: Vec<Estimate>,
 }
 
 impl FrozenTree {
@@ -24,22 +24,22 @@ impl FrozenTree {
         let problem = case.problem(&case.network().trees()[0], SESSION);
         let state =
             problem.power_flow(&setpoints).filter(|state| state.v.iter().all(|v| (0.7..1.4).contains(v)))?;
-        let belief = |bus: usize| Beliefs {
+        let estimate = |bus: usize| Estimate {
             v: state.v[bus],
             inflow: state.flow[bus],
             price_p: problem.energy_price(),
             size_mva: problem.loads()[bus].p.hypot(problem.loads()[bus].q),
             price_resolution: 0.1,
-            ..Beliefs::default()
+            ..Estimate::default()
         };
-        let mut beliefs: Vec<_> = (0..state.v.len()).map(belief).collect();
-        problem.devices().for_each(|(bus, device, _)| beliefs[bus].size_mva += device.s_max_mva);
+        let mut estimates: Vec<_> = (0..state.v.len()).map(estimate).collect();
+        problem.devices().for_each(|(bus, device, _)| estimates[bus].size_mva += device.s_max_mva);
         for (bus, parent, line) in problem.lines().rev() {
-            beliefs[parent].size_mva += beliefs[bus].size_mva;
-            beliefs[bus].inflow.p -= line.r_pu * state.l[bus];
-            beliefs[bus].inflow.q -= line.x_pu * state.l[bus];
+            estimates[parent].size_mva += estimates[bus].size_mva;
+            estimates[bus].inflow.p -= line.r_pu * state.l[bus];
+            estimates[bus].inflow.q -= line.x_pu * state.l[bus];
         }
-        Some(Self { case, setpoints, beliefs })
+        Some(Self { case, setpoints, estimates })
     }
 
     /// With what the solvers hold after so many rounds in lock step.
@@ -60,7 +60,7 @@ impl FrozenTree {
             }
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
-        Self { setpoints, beliefs: solvers.iter().map(Solver::beliefs).collect(), case }
+        Self { setpoints, estimates: solvers.iter().map(Solver::estimate).collect(), case }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -68,17 +68,17 @@ impl FrozenTree {
     }
 
     pub fn buses(&self) -> std::ops::Range<usize> {
-        0..self.beliefs.len()
+        0..self.estimates.len()
     }
 
-    /// The believed voltage magnitude.
+    /// The estimated voltage magnitude.
     pub fn voltage(&self, bus: usize) -> f64 {
-        self.beliefs[bus].v.sqrt()
+        self.estimates[bus].v.sqrt()
     }
 
-    /// The believed current magnitude.
+    /// The estimated current magnitude.
     pub fn current(&self, bus: usize) -> f64 {
-        self.beliefs[bus].inflow.p.hypot(self.beliefs[bus].inflow.q) / self.voltage(bus)
+        self.estimates[bus].inflow.p.hypot(self.estimates[bus].inflow.q) / self.voltage(bus)
     }
 
     pub fn edit(&mut self, bus: usize, change: impl FnOnce(&mut BusSpec)) {
@@ -92,25 +92,25 @@ impl FrozenTree {
 
     /// Makes each bus's flow and voltage wrong by up to `share` of what a vote can put up with.
     pub fn blur_flows(&mut self, dice: &mut impl Rng, share: f64) {
-        for belief in &mut self.beliefs {
-            belief.v += share * dice.random_range(-0.02..0.02);
-            belief.inflow.p += share * belief.size_mva * dice.random_range(-0.1..0.1);
-            belief.inflow.q += share * belief.size_mva * dice.random_range(-0.1..0.1);
+        for estimate in &mut self.estimates {
+            estimate.v += share * dice.random_range(-0.02..0.02);
+            estimate.inflow.p += share * estimate.size_mva * dice.random_range(-0.1..0.1);
+            estimate.inflow.q += share * estimate.size_mva * dice.random_range(-0.1..0.1);
         }
     }
 
     /// Makes prices and multipliers wrong, by anything from a hair to far more than their size.
     pub fn blur_prices(&mut self, dice: &mut impl Rng) {
         let (share, afflicted) = (log_uniform(dice, 1e-4, 100.0), dice.random());
-        for belief in &mut self.beliefs {
+        for estimate in &mut self.estimates {
             if dice.random_bool(afflicted) {
                 let mut noise = |scale: f64| share * scale * dice.random_range(-1.0..1.0);
-                belief.price_p += noise(50.0);
-                belief.price_q += noise(50.0);
-                belief.price_v += noise(50.0 * belief.size_mva);
-                belief.voltage_multiplier += noise(belief.voltage_multiplier.abs() + belief.size_mva);
-                belief.current_multiplier += noise(belief.current_multiplier + 0.01);
-                belief.price_resolution *= log_uniform(dice, 1e-3, 1e3);
+                estimate.price_p += noise(50.0);
+                estimate.price_q += noise(50.0);
+                estimate.price_v += noise(50.0 * estimate.size_mva);
+                estimate.voltage_multiplier += noise(estimate.voltage_multiplier.abs() + estimate.size_mva);
+                estimate.current_multiplier += noise(estimate.current_multiplier + 0.01);
+                estimate.price_resolution *= log_uniform(dice, 1e-3, 1e3);
             }
         }
     }
@@ -146,7 +146,7 @@ impl FrozenTree {
             site: &self.case.sites()[bus],
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[self.case.network().devices_at(bus)],
-            beliefs: self.beliefs[bus],
+            estimate: self.estimates[bus],
         };
         action(&own, &heard)
     }

@@ -14,7 +14,7 @@ fn one_of<T: Copy>(dice: &mut impl Rng, choices: &[T]) -> T {
     *choices.choose(dice).expect("there are choices")
 }
 
-/// A tree of up to `most_buses` with feasible setpoints and exact beliefs about their power flow.
+/// A tree of up to `most_buses` with feasible setpoints and exact estimates about their power flow.
 ///
 /// It may have any prices, lines without `r` or `x`, linear costs, and no load or no devices at all.
 pub fn tree(dice: &mut impl Rng, most_buses: usize) -> FrozenTree {
@@ -116,8 +116,8 @@ fn setpoint(dice: &mut impl Rng, device: &Device, range: &DeviceRange) -> Power 
 /// Draws limits that the tree's setpoints keep, many of them only just.
 fn tighten(dice: &mut impl Rng, tree: &mut FrozenTree) {
     let (closest, rated) = (one_of(dice, &[1e-4, 1e-2, 0.1]), one_of(dice, &[0.0, 0.5, 1.0]));
-    for bus in 1..tree.beliefs.len() {
-        let (v, current, size) = (tree.voltage(bus), tree.current(bus), tree.beliefs[bus].size_mva);
+    for bus in 1..tree.estimates.len() {
+        let (v, current, size) = (tree.voltage(bus), tree.current(bus), tree.estimates[bus].size_mva);
         tree.edit(bus, |spec| {
             spec.v_min_pu = v - log_uniform(dice, closest, 0.2);
             spec.v_max_pu = v + log_uniform(dice, closest, 0.2);

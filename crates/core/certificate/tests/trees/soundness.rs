@@ -1,9 +1,9 @@
-//! Nothing false is ever proved, whatever the beliefs.
+//! Nothing false is ever proved, whatever the estimates.
 
 use crate::frozen_tree::FrozenTree;
 use crate::{for_seeds, random};
 use feederwide_certificate::{Certificate, Obstacle};
-use feederwide_model::{Beliefs, tolerance};
+use feederwide_model::{Estimate, tolerance};
 use rand::Rng;
 
 /// A hair more of each tolerance than the certificate may use, so that its margin hides no mistake.
@@ -14,7 +14,7 @@ fn audit(tree: &FrozenTree, certificate: &Certificate, optimum: f64) -> Result<(
     let (problem, truth) = (tree.problem(), tree.problem().assess(&tree.setpoints));
     let state = problem.power_flow(&tree.setpoints).ok_or("the voltage collapses")?;
     let residual = tree.buses().skip(1).map(|bus| (state.v[bus].sqrt() - tree.voltage(bus)).abs());
-    let turnover = 100.0 * tree.beliefs[0].size_mva;
+    let turnover = 100.0 * tree.estimates[0].size_mva;
     let claims = [
         (
             truth.voltage_high.amount.max(truth.voltage_low.amount) < TOO_MUCH * tolerance::VOLTAGE_PU,
@@ -77,7 +77,7 @@ fn the_cost_and_the_residual_are_enclosed_under_wrong_flows() {
     assert!(audits > 20_000, "{audits}");
 }
 
-/// The solver's beliefs make the bound nearly tight, so that a small mistake in it would show.
+/// The solver's estimates make the bound nearly tight, so that a small mistake in it would show.
 #[test]
 fn the_bound_is_below_the_optimum_under_wrong_prices() {
     let audits = for_seeds(1500, |dice| {
@@ -85,8 +85,9 @@ fn the_bound_is_below_the_optimum_under_wrong_prices() {
         let Some(optimum) = optimum(&feasible) else { return 0 };
         let solved = FrozenTree::solved(feasible.case.clone(), dice.random_range(1..80));
         let mut mixed = feasible;
-        for (belief, solver) in mixed.beliefs.iter_mut().zip(&solved.beliefs) {
-            *belief = Beliefs { v: belief.v, inflow: belief.inflow, size_mva: belief.size_mva, ..*solver };
+        for (estimate, solver) in mixed.estimates.iter_mut().zip(&solved.estimates) {
+            *estimate =
+                Estimate { v: estimate.v, inflow: estimate.inflow, size_mva: estimate.size_mva, ..*solver };
         }
         let blurred_audits = [&solved, &solved, &solved, &mixed].map(|tree| {
             let mut blurred = tree.clone();
@@ -118,13 +119,13 @@ fn setpoints_that_cost_too_much_are_never_certified() {
 }
 
 #[test]
-fn absurd_beliefs_prove_nothing_false() {
+fn absurd_estimates_prove_nothing_false() {
     const ABSURD: [f64; 8] = [f64::NAN, f64::INFINITY, -1e300, -9e8, -1.0, 0.0, 1e-300, 9e8];
     let audits = for_seeds(1500, |dice| {
         let mut tree = random::tree(dice, 8);
         let Some(optimum) = optimum(&tree) else { return 0 };
         let bus = dice.random_range(tree.buses());
-        let Beliefs {
+        let Estimate {
             v,
             inflow,
             price_p,
@@ -134,7 +135,7 @@ fn absurd_beliefs_prove_nothing_false() {
             current_multiplier,
             price_resolution,
             ..
-        } = &mut tree.beliefs[bus];
+        } = &mut tree.estimates[bus];
         let fields = [
             v,
             &mut inflow.p,

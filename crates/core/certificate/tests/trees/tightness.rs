@@ -5,14 +5,14 @@ use crate::{for_seeds, random};
 use feederwide_certificate::Obstacle;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::{Case, Conditions};
-use feederwide_model::{Beliefs, tolerance};
+use feederwide_model::{Estimate, tolerance};
 use rand::Rng;
 
 /// Moves one of a bus's limits so that the tree uses this share of its tolerance. Returns the limit's name.
 fn encroach(tree: &mut FrozenTree, dice: &mut impl Rng, share: f64) -> Option<Obstacle> {
     let bus = dice.random_range(tree.buses());
     let (v, current, kind) = (tree.voltage(bus), tree.current(bus), dice.random_range(0..3));
-    (bus > 0 && current > 0.05 * tree.beliefs[bus].size_mva).then(|| {
+    (bus > 0 && current > 0.05 * tree.estimates[bus].size_mva).then(|| {
         tree.edit(bus, |spec| match (kind, &mut spec.feed) {
             (0, Some((_, line))) => line.i_max_pu = Some(current / (1.0 + share * tolerance::CURRENT_SHARE)),
             (1, _) => spec.v_max_pu = v - share * tolerance::VOLTAGE_PU,
@@ -40,7 +40,7 @@ fn limits_within_most_of_their_tolerance_are_proved() {
         let losses: f64 =
             problem.lines().map(|(bus, _, line)| line.r_pu.hypot(line.x_pu) * state.l[bus]).sum();
         let price = problem.energy_price().abs() + problem.loss_price() + 1.0;
-        let allowed = price * (1e-3 * losses + 1e-5 * tree.beliefs[0].size_mva) + 1e-9;
+        let allowed = price * (1e-3 * losses + 1e-5 * tree.estimates[0].size_mva) + 1e-9;
         for centre in tree.buses() {
             let excess = tree.bound_cost(centre).unwrap().cost - cost;
             assert!(excess <= allowed, "{excess} at centre {centre}");
@@ -89,7 +89,7 @@ fn the_currency_does_not_matter() {
     };
     let before = gaps(&tree);
     for bus in tree.buses() {
-        let Beliefs {
+        let Estimate {
             price_p,
             price_q,
             price_v,
@@ -97,7 +97,7 @@ fn the_currency_does_not_matter() {
             current_multiplier,
             price_resolution,
             ..
-        } = &mut tree.beliefs[bus];
+        } = &mut tree.estimates[bus];
         for price in [price_p, price_q, price_v, voltage_multiplier, current_multiplier, price_resolution] {
             *price *= RATE;
         }

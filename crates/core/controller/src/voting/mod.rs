@@ -233,7 +233,7 @@ fn assess(
         return Assessment::NotReady;
     };
     let solver = iteration.solver();
-    let own = Frozen { site, forecast, setpoints: solver.setpoints(), beliefs: solver.beliefs() };
+    let own = Frozen { site, forecast, setpoints: solver.setpoints(), estimate: solver.estimate() };
     let verdict = match request.towards {
         Some(port) => summarise(&own, request.heard, port).map(Some),
         None => conclude(&own, request.heard).map(|certificate| {

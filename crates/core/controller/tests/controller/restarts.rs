@@ -31,7 +31,7 @@ fn adjacent_buses_that_lost_their_disks_say_nothing_reset() {
     feeder.watch(5.0, |feeder| assert_eq!(feeder.buses[2].controller.said(port(2, 1)), None));
 
     feeder.buses[5].muted = false;
-    let load_seen = |feeder: &Feeder| feeder.buses[1].controller.iterate().1.beliefs().inflow.p;
+    let load_seen = |feeder: &Feeder| feeder.buses[1].controller.iterate().1.estimate().inflow.p;
     let before = load_seen(&feeder);
     feeder.watch(10.0, |feeder| assert!((load_seen(feeder) / before - 1.0).abs() < 0.1));
     let (_, said) = feeder.buses[2].controller.said(port(2, 1)).unwrap();

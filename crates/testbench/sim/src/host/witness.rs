@@ -2,7 +2,7 @@
 
 use crate::log::Observation;
 use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Slot};
-use feederwide_model::{Beliefs, Port, Session};
+use feederwide_model::{Estimate, Port, Session};
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -13,7 +13,7 @@ pub(crate) type IterateDigest = (Session, u64);
 #[derive(Debug, Default)]
 pub(super) struct Witness {
     /// What the controller held when it saved each iterate, by a digest of the saved bytes.
-    saved: BTreeMap<u64, (Session, Beliefs)>,
+    saved: BTreeMap<u64, (Session, Estimate)>,
     /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
     /// The newest session that this incarnation has resumed or asked to save.
@@ -31,7 +31,7 @@ impl Witness {
         let on_disk = disk.iter().find(|(slot, _)| *slot == ITERATE_SLOT);
         let expected = on_disk.and_then(|(_, bytes)| self.saved.get(&digest(bytes))).copied();
         let (session, solver) = controller.iterate();
-        if expected.map_or(session != Session(0), |expected| expected != (session, solver.beliefs())) {
+        if expected.map_or(session != Session(0), |expected| expected != (session, solver.estimate())) {
             let saved = expected.map_or(Session(0), |(session, _)| session);
             self.accuse(session, format!("did not resume from its saved iterate of session {saved}"));
         }
@@ -66,7 +66,7 @@ impl Witness {
         for action in actions {
             match action {
                 Action::Save { slot: ITERATE_SLOT, record, .. } => {
-                    self.saved.insert(digest(record), (session, solver.beliefs()));
+                    self.saved.insert(digest(record), (session, solver.estimate()));
                     self.saved_session = session;
                 }
                 Action::Report(vote)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// These are hints. Poor ones make a certificate loose, and never make it wrong.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Beliefs {
+pub struct Estimate {
     /// The squared voltage at this bus.
     pub v: f64,
     /// The flow arriving at this bus over its line, after the line's loss.
