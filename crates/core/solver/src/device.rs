@@ -1,18 +1,18 @@
 //! How devices answer prices: exactly, in closed form up to one scalar equation.
 //!
-//! A device minimises `cost(p, q) - price·(p, q)` over its range and circle. Where its own quadratic cost is
-//! flatter than the tree's *softness*, a proximal term about an anchor makes up the difference, so that even a
-//! purely linear device has a unique answer and a finite slope.
+//! A device minimises `cost(p, q) - price·(p, q)` over its range and circle. Where its own quadratic cost is too
+//! flat, a proximal term about an anchor makes up the difference, so that even a purely linear device has a unique
+//! best response and a finite slope.
 
 use crate::search::first_crossing;
 use feederwide_model::{Device, DeviceRange};
 use nalgebra::{Matrix2, Vector2};
 
-/// A device's problem in one session: minimise `Σ curvature x² - (pull + price)·x` over `x = (p, q)`.
+/// A device's problem in one session: minimise `Σ curvature x² - (linear + price)·x` over `x = (p, q)`.
 #[derive(Clone, Copy, Debug)]
-pub struct Offer {
+pub struct DeviceProblem {
     curvature: Vector2<f64>,
-    pull: Vector2<f64>,
+    linear: Vector2<f64>,
     p_min: f64,
     p_max: f64,
     s_max: f64,
@@ -21,66 +21,72 @@ pub struct Offer {
 
 /// An injection, and its derivative in the prices.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Answer {
+pub struct BestResponse {
     pub injection: Vector2<f64>,
     pub slope: Matrix2<f64>,
 }
 
-impl Offer {
-    pub fn new(device: &Device, range: &DeviceRange, softness: f64, anchor: &Vector2<f64>) -> Self {
-        let (s_max, proximal) = (device.s_max_mva, proximal_curvature(device, softness));
+impl DeviceProblem {
+    pub fn new(device: &Device, range: &DeviceRange, proximal_weight: f64, anchor: &Vector2<f64>) -> Self {
+        let (s_max, proximal) = (device.s_max_mva, proximal_curvature(device, proximal_weight));
         let own = Vector2::new(device.cost_pp, device.cost_qq);
-        let pull = Vector2::new(2.0 * device.cost_pp * range.p_ref - device.cost_p, 0.0)
+        let linear = Vector2::new(2.0 * device.cost_pp * range.p_ref - device.cost_p, 0.0)
             + 2.0 * proximal.component_mul(anchor);
         let reach = device.q_per_p.map_or(s_max, |ratio| s_max / (1.0 + ratio * ratio).sqrt());
         let p_min = range.p_min.max(-reach).min(reach);
         let p_max = range.p_max.min(reach).max(p_min);
-        Self { curvature: own + proximal, pull, p_min, p_max, s_max, q_per_p: device.q_per_p }
+        Self { curvature: own + proximal, linear, p_min, p_max, s_max, q_per_p: device.q_per_p }
     }
 
-    pub fn answer(&self, price: &Vector2<f64>) -> Answer {
-        let half_pull = (self.pull + price) / 2.0;
+    /// Whether `injection` is within the device's range and circle, up to rounding.
+    pub fn allows(&self, injection: &Vector2<f64>) -> bool {
+        (self.p_min..=self.p_max).contains(&injection.x)
+            && injection.norm() <= self.s_max * (1.0 + 1e-6) + 1e-12
+    }
+
+    pub fn best_response(&self, price: &Vector2<f64>) -> BestResponse {
+        let half_linear = (self.linear + price) / 2.0;
         match self.q_per_p {
-            Some(ratio) => self.answer_along(Vector2::new(1.0, ratio), &half_pull),
-            None => self.answer_in_circle(&half_pull),
+            Some(ratio) => self.best_along(Vector2::new(1.0, ratio), &half_linear),
+            None => self.best_in_circle(&half_linear),
         }
     }
 
-    fn answer_along(&self, ray: Vector2<f64>, half_pull: &Vector2<f64>) -> Answer {
+    fn best_along(&self, ray: Vector2<f64>, half_linear: &Vector2<f64>) -> BestResponse {
         let curvature = self.curvature_along(&ray);
-        let free = half_pull.dot(&ray) / curvature;
+        let free = half_linear.dot(&ray) / curvature;
         let p = free.clamp(self.p_min, self.p_max);
         let slope = if p == free { ray * ray.transpose() / (2.0 * curvature) } else { Matrix2::zeros() };
-        Answer { injection: p * ray, slope }
+        BestResponse { injection: p * ray, slope }
     }
 
-    fn answer_in_circle(&self, half_pull: &Vector2<f64>) -> Answer {
-        let in_circle = self.answer_without_range(half_pull);
+    fn best_in_circle(&self, half_linear: &Vector2<f64>) -> BestResponse {
+        let in_circle = self.best_without_range(half_linear);
         let p = in_circle.injection.x.clamp(self.p_min, self.p_max);
         if p == in_circle.injection.x {
             return in_circle;
         }
         let room = self.q_room(p);
-        let free = half_pull.y / self.curvature.y;
+        let free = half_linear.y / self.curvature.y;
         let q_slope = if free.abs() < room { 0.5 / self.curvature.y } else { 0.0 };
-        Answer {
+        BestResponse {
             injection: Vector2::new(p, free.clamp(-room, room)),
             slope: Matrix2::new(0.0, 0.0, 0.0, q_slope),
         }
     }
 
-    /// `x = half_pull / (curvature + e)`, with `e >= 0` the circle's multiplier. As in a trust-region step,
+    /// `x = half_linear / (curvature + e)`, with `e >= 0` the circle's multiplier. As in a trust-region step,
     /// `1 / |x(e)|` is concave and nearly linear, so Newton's method rises to the root in a few steps.
-    fn answer_without_range(&self, half_pull: &Vector2<f64>) -> Answer {
+    fn best_without_range(&self, half_linear: &Vector2<f64>) -> BestResponse {
         if self.s_max == 0.0 {
-            return Answer::default();
+            return BestResponse::default();
         }
-        let mut multiplier = (half_pull.abs() / self.s_max - self.curvature).max().max(0.0);
+        let mut multiplier = (half_linear.abs() / self.s_max - self.curvature).max().max(0.0);
         let mut steps = 0;
         loop {
             steps += 1;
             let compliance = self.curvature.map(|curvature| 1.0 / (curvature + multiplier));
-            let injection = half_pull.component_mul(&compliance);
+            let injection = half_linear.component_mul(&compliance);
             let (length, give) = (injection.norm(), injection.component_mul(&compliance));
             let free_slope = Matrix2::from_diagonal(&compliance) / 2.0;
             let excess = length / self.s_max - 1.0;
@@ -88,9 +94,9 @@ impl Offer {
                 multiplier += excess * length * length / injection.dot(&give);
             } else if multiplier > 0.0 {
                 let slope = free_slope - give * give.transpose() / (2.0 * injection.dot(&give));
-                return Answer { injection: injection * (self.s_max / length), slope };
+                return BestResponse { injection: injection * (self.s_max / length), slope };
             } else {
-                return Answer { injection, slope: free_slope };
+                return BestResponse { injection, slope: free_slope };
             }
         }
     }
@@ -98,8 +104,8 @@ impl Offer {
     /// The slope of the answer, plus what a bound hides: about what the device would do if the price moved by
     /// `spread`. That is half its secant to the far end of its span, faded where the bound is held by more than `spread`.
     pub fn slope_over(&self, price: &Vector2<f64>, spread: f64) -> Matrix2<f64> {
-        let Answer { injection, slope } = self.answer(price);
-        let held_by = self.pull + price - 2.0 * self.curvature.component_mul(&injection);
+        let BestResponse { injection, slope } = self.best_response(price);
+        let held_by = self.linear + price - 2.0 * self.curvature.component_mul(&injection);
         let hidden_along = |ray: Vector2<f64>, span: f64| {
             let held_by = held_by.dot(&ray).abs();
             if held_by <= 1e-8 * spread {
@@ -132,17 +138,16 @@ impl Offer {
 }
 
 /// What has to be added to a device's own curvatures in `p` and `q`, so that a change of price of less than
-/// `softness` cannot move it by its whole rating.
-pub fn proximal_curvature(device: &Device, softness: f64) -> Vector2<f64> {
-    let least = softness / (2.0 * device.s_max_mva.max(1e-9));
+/// `proximal_weight` cannot move it by its whole rating.
+pub fn proximal_curvature(device: &Device, proximal_weight: f64) -> Vector2<f64> {
+    let least = proximal_weight / (2.0 * device.s_max_mva.max(1e-9));
     Vector2::new(device.cost_pp, device.cost_qq).map(|own| (least - own).max(0.0))
 }
 
 /// The sum of all the answers to `price`.
-pub fn total_answer(offers: &[Offer], price: &Vector2<f64>) -> Answer {
-    offers.iter().map(|offer| offer.answer(price)).fold(Answer::default(), |sum, answer| Answer {
-        injection: sum.injection + answer.injection,
-        slope: sum.slope + answer.slope,
+pub fn total_best_response(devices: &[DeviceProblem], price: &Vector2<f64>) -> BestResponse {
+    devices.iter().map(|problem| problem.best_response(price)).fold(BestResponse::default(), |sum, answer| {
+        BestResponse { injection: sum.injection + answer.injection, slope: sum.slope + answer.slope }
     })
 }
 
@@ -151,15 +156,15 @@ pub fn total_answer(offers: &[Offer], price: &Vector2<f64>) -> Answer {
 /// Newton's method on the dual, which is concave in the price, from the injection `guess`. A step that
 /// overshoots is cut back to the dual's maximum along it, so the kinks of the answers cannot make it cycle.
 pub fn clear(
-    offers: &[Offer],
+    devices: &[DeviceProblem],
     idle_price: &Vector2<f64>,
     stiffness: &Matrix2<f64>,
     mut guess: Vector2<f64>,
 ) -> (Vector2<f64>, Vector2<f64>) {
     const MOST_STEPS: usize = 20;
-    let precision = 1e-6 * offers.iter().map(|offer| offer.s_max).sum::<f64>();
+    let precision = 1e-6 * devices.iter().map(|problem| problem.s_max).sum::<f64>();
     let mut price = idle_price - stiffness * guess;
-    let mut answer = total_answer(offers, &price);
+    let mut answer = total_best_response(devices, &price);
     for _ in 0..MOST_STEPS {
         let excess = answer.injection - guess;
         if excess.abs().sum() <= precision {
@@ -169,7 +174,7 @@ pub fn clear(
         let step = gain * excess;
         let price_fall = stiffness * step;
         let share = first_crossing(excess.dot(&price_fall), |share| {
-            answer = total_answer(offers, &(price - share * price_fall));
+            answer = total_best_response(devices, &(price - share * price_fall));
             (answer.injection - guess - share * step).dot(&price_fall)
         });
         guess += share * step;
@@ -185,18 +190,18 @@ mod tests {
     use proptest::prelude::*;
 
     prop_compose! {
-        fn any_offer()(
+        fn any_device()(
             s_max_mva in 1e-3..10.0,
             q_per_p in prop::option::of(-0.5..0.5),
             cost_p in -200.0..200.0,
             wear in prop::sample::select(vec![0.0, 1.0, 80.0]),
             ends in (-1.2..0.5, 0.0..1.5),
-        ) -> Offer {
+        ) -> DeviceProblem {
             let (cost_pp, cost_qq) = (wear / s_max_mva, wear / 30.0 / s_max_mva);
             let kind = DeviceKind::Battery;
             let device = Device { id: DeviceId(0), kind, s_max_mva, q_per_p, cost_p, cost_pp, cost_qq };
             let range = DeviceRange { p_ref: 0.0, p_min: ends.0 * s_max_mva, p_max: (ends.0 + ends.1) * s_max_mva };
-            Offer::new(&device, &range, 0.1, &Vector2::zeros())
+            DeviceProblem::new(&device, &range, 0.1, &Vector2::zeros())
         }
     }
 
@@ -206,23 +211,23 @@ mod tests {
 
     proptest! {
         #[test]
-        fn no_allowed_injection_beats_the_answer(offer in any_offer(), price in any_price(), other in any_price()) {
-            let net_cost = |x: Vector2<f64>| offer.curvature_along(&x) - (offer.pull + price).dot(&x);
-            let (answer, rival) = (offer.answer(&price).injection, offer.answer(&other).injection);
-            prop_assert!((offer.p_min..=offer.p_max).contains(&answer.x) && answer.norm() <= offer.s_max + 1e-12);
+        fn no_allowed_injection_beats_the_answer(problem in any_device(), price in any_price(), other in any_price()) {
+            let net_cost = |x: Vector2<f64>| problem.curvature_along(&x) - (problem.linear + price).dot(&x);
+            let (answer, rival) = (problem.best_response(&price).injection, problem.best_response(&other).injection);
+            prop_assert!(problem.allows(&answer) && answer.norm() <= problem.s_max + 1e-12);
             for share in [1.0, 0.01] {
-                prop_assert!(net_cost(answer) <= net_cost(answer.lerp(&rival, share)) + 1e-6 * offer.s_max);
+                prop_assert!(net_cost(answer) <= net_cost(answer.lerp(&rival, share)) + 1e-6 * problem.s_max);
             }
         }
 
         #[test]
         fn clearing_finds_the_price_that_the_network_charges(
-            offers in prop::collection::vec(any_offer(), 1..6),
+            devices in prop::collection::vec(any_device(), 1..6),
             idle_price in any_price(),
             stiffness in 0.0..50.0,
         ) {
             let stiffness = Matrix2::new(stiffness, stiffness / 2.0, stiffness / 2.0, stiffness);
-            let (price, injection) = clear(&offers, &idle_price, &stiffness, Vector2::zeros());
+            let (price, injection) = clear(&devices, &idle_price, &stiffness, Vector2::zeros());
             prop_assert!((idle_price - stiffness * injection - price).norm() < 1e-2);
         }
     }

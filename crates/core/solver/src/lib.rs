@@ -3,14 +3,14 @@
 //! A bus hears from each neighbour an affine `response`: how that side of the tree would answer a change of
 //! flow, price or voltage on their common line. It solves its own `subproblem` (its `line`, its `device`s and
 //! its `limits`) against those, and tells each neighbour its own response, built from what all the *others*
-//! said. There are no rounds: a bus steps whenever it has news, and the newest message wins.
+//! sent. There are no rounds: a bus steps whenever it has news, and the newest message wins.
 //!
 //! The offset of a response holds the multipliers, and its slope is the penalty. Fixed points are the optima
 //! whatever the slopes are, so the slopes decide only the speed:
 //!
 //! - [`Method::Plain`] fixes them and averages the offsets, which is ADMM;
 //! - [`Method::Curvature`] uses the true ones, which solves a quadratic problem in one crossing of the tree,
-//!   and lets `damping` widen them while prices swing.
+//!   and lets `damping` widen them while prices oscillate.
 //!
 //! Every constant is a pure number, applied to a `scale` that the buses sum up among themselves.
 //! `docs/solver.md` has the derivation, and `journal/solver.md` the experiments.
@@ -19,12 +19,12 @@ mod damping;
 mod device;
 mod limits;
 mod line;
+mod line_end;
 mod message;
 mod method;
 mod response;
 mod scale;
 mod search;
-mod side;
 mod solver;
 mod subproblem;
 

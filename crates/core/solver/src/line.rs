@@ -70,16 +70,16 @@ impl TwoPort {
         let v_by_parent = (1.0 - z.norm_squared() * by_v) * Triple::z();
         let own_part = Matrix2x3::identity() - flow * v_by_own.transpose() / v;
         let parent_part = -flow * v_by_parent.transpose() / v;
-        let bend = 2.0 * kappa.max(0.0) / root;
+        let curvature = 2.0 * kappa.max(0.0) / root;
         let both_ways = |a: Triple, b: Triple| a * b.transpose() + b * a.transpose();
-        let own_slope = bend * own_part.tr_mul(&own_part)
+        let own_slope = curvature * own_part.tr_mul(&own_part)
             + Matrix3::from_diagonal(&Triple::new(2.0 * nu, 2.0 * nu, 0.0))
             + both_ways(v_by_own, Triple::z());
-        let cross = bend * own_part.tr_mul(&parent_part)
+        let cross = curvature * own_part.tr_mul(&parent_part)
             + Matrix3::from_diagonal(&Triple::new(1.0, 1.0, v_by_parent.z))
             + by_flow.push(0.0) * z.push(0.0).transpose();
         let parent_slope =
-            bend * parent_part.tr_mul(&parent_part) + both_ways(z.push(0.0), by_v * Triple::z());
+            curvature * parent_part.tr_mul(&parent_part) + both_ways(z.push(0.0), by_v * Triple::z());
         Self {
             own: Response::through(demand, &(own - cross * supply), own_slope),
             parent: Response::through(supply, &(parent - cross.tr_mul(demand)), parent_slope),
@@ -88,7 +88,7 @@ impl TwoPort {
     }
 
     /// Lets `ν` rise by `stiffness` for each unit that `|S|² - i_max² v_j` rises from `demand` and `supply`.
-    pub fn stiffen(&mut self, line: &Line, stiffness: f64, demand: &Triple, supply: &Triple) {
+    pub fn add_rating_penalty(&mut self, line: &Line, stiffness: f64, demand: &Triple, supply: &Triple) {
         let most_l = line.i_max_pu.unwrap_or(0.0).powi(2);
         let by_own = 2.0 * (demand.xy() + most_l * Vector2::new(line.r_pu, line.x_pu)).push(0.0);
         let by_parent = -most_l * Triple::z();

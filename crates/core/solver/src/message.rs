@@ -1,7 +1,7 @@
 //! What one bus tells a neighbour: thirteen numbers and a flag, whatever lies behind it.
 
 use crate::response::{Response, Triple};
-use crate::scale::Figures;
+use crate::scale::ScaleData;
 use nalgebra::Matrix3;
 use serde::{Deserialize, Serialize};
 
@@ -10,13 +10,13 @@ const NUMBERS: usize = 13;
 /// No honest number comes near this, and products of several stay finite.
 const LARGEST: f32 = 1e18;
 
-/// A bus's side of one line: its response, and four figures of scale.
+/// A bus's side of one line: its response, and four numbers of scale.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     offset: [f32; 3],
     /// The upper triangle, row by row.
     slope: [f32; 6],
-    figures: [f32; 4],
+    scale_data: [f32; 4],
     /// Some limit behind the sender cannot be met.
     infeasible: bool,
 }
@@ -26,10 +26,10 @@ impl Message {
     pub const BYTES: usize = 4 * NUMBERS + 1;
 
     /// Rounds `response` so that it stays as true as it can at the input `near`.
-    pub(crate) fn new(response: &Response, near: &Triple, figures: Figures, infeasible: bool) -> Self {
+    pub(crate) fn new(response: &Response, near: &Triple, scale_data: ScaleData, infeasible: bool) -> Self {
         let narrow = |value: f64| if value.is_nan() { 0.0 } else { (value as f32).clamp(-LARGEST, LARGEST) };
         let slope = [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (2, 2)].map(|at| narrow(response.slope[at]));
-        let sloped = Self { offset: [0.0; 3], slope, figures: figures.map(narrow), infeasible };
+        let sloped = Self { offset: [0.0; 3], slope, scale_data: scale_data.map(narrow), infeasible };
         let offset = response.at(near) - sloped.response().at(near);
         Self { offset: [offset.x, offset.y, offset.z].map(narrow), ..sloped }
     }
@@ -42,8 +42,8 @@ impl Message {
         }
     }
 
-    pub(crate) fn figures(&self) -> Figures {
-        self.figures.map(f64::from)
+    pub(crate) fn scale_data(&self) -> ScaleData {
+        self.scale_data.map(f64::from)
     }
 
     pub(crate) fn infeasible(&self) -> bool {
@@ -53,7 +53,7 @@ impl Message {
     /// The wire form.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
-        let numbers = self.offset.iter().chain(&self.slope).chain(&self.figures);
+        let numbers = self.offset.iter().chain(&self.slope).chain(&self.scale_data);
         for (place, number) in bytes.as_chunks_mut().0.iter_mut().zip(numbers) {
             *place = number.to_le_bytes();
         }
@@ -68,7 +68,7 @@ impl Message {
         numbers.iter().all(|number| number.abs() <= LARGEST).then(|| Self {
             offset: std::array::from_fn(|index| numbers[index]),
             slope: std::array::from_fn(|index| numbers[3 + index]),
-            figures: std::array::from_fn(|index| numbers[9 + index]),
+            scale_data: std::array::from_fn(|index| numbers[9 + index]),
             infeasible: bytes[Self::BYTES - 1] != 0,
         })
     }

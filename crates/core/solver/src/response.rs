@@ -7,8 +7,8 @@
 //!
 //! The far side says `y = a + A u` and the source's side says `u = b + B y`. Each is the gradient of a
 //! quadratic saddle function, so `A` and `B` are symmetric: they are the penalty matrices of the augmented
-//! Lagrangian, and `a` and `b` hold its multipliers. Their signs (`A` is `- - +` and `B` is `+ + -` down the
-//! diagonal blocks) keep `I - A B` invertible.
+//! Lagrangian, and `a` and `b` hold its multipliers. Down their diagonals `A` has the signs `- - +` and `B` has
+//! `+ + -`. `docs/solver.md` derives all this.
 
 use nalgebra::{Matrix3, Vector3};
 use serde::{Deserialize, Serialize};

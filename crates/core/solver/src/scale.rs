@@ -1,13 +1,13 @@
 //! The natural sizes of things, which the buses work out among themselves so that nobody has to tune them.
 //!
-//! [`Totals`] are summed towards the source, which turns them into the [`Bearings`] that travel back out.
+//! [`Totals`] are summed towards the source, which turns them into the [`TreeScaling`] that travels back out.
 
 use feederwide_model::{DeviceKind, Forecast, Power, Site, tolerance};
 use serde::{Deserialize, Serialize};
 use std::ops::Add;
 
-/// The figures of scale in a message, in either direction.
-pub type Figures = [f64; 4];
+/// The four numbers of scale in a message: [`Totals`] upwards, and a [`TreeScaling`] downwards.
+pub type ScaleData = [f64; 4];
 
 /// Sums over a bus and everything below it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Totals {
     /// The apparent power of loads and devices.
     size: f64,
     /// What the devices would charge for their whole ratings.
-    worth: f64,
+    device_value: f64,
     load: f64,
     /// The cost of the present setpoints, without losses.
     cost: f64,
@@ -24,8 +24,12 @@ pub struct Totals {
 impl Totals {
     pub fn of_bus(site: &Site, forecast: &Forecast, setpoints: &[Power]) -> Self {
         let Power { p: load, q } = forecast.load;
-        let loads =
-            Self { size: (load * load + q * q).sqrt(), worth: 0.0, load, cost: forecast.energy_price * load };
+        let loads = Self {
+            size: (load * load + q * q).sqrt(),
+            device_value: 0.0,
+            load,
+            cost: forecast.energy_price * load,
+        };
         site.devices.iter().zip(&forecast.ranges).zip(setpoints).fold(
             loads,
             |sum, ((device, range), setpoint)| {
@@ -35,7 +39,7 @@ impl Totals {
                     device.cost(range.p_ref, *setpoint) + forecast.energy_price * (paid_for - setpoint.p);
                 sum + Self {
                     size,
-                    worth: size * (device.cost_p.abs() + device.cost_pp * size),
+                    device_value: size * (device.cost_p.abs() + device.cost_pp * size),
                     load: 0.0,
                     cost,
                 }
@@ -53,26 +57,26 @@ impl Add for Totals {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        let (own, other) = (Figures::from(self), Figures::from(other));
+        let (own, other) = (ScaleData::from(self), ScaleData::from(other));
         std::array::from_fn(|index| own[index] + other[index]).into()
     }
 }
 
-impl From<Figures> for Totals {
-    fn from([size, worth, load, cost]: Figures) -> Self {
-        Self { size, worth, load, cost }
+impl From<ScaleData> for Totals {
+    fn from([size, device_value, load, cost]: ScaleData) -> Self {
+        Self { size, device_value, load, cost }
     }
 }
 
-impl From<Totals> for Figures {
-    fn from(Totals { size, worth, load, cost }: Totals) -> Self {
-        [size, worth, load, cost]
+impl From<Totals> for ScaleData {
+    fn from(Totals { size, device_value, load, cost }: Totals) -> Self {
+        [size, device_value, load, cost]
     }
 }
 
-/// Where a bus stands in its tree.
+/// What a bus is told of its tree's scale, and of its own place in it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Bearings {
+pub struct TreeScaling {
     /// The magnitude of the impedance back to the source.
     pub impedance: f64,
     /// The tree's cost tolerance for each MVA of its size.
@@ -81,10 +85,10 @@ pub struct Bearings {
     device_price: f64,
     /// The share of a change in the energy price that does not get this far. Behind a binding rating it is
     /// nearly 1, because there the devices set the price among themselves.
-    pub shelter: f64,
+    pub price_attenuation: f64,
 }
 
-impl Bearings {
+impl TreeScaling {
     /// The source's view of its tree. Small drifts are ignored, so that they send no waves through it.
     pub fn revised(self, tree: &Totals) -> Self {
         let steady = |old: f64, new: f64| if (0.67..1.5).contains(&(new / old)) { old } else { new };
@@ -92,12 +96,12 @@ impl Bearings {
         Self {
             impedance: 0.0,
             resolution: steady(self.resolution, tolerance / tree.size()),
-            device_price: steady(self.device_price, tree.worth / tree.size()),
-            shelter: 0.0,
+            device_price: steady(self.device_price, tree.device_value / tree.size()),
+            price_attenuation: 0.0,
         }
     }
 
-    /// The bearings one line farther out.
+    /// The scaling one line farther out.
     pub fn beyond(self, impedance: f64) -> Self {
         Self { impedance: self.impedance + impedance, ..self }
     }
@@ -110,15 +114,20 @@ impl Bearings {
     }
 }
 
-impl From<Figures> for Bearings {
-    fn from([impedance, resolution, device_price, shelter]: Figures) -> Self {
-        Self { impedance: impedance.abs(), resolution, device_price, shelter: shelter.clamp(0.0, 1.0) }
+impl From<ScaleData> for TreeScaling {
+    fn from([impedance, resolution, device_price, price_attenuation]: ScaleData) -> Self {
+        Self {
+            impedance: impedance.abs(),
+            resolution,
+            device_price,
+            price_attenuation: price_attenuation.clamp(0.0, 1.0),
+        }
     }
 }
 
-impl From<Bearings> for Figures {
-    fn from(Bearings { impedance, resolution, device_price, shelter }: Bearings) -> Self {
-        [impedance, resolution, device_price, shelter]
+impl From<TreeScaling> for ScaleData {
+    fn from(TreeScaling { impedance, resolution, device_price, price_attenuation }: TreeScaling) -> Self {
+        [impedance, resolution, device_price, price_attenuation]
     }
 }
 

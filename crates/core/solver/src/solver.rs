@@ -1,11 +1,11 @@
 //! The iterate of one bus, and its step.
 
 use crate::damping::Damping;
-use crate::device::{self, Offer};
-use crate::limits::{Limits, Walls};
+use crate::device::{self, DeviceProblem};
+use crate::limits::{LimitPenalties, Limits};
+use crate::line_end::{LineEnd, Neighbour, Reply, ReplyContext};
 use crate::response::{Response, Triple, closed_loop};
-use crate::scale::{Bearings, PriceScale, Totals};
-use crate::side::{Facing, Reply, Side, Voice};
+use crate::scale::{PriceScale, Totals, TreeScaling};
 use crate::subproblem::{Point, Subproblem};
 use crate::{Message, Method};
 use feederwide_model::{Estimate, Forecast, Instant, Line, Port, Power, Site};
@@ -22,13 +22,13 @@ const AT_REST: f64 = 1e-3;
 /// A price this many times the typical one marks an infeasible session.
 const ABSURD_PRICE: f64 = 1e5;
 
-/// A wall may waste this share of the cost tolerance that falls to its subtree.
-const WASTE_SHARE: f64 = 0.3;
+/// A limit's complementarity gap may use this share of the cost tolerance that falls to its subtree.
+const COMPLEMENTARITY_SHARE: f64 = 0.3;
 
-/// `plain` learns so slowly that multiplier updates would run away from it. It has harder walls, and updates
-/// them at this share of the pace, and only while its residual is below `PLAIN_AT_REST`.
-const PLAIN_HARDNESS: f64 = 8.0;
-const PLAIN_PACE: f64 = 0.02;
+/// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
+/// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.
+const PLAIN_GAIN: f64 = 8.0;
+const PLAIN_UPDATE_RATE: f64 = 0.02;
 const PLAIN_AT_REST: f64 = 1e-4;
 
 /// The iterate of one bus. Saving it saves everything needed to carry on.
@@ -36,13 +36,13 @@ const PLAIN_AT_REST: f64 = 1e-4;
 pub struct Solver {
     method: Method,
     forecast: Option<Forecast>,
-    sides: Vec<Side>,
+    ends: Vec<LineEnd>,
     point: Point,
     setpoints: Vec<Power>,
     limits: Limits,
     damping: Damping,
     totals: Totals,
-    bearings: Bearings,
+    scaling: TreeScaling,
     prices: PriceScale,
     residual: f64,
     /// The iterate from before this session, to go back to if the session proves infeasible.
@@ -58,7 +58,7 @@ pub struct Solver {
 struct Step<'a> {
     site: &'a Site,
     forecast: &'a Forecast,
-    offers: Vec<Offer>,
+    devices: Vec<DeviceProblem>,
     /// The demand of the fixed load and the children.
     below: Response,
     elapsed_s: f64,
@@ -75,29 +75,30 @@ impl Step<'_> {
     }
 }
 
-/// What one step finds: the demand and the supply at the bus, and the walls it found them against.
+/// What one step finds: the demand and the supply at the bus, and the penalties it found them against.
 struct Solved {
     demand: Response,
     supply: Response,
     /// How the supply moves with the energy price.
     by_energy_price: Triple,
-    walls: Option<Walls>,
+    penalties: Option<LimitPenalties>,
 }
 
 impl Solver {
     /// A cold iterate.
     pub fn new(method: Method, site: &Site) -> Self {
-        let facing = |port| if Some(port) == site.parent_port() { Facing::Parent } else { Facing::Child };
+        let neighbour =
+            |port| if Some(port) == site.parent_port() { Neighbour::Parent } else { Neighbour::Child };
         Self {
             method,
             forecast: None,
-            sides: (0..site.neighbours.len()).map(|port| Side::new(facing(port))).collect(),
+            ends: (0..site.neighbours.len()).map(|port| LineEnd::new(neighbour(port))).collect(),
             point: Point::flat(Triple::z()),
             setpoints: vec![Power::default(); site.devices.len()],
             limits: Limits::default(),
             damping: Damping::new(method, site),
             totals: Totals::default(),
-            bearings: Bearings::default(),
+            scaling: TreeScaling::default(),
             prices: PriceScale::default(),
             residual: 0.0,
             fallback: None,
@@ -109,6 +110,7 @@ impl Solver {
     /// Starts on a forecast, from the present iterate. If the last session was infeasible, its runaway prices
     /// would only mislead, so the feeder goes back to the iterate from before it.
     pub fn set_forecast(&mut self, forecast: &Forecast, now: Instant) {
+        assert_eq!(forecast.ranges.len(), self.setpoints.len(), "a forecast has one range for each device");
         if let Some(fallback) = self.fallback.take().filter(|_| self.infeasible_reports() > 0) {
             *self = *fallback;
         }
@@ -117,7 +119,7 @@ impl Solver {
         let change = forecast.energy_price - old_price.unwrap_or(0.0);
         self.point.parent_supply.x += change;
         if old_price.is_some() {
-            self.sides.iter_mut().for_each(|side| side.reprice(change));
+            self.ends.iter_mut().for_each(|end| end.reprice(change));
         }
         self.damping.set_forecast(forecast);
         (self.last_step, self.next_step) = (now, Some(now));
@@ -125,10 +127,10 @@ impl Solver {
 
     /// Takes a neighbour's newest message.
     pub fn hear(&mut self, port: Port, message: Message) {
-        self.sides[port].heard = Some(message);
+        self.ends[port].received = Some(message);
     }
 
-    /// Solves this bus's subproblem against what its neighbours last said.
+    /// Solves this bus's subproblem against what its neighbours last sent.
     pub fn step(&mut self, site: &Site, now: Instant) {
         self.step_at_time_scale(site, 1, now);
     }
@@ -137,13 +139,14 @@ impl Solver {
     /// Every rate and memory in this crate is in that time, and suits hops of 50 ms or more.
     pub fn step_at_time_scale(&mut self, site: &Site, time_scale: u32, now: Instant) {
         let Some(forecast) = self.forecast.take() else { return };
-        self.take_bearings(site, &forecast);
+        assert_eq!(self.ends.len(), site.neighbours.len(), "an iterate belongs to one site");
+        self.update_scaling(site, &forecast);
         let load = Response::constant(Triple::new(forecast.load.p, forecast.load.q, 0.0));
         let step = Step {
             site,
             forecast: &forecast,
-            offers: self.damping.offers(site, &forecast, self.prices),
-            below: self.sides[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
+            devices: self.damping.devices(site, &forecast, self.prices),
+            below: self.ends[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
             elapsed_s: ((now - self.last_step) * time_scale).min(2 * UPDATE_INTERVAL).as_secs_f64(),
         };
         let before = self.point;
@@ -151,10 +154,10 @@ impl Solver {
             Some(line) => self.solve_fed_bus(&step, line),
             None => self.solve_source(&step),
         };
-        self.answer_children(&step, &solved);
+        self.reply_to_children(&step, &solved);
         self.residual = ((self.point.demand - before.demand).xy().norm() / self.totals.size())
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
-        let moving = self.update_multipliers(&step, &solved) | self.follow_prices(&step);
+        let moving = self.update_multipliers(&step, &solved) | self.update_damping(&step);
         (self.last_step, self.next_step) =
             (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
         self.forecast = Some(forecast);
@@ -162,65 +165,64 @@ impl Solver {
 
     fn infeasible_reports(&self) -> usize {
         let absurd = self.point.supply.xy().norm() > ABSURD_PRICE * self.prices.typical;
-        let own = usize::from(absurd || self.limits.is_exhausted());
-        own + self.sides.iter().filter(|side| side.reports_infeasible()).count()
+        let own = usize::from(absurd || self.limits.is_saturated());
+        own + self.ends.iter().filter(|end| end.reports_infeasible()).count()
     }
 
     /// The source passes on no reports, because its feeders cannot affect each other.
-    fn voice(&self, site: &Site) -> Voice {
-        Voice {
+    fn reply_context(&self, site: &Site) -> ReplyContext {
+        ReplyContext {
             method: self.method,
             prices: self.prices,
-            turbulence: self.damping.turbulence(),
+            oscillation: self.damping.oscillation(),
             infeasible_reports: site.line.map_or(0, |_| self.infeasible_reports()),
         }
     }
 
-    fn take_bearings(&mut self, site: &Site, forecast: &Forecast) {
+    fn update_scaling(&mut self, site: &Site, forecast: &Forecast) {
         let own = Totals::of_bus(site, forecast, &self.setpoints);
-        self.totals = self.sides[site.child_ports()].iter().fold(own, |sum, child| sum + child.totals());
-        self.bearings = match site.line {
-            None => self.bearings.revised(&self.totals),
-            Some(line) => {
-                (self.sides[0].heard.map_or_else(Bearings::default, |heard| heard.figures().into()))
-                    .beyond(Vector2::new(line.r_pu, line.x_pu).norm())
-            }
+        self.totals = self.ends[site.child_ports()].iter().fold(own, |sum, child| sum + child.totals());
+        self.scaling = match site.line {
+            None => self.scaling.revised(&self.totals),
+            Some(line) => (self.ends[0]
+                .received
+                .map_or_else(TreeScaling::default, |received| received.scale_data().into()))
+            .beyond(Vector2::new(line.r_pu, line.x_pu).norm()),
         };
-        self.prices = self.bearings.prices(forecast);
+        self.prices = self.scaling.prices(forecast);
     }
 
     /// The source's supply is fixed, whatever is drawn.
     fn solve_source(&mut self, step: &Step) -> Solved {
         let supply = step.flat_supply();
-        let injection = device::total_answer(&step.offers, &supply.xy()).injection;
+        let injection = device::total_best_response(&step.devices, &supply.xy()).injection;
         let demand = step.below.at(&supply) - injection.push(0.0);
         self.point = Point { demand, injection, ..Point::flat(supply) };
         Solved {
             demand: step.below,
             supply: Response::constant(supply),
             by_energy_price: Triple::x(),
-            walls: None,
+            penalties: None,
         }
     }
 
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
         let flat = step.flat_supply();
-        let wall_price =
-            self.prices.typical * if self.method == Method::Plain { PLAIN_HARDNESS } else { 1.0 };
+        let penalty_price = self.prices.typical * if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
         let problem = Subproblem {
             line,
             loss_price: step.forecast.loss_price,
-            offers: &step.offers,
-            walls: self.limits.walls(
+            devices: &step.devices,
+            penalties: self.limits.penalties(
                 step.site,
                 line,
-                self.bearings.impedance,
-                wall_price,
-                self.damping.turbulence(),
+                self.scaling.impedance,
+                penalty_price,
+                self.damping.oscillation(),
             ),
-            above: self.sides[0]
-                .heard
-                .map_or(Response::constant(flat), |heard| heard.response() + step.energy_price()),
+            above: self.ends[0]
+                .received
+                .map_or(Response::constant(flat), |received| received.response() + step.energy_price()),
             below: step.below,
             size: self.totals.size(),
         };
@@ -232,64 +234,66 @@ impl Solver {
         let reply = Reply {
             response: expansion.demand_at_parent,
             input: self.point.parent_supply,
-            figures: self.totals.into(),
+            scale_data: self.totals.into(),
             size: problem.size,
         };
-        let voice = self.voice(step.site);
-        self.sides[0].say(reply, voice);
+        let context = self.reply_context(step.site);
+        self.ends[0].set_outgoing(reply, context);
         Solved {
             demand: expansion.demand,
             supply: expansion.supply,
-            by_energy_price: (1.0 - self.bearings.shelter) * expansion.by_price,
-            walls: Some(problem.walls),
+            by_energy_price: (1.0 - self.scaling.price_attenuation) * expansion.by_price,
+            penalties: Some(problem.penalties),
         }
     }
 
     /// Each child is told the supply that is left when everything at this bus but that child is connected.
-    fn answer_children(&mut self, step: &Step, solved: &Solved) {
-        let voice = self.voice(step.site);
-        for side in &mut self.sides[step.site.child_ports()] {
-            let child = side.response();
+    fn reply_to_children(&mut self, step: &Step, solved: &Solved) {
+        let context = self.reply_context(step.site);
+        for end in &mut self.ends[step.site.child_ports()] {
+            let child = end.response();
             let others = solved.demand - child;
-            let mut bearings = self.bearings;
+            let mut scaling = self.scaling;
             if self.method == Method::Curvature {
-                bearings.shelter =
+                scaling.price_attenuation =
                     1.0 - (closed_loop(solved.supply.slope * others.slope) * solved.by_energy_price).x;
             }
             let reply = Reply {
                 response: solved.supply.loaded_with(&others) - step.energy_price(),
                 input: child.at(&self.point.supply),
-                figures: bearings.into(),
-                size: if side.heard.is_some() { side.totals() } else { self.totals }.size(),
+                scale_data: scaling.into(),
+                size: if end.received.is_some() { end.totals() } else { self.totals }.size(),
             };
-            side.say(reply, voice);
+            end.set_outgoing(reply, context);
         }
     }
 
     fn update_multipliers(&mut self, step: &Step, solved: &Solved) -> bool {
-        let pace = match self.method {
+        let rate = match self.method {
             Method::Curvature => 1.0,
-            Method::Plain if self.residual < PLAIN_AT_REST => PLAIN_PACE,
+            Method::Plain if self.residual < PLAIN_AT_REST => PLAIN_UPDATE_RATE,
             Method::Plain => 0.0,
         };
         let Point { supply, current, .. } = self.point;
-        // Turbulence widens the walls on purpose, and passes.
-        let share = if self.damping.turbulence() > 0.0 { f64::INFINITY } else { WASTE_SHARE };
+        // Oscillation widens the penalties on purpose, and passes.
+        let share = if self.damping.oscillation() > 0.0 { f64::INFINITY } else { COMPLEMENTARITY_SHARE };
         let allowance = share * self.prices.resolution * self.totals.size();
-        solved.walls.is_some_and(|walls| {
-            self.limits.update(&walls, supply.z, current, allowance, pace * step.elapsed_s)
+        solved.penalties.is_some_and(|penalties| {
+            self.limits.update(&penalties, supply.z, current, allowance, rate * step.elapsed_s)
         })
     }
 
-    fn follow_prices(&mut self, step: &Step) -> bool {
-        for (setpoint, offer) in self.setpoints.iter_mut().zip(&step.offers) {
-            let injection = offer.answer(&self.point.supply.xy()).injection;
+    fn update_damping(&mut self, step: &Step) -> bool {
+        for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
+            let injection = problem.best_response(&self.point.supply.xy()).injection;
+            assert!(problem.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
             *setpoint = Power { p: injection.x, q: injection.y };
         }
-        self.damping.watch(&self.premium(step), self.prices, step.elapsed_s)
-            | self.damping.trail(step.site, &self.setpoints, self.prices, step.elapsed_s)
+        self.damping.observe_prices(&self.premium(step), self.prices, step.elapsed_s)
+            | self.damping.update_anchors(step.site, &self.setpoints, self.prices, step.elapsed_s)
     }
 
+    /// The nodal prices less the energy price: what losses and binding limits add here.
     fn premium(&self, step: &Step) -> Vector2<f64> {
         (self.point.supply - step.energy_price().offset).xy()
     }
@@ -301,12 +305,12 @@ impl Solver {
 
     /// What the neighbour on `port` should be told; nothing before the first step.
     pub fn message(&self, port: Port) -> Option<Message> {
-        self.sides[port].said
+        self.ends[port].outgoing
     }
 
     /// How much the message for `port` has changed since `last_sent`. Below 1 it is not worth sending.
     pub fn news(&self, port: Port, last_sent: &Message) -> f64 {
-        self.sides[port].news(last_sent, self.prices, self.bearings.impedance)
+        self.ends[port].news(last_sent, self.prices, self.scaling.impedance)
     }
 
     /// The setpoints of this bus's devices, in the site's order. Whatever was heard, they are within range.

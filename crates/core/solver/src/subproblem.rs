@@ -5,11 +5,11 @@
 //! nested searches, each monotone: the current's multiplier, the voltage's, and the devices' price. At a bus far
 //! from its limits the outer two end at their first trial.
 
-use crate::device::{self, Offer};
-use crate::limits::Walls;
+use crate::device::{self, DeviceProblem};
+use crate::limits::LimitPenalties;
 use crate::line::TwoPort;
 use crate::response::{Response, Triple};
-use crate::search::balance;
+use crate::search::fixed_point;
 use feederwide_model::Line;
 use nalgebra::{Matrix2, Matrix3, Vector2};
 use serde::{Deserialize, Serialize};
@@ -62,8 +62,8 @@ pub struct Expansion {
 pub struct Subproblem<'a> {
     pub line: &'a Line,
     pub loss_price: f64,
-    pub offers: &'a [Offer],
-    pub walls: Walls,
+    pub devices: &'a [DeviceProblem],
+    pub penalties: LimitPenalties,
     /// The parent's supply.
     pub above: Response,
     /// The demand of the fixed load and the children.
@@ -91,26 +91,26 @@ impl Subproblem<'_> {
     }
 
     fn solve_for_current(&self, about: &Point, point: &mut Point) {
-        let Some(wall) = &self.walls.current else { return self.solve_for_voltage(about, point) };
-        let push = |current| wall.push(current) / (2.0 * wall.limit);
-        point.current = balance(point.current, wall.width, push, |multiplier| {
+        let Some(penalty) = &self.penalties.current else { return self.solve_for_voltage(about, point) };
+        let multiplier_at = |current| penalty.multiplier(current) / (2.0 * penalty.limit);
+        point.current = fixed_point(point.current, penalty.width, multiplier_at, |multiplier| {
             point.current_multiplier = multiplier;
             self.solve_for_voltage(about, point);
             if !point.is_sane() {
                 return f64::NAN;
             }
-            wall.limit
-                + (point.demand.xy().norm_squared() - wall.limit.powi(2) * point.supply.z)
-                    / (2.0 * wall.limit)
+            penalty.limit
+                + (point.demand.xy().norm_squared() - penalty.limit.powi(2) * point.supply.z)
+                    / (2.0 * penalty.limit)
         });
     }
 
     fn solve_for_voltage(&self, about: &Point, point: &mut Point) {
-        let Walls { high, low, .. } = &self.walls;
+        let LimitPenalties { high, low, .. } = &self.penalties;
         let line = self.two_port(&Point { current_multiplier: point.current_multiplier, ..*about });
         let supplies = line.carry_down(&self.above);
-        let push = |v| high.push(v) + low.push(v);
-        balance(point.supply.z, high.width, push, |multiplier| {
+        let multiplier_at = |v| high.multiplier(v) + low.multiplier(v);
+        fixed_point(point.supply.z, high.width, multiplier_at, |multiplier| {
             point.voltage_multiplier = multiplier;
             self.solve_for_devices(&supplies, point);
             if point.is_sane() { point.supply.z } else { f64::NAN }
@@ -122,7 +122,7 @@ impl Subproblem<'_> {
         let network = arriving.loaded_with(&rest);
         let stiffness = network.slope.fixed_view::<2, 2>(0, 0).into_owned();
         let (price, injection) =
-            device::clear(self.offers, &network.offset.xy(), &stiffness, point.injection);
+            device::clear(self.devices, &network.offset.xy(), &stiffness, point.injection);
         let own = -injection.push(0.0);
         let supply = price.push(network.at(&own).z);
         let demand = rest.at(&supply) + own;
@@ -132,14 +132,14 @@ impl Subproblem<'_> {
     /// The responses about `point`, with slopes that allow for prices moving by `spread`.
     pub fn expand(&self, point: &Point, spread: f64) -> Expansion {
         let (price, v) = (point.supply.xy(), point.supply.z);
-        let give: Matrix2<f64> = self.offers.iter().map(|offer| offer.slope_over(&price, spread)).sum();
+        let give: Matrix2<f64> = self.devices.iter().map(|problem| problem.slope_over(&price, spread)).sum();
         let mut slope: Matrix3<f64> = -give.fixed_resize(0.0);
-        slope.m33 = self.walls.high.stiffness(v) + self.walls.low.stiffness(v);
+        slope.m33 = self.penalties.high.multiplier_slope(v) + self.penalties.low.multiplier_slope(v);
         let own = Response::through(&point.supply, &(-point.injection).push(point.voltage_multiplier), slope);
         let (mut two_port, demand) = (self.two_port(point), self.below + own);
-        if let Some(wall) = self.walls.current {
-            let stiffness = wall.stiffness(point.current) / (2.0 * wall.limit).powi(2);
-            two_port.stiffen(self.line, stiffness, &point.demand, &point.parent_supply);
+        if let Some(penalty) = self.penalties.current {
+            let stiffness = penalty.multiplier_slope(point.current) / (2.0 * penalty.limit).powi(2);
+            two_port.add_rating_penalty(self.line, stiffness, &point.demand, &point.parent_supply);
         }
         Expansion {
             demand_at_parent: two_port.carry_up(&demand),
@@ -161,6 +161,6 @@ impl Subproblem<'_> {
     }
 
     fn plausible_v(&self, v: f64) -> f64 {
-        v.max(0.7 * self.walls.low.limit).min(1.4 * self.walls.high.limit).max(0.25)
+        v.max(0.7 * self.penalties.low.limit).min(1.4 * self.penalties.high.limit).max(0.25)
     }
 }

@@ -19,7 +19,7 @@ fn site(bus: u64, line: Option<Line>) -> Site {
     Site { bus: BusId(bus), line, neighbours: vec![BusId(1 - bus)], v_min_pu, v_max_pu, devices: vec![solar] }
 }
 
-fn posed(site: &Site) -> Solver {
+fn started(site: &Site) -> Solver {
     let ranges = vec![DeviceRange { p_ref: 0.9, p_min: 0.0, p_max: 0.9 }];
     let forecast = Forecast {
         session: Session(1),
@@ -44,7 +44,7 @@ proptest! {
     #[test]
     fn nonsense_from_the_parent_does_no_lasting_harm(nonsense in prop::collection::vec(any_message(), 1..5)) {
         let (source_site, site) = (site(0, None), site(1, Some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(0.5) })));
-        let (mut source, mut solver) = (posed(&source_site), posed(&site));
+        let (mut source, mut solver) = (started(&source_site), started(&site));
         source.step(&source_site, Instant::default());
         let honest = std::iter::repeat_n(source.message(0).unwrap(), 400);
         for (tick, message) in (0..).zip(nonsense.into_iter().chain(honest)) {
@@ -52,8 +52,8 @@ proptest! {
             solver.step(&site, Instant::from_micros(tick * 500_000));
             let Power { p, q } = solver.setpoints()[0];
             prop_assert!((0.0..=0.9).contains(&p) && p.hypot(q) <= 1.0 + 1e-9);
-            let said = solver.message(0).unwrap();
-            prop_assert_eq!(Message::from_bytes(&said.to_bytes()), Some(said));
+            let outgoing = solver.message(0).unwrap();
+            prop_assert_eq!(Message::from_bytes(&outgoing.to_bytes()), Some(outgoing));
         }
         // The rating binds, at a voltage of about 1.005.
         prop_assert!((solver.setpoints()[0].p - 0.5025).abs() < 2e-3, "{:?}", solver.setpoints());

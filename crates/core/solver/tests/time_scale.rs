@@ -26,7 +26,7 @@ fn steps(time_scale: u32) -> Vec<(u128, f64)> {
             solvers[1 - bus].hear(0, message);
         }
         steps.push(((now - start).as_micros(), solvers[1].setpoints()[0].p));
-        now = solvers[1].next_step().expect("the wall is still moving");
+        now = solvers[1].next_step().expect("the penalty is still moving");
     }
     steps
 }

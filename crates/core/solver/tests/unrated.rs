@@ -11,7 +11,7 @@ use std::time::Duration;
 fn a_rating_that_is_removed_after_an_infeasible_session_is_forgotten() {
     let sites = chain::<2>;
     let mut now = Instant::default();
-    // Returns the output just after the forecast is posed, and at the end.
+    // Returns the output just after the forecast is set, and at the end.
     let mut run = |solvers: &mut [Solver; 2], sites: &[Site; 2], session, p_max| {
         let forecast = Forecast {
             session: Session(session),

@@ -25,7 +25,7 @@ fn purely_linear_and_tied_costs_commit() {
     assert_eq!(verdicts(&checked(&case, &Options::default())), [Applied; 3]);
 }
 
-/// Hundreds of buses lie just inside their upper limit, and their walls together held the cost off its bound.
+/// Hundreds of buses lie just inside their upper limit, and their penalties together held the cost off its bound.
 #[test]
 fn a_flat_voltage_profile_at_its_limit_commits() {
     let recipe =
