@@ -33,14 +33,15 @@ pub struct Boot<P: Payload> {
     pub rate: VoteRate,
 }
 
-/// What became of a forecast.
+/// What the controller is to do with a forecast.
+#[must_use]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Intake {
     /// It is the newest that this bus has had: solve it.
     Newest,
-    /// This bus has had it before. The first copy stands.
+    /// It is for the session that the bus is solving already. The first copy stands.
     Repeated,
-    /// A newer one came first. Its session cannot be committed any more.
+    /// The bus has had a newer one, and must not solve it.
     Outdated,
 }
 

@@ -6,6 +6,7 @@ use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{ITERATE_SLOT, Records};
 use crate::voting::Voting;
 use crate::{Action, ForecastError, LinkKeys, Method, Phase, Slot, Status, Ticket, forecast};
+use feederwide_agreement::Intake;
 use feederwide_link::{Address, Link, Received, Train};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
@@ -93,15 +94,20 @@ impl Controller {
         forecast: Forecast,
         age: Duration,
     ) -> Result<(), ForecastError> {
-        let is_new = forecast::is_new(&self.site, self.iteration.forecast(), &forecast);
-        if matches!(is_new, Ok(_) | Err(ForecastError::Stale { .. })) {
-            self.voting.agreement.on_aged_forecast(now, forecast.session, age);
+        forecast::validate(&self.site, &forecast).map_err(ForecastError::Invalid)?;
+        // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
+        match self.voting.agreement.on_aged_forecast(now, forecast.session, age) {
+            Intake::Newest => {
+                self.iteration.set_forecast(forecast, now);
+                self.checkpoint_due = Some(now);
+                Ok(())
+            }
+            Intake::Repeated if self.iteration.forecast() == Some(&forecast) => Ok(()),
+            Intake::Repeated => Err(ForecastError::Conflicting(forecast.session)),
+            Intake::Outdated => {
+                Err(ForecastError::Stale { given: forecast.session, current: self.iteration.session() })
+            }
         }
-        if is_new? {
-            self.iteration.set_forecast(forecast, now);
-            self.checkpoint_due = Some(now);
-        }
-        Ok(())
     }
 
     /// Takes any bytes that claim to come over `port`.

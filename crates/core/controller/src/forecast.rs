@@ -24,24 +24,8 @@ pub enum ForecastError {
     Invalid(String),
 }
 
-/// Whether `given` starts a new session after `current`, or merely repeats it.
-pub(crate) fn is_new(
-    site: &Site,
-    current: Option<&Forecast>,
-    given: &Forecast,
-) -> Result<bool, ForecastError> {
-    validate(site, given).map_err(ForecastError::Invalid)?;
-    match current {
-        Some(current) if given.session < current.session => {
-            Err(ForecastError::Stale { given: given.session, current: current.session })
-        }
-        Some(current) if given == current => Ok(false),
-        Some(current) if given.session == current.session => Err(ForecastError::Conflicting(given.session)),
-        _ => Ok(true),
-    }
-}
-
-fn validate(site: &Site, forecast: &Forecast) -> Result<(), String> {
+/// Checks that `forecast` fits the site and holds no impossible value.
+pub(crate) fn validate(site: &Site, forecast: &Forecast) -> Result<(), String> {
     let Forecast { session, energy_price, loss_price, load, ref ranges } = *forecast;
     if session == Session(0) {
         return Err("sessions count from 1".to_owned());

@@ -10,6 +10,7 @@ use crate::{
     VoteRef,
 };
 use feederwide_model::{Instant, Port, Session};
+use std::cmp::Ordering;
 use std::time::Duration;
 
 impl<P: Payload> Agreement<P> {
@@ -25,10 +26,13 @@ impl<P: Payload> Agreement<P> {
     pub fn on_aged_forecast(&mut self, now: Instant, session: Session, age: Duration) -> Intake {
         let issued = Start::at(now).earlier_by(age);
         let is_fresh = issued >= self.booted_at;
-        match self.received.insert(session) {
-            Some(true) => {}
-            Some(false) => return Intake::Repeated,
-            None => return Intake::Outdated,
+        let intake = match session.cmp(&self.received.newest()) {
+            Ordering::Greater => Intake::Newest,
+            Ordering::Equal => Intake::Repeated,
+            Ordering::Less => Intake::Outdated,
+        };
+        if self.received.insert(session) != Some(true) {
+            return intake;
         }
         self.dirty = true;
         self.hear_of(session, now);
@@ -43,7 +47,7 @@ impl<P: Payload> Agreement<P> {
             }
             self.votes.note(Change::Own);
         }
-        if session == self.received.newest() { Intake::Newest } else { Intake::Outdated }
+        intake
     }
 
     /// A message has arrived. `sent_at` is the best guess, on this bus's clock, of when its `timing` was taken.

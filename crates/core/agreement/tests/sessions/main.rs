@@ -120,7 +120,7 @@ fn a_short_tree_leaves_room_for_stalls_that_it_has_not_seen() {
 #[test]
 fn the_deadline_runs_from_the_first_forecast_anywhere() {
     let mut tree = Tree::chain(101);
-    tree.forecast(0, 1);
+    _ = tree.forecast(0, 1);
     tree.run_until(52.0);
     tree.forecast_all(1);
     tree.run_until(200.0);
@@ -265,7 +265,7 @@ fn a_wiped_bus_withdraws_the_vote_that_it_cannot_honour() {
     tree.solve(8, None);
     tree.run_until(10.0);
     assert_eq!(tree.status(4).commit, None);
-    tree.forecast(1, 1);
+    _ = tree.forecast(1, 1);
     tree.run_until(20.0);
     assert!(applied_at(&tree, 1).is_some());
 }
