@@ -14,6 +14,7 @@
 //! | price | money per MWh or Mvarh; a cost is money per hour |
 
 mod charge;
+mod datagram;
 mod estimate;
 mod forecast;
 mod ids;
@@ -22,6 +23,7 @@ mod time;
 pub mod tolerance;
 
 pub use charge::Charge;
+pub use datagram::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
 pub use estimate::Estimate;
 pub use forecast::{DeviceRange, Forecast, Power};
 pub use ids::{BusId, DeviceId, Port, Session};

@@ -1,6 +1,7 @@
 //! Starting and stopping.
 
 use crate::engine::{Engine, Handle};
+use crate::extensions::Extensions;
 use crate::wire::Wire;
 use crate::{Bundle, BundleError, StoreError, http};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -34,20 +35,21 @@ impl NodeError {
     }
 }
 
-/// Runs the node whose bundle is in `dir` until SIGINT or SIGTERM. `data_dir` overrides the bundle's.
+/// Runs the node of the bundle that `load` reads, until SIGINT or SIGTERM. `data_dir` overrides the bundle's.
 ///
 /// Stopping needs no ceremony: whatever was confirmed is on disk, and the node must survive SIGKILL anyway.
-pub fn run(dir: &Path, data_dir: Option<&Path>) -> Result<(), NodeError> {
+pub fn run(
+    load: impl FnOnce() -> Result<(Bundle, Extensions), BundleError>,
+    data_dir: Option<&Path>,
+) -> Result<(), NodeError> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(NodeError::while_trying("to start the runtime"))?.block_on(serve(dir, data_dir))
+    runtime.map_err(NodeError::while_trying("to start the runtime"))?.block_on(serve(load, data_dir))
 }
 
-/// Checks all that [`run`] would of the bundle in `dir`, without touching a port or the store.
-pub fn validate(dir: &Path) -> Result<Bundle, NodeError> {
-    let bundle = Bundle::read(dir)?;
-    bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(&bundle, tls)).transpose()?;
-    Wire::check(&bundle)?;
-    Ok(bundle)
+/// Checks all that [`run`] would of a bundle that has been read, without touching a port or the store.
+pub fn validate(bundle: &Bundle) -> Result<(), NodeError> {
+    bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(bundle, tls)).transpose()?;
+    Wire::check(bundle)
 }
 
 /// Has the kernel kill this process when the process `parent` ends, however it ends.
@@ -60,19 +62,22 @@ pub fn die_with_parent(parent: i32) -> Result<(), NodeError> {
     Err(NodeError::while_trying(attempt)("it is not the parent, or has ended already"))
 }
 
-async fn serve(dir: &Path, data_dir: Option<&Path>) -> Result<(), NodeError> {
+async fn serve(
+    load: impl FnOnce() -> Result<(Bundle, Extensions), BundleError>,
+    data_dir: Option<&Path>,
+) -> Result<(), NodeError> {
     let listen = |kind| signal(kind).map_err(NodeError::while_trying("to listen for signals"));
     let hangups = listen(SignalKind::hangup())?;
     let (mut interrupts, mut terminations) =
         (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
 
-    let mut bundle = Bundle::read(dir)?;
+    let (mut bundle, extensions) = load()?;
     if let Some(data_dir) = data_dir {
         bundle.config.data_dir =
             std::path::absolute(data_dir).map_err(NodeError::while_trying("to find --data-dir"))?;
     }
     let tls = bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(&bundle, tls)).transpose()?;
-    let (engine, handle) = Engine::boot(&bundle)?;
+    let (engine, handle) = Engine::boot(&bundle, extensions)?;
     let address = bundle.config.http.listen;
     let listener = TcpListener::bind(address).await;
     let listener = listener.map_err(NodeError::while_trying(format!("to bind HTTP {address}")))?;

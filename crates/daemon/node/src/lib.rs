@@ -6,24 +6,26 @@
 //! ```text
 //!  HTTP API ── forecasts, status ──┐         ┌── saves ──── store (SQLite, group commit)
 //!                                  engine ───┼── orders ─── devices (a driver task)
-//!  wire (UDP, emulation) ──────────┘         └── events ─── logbook
+//!  wire (UDP) ─────────────────────┘         └── events ─── log and metrics
 //! ```
+//!
+//! The test bench runs this same library, with its own parts plugged in as [`extensions`].
 
 mod bundle;
 mod clock;
 mod daemon;
 pub mod devices;
 mod engine;
+pub mod extensions;
 mod forecast;
 mod http;
-pub mod logbook;
 mod status;
 mod store;
 mod wire;
 
 pub use bundle::{
-    BUNDLE_VERSION, Bundle, BundleError, DEFAULT_PORT, DevicesConfig, EmulationConfig, HttpConfig, Keyring,
-    LinkLoss, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit, TlsConfig,
+    BUNDLE_VERSION, BadEndpoint, Bundle, BundleError, CONFIG_FILE, DEFAULT_PORT, DevicesConfig, Endpoint,
+    HttpConfig, Keyring, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit, TlsConfig, files,
 };
 pub use clock::unix_micros;
 pub use daemon::{NodeError, die_with_parent, run, validate};

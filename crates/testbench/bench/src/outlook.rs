@@ -5,12 +5,12 @@
 //! possible datagram without pause, and the controllers' trains of votes and of decisions. The last two are then
 //! played over the real tree, in to its centre and out again, since the slowest of all the paths sets the time.
 
-use feederwide_channel::{Channel, HEADER_BYTES, Profile, Train};
+use feederwide_channel::{Channel, Profile};
 use feederwide_grid::generate::Dice;
 use feederwide_grid::statistics::percentile;
 use feederwide_grid::{Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Instant};
+use feederwide_model::{BusId, HEADER_BYTES, Instant, Train};
 use serde::Serialize;
 use std::time::Duration;
 

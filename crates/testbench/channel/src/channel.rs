@@ -2,45 +2,15 @@
 
 use crate::Profile;
 use crate::spells::Spells;
-use feederwide_model::{BusId, Instant};
+use feederwide_model::{BusId, HEADER_BYTES, Instant, MAX_PAYLOAD_BYTES, Train};
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use std::time::Duration;
-
-/// The IP and UDP headers, which count against the rate.
-pub const HEADER_BYTES: usize = 28;
-
-/// The largest datagram that a link carries.
-pub const MAX_PAYLOAD_BYTES: usize = 1200;
 
 /// A datagram that would wait longer than this for its turn is dropped.
 const QUEUE_NANOS: u64 = 100_000_000;
 
 /// The number of values of a `u32`.
 const SPAN: f64 = (1_u64 << 32) as f64;
-
-/// Identical datagrams, handed to a link one after the other.
-#[derive(Clone, Copy, Debug)]
-pub struct Train {
-    /// The size of each, without headers.
-    pub payload_bytes: usize,
-    /// How many there are.
-    pub copies: u16,
-    /// The time from one to the next.
-    pub gap: Duration,
-}
-
-impl Train {
-    /// One datagram.
-    pub const fn single(payload_bytes: usize) -> Self {
-        Self { payload_bytes, copies: 1, gap: Duration::ZERO }
-    }
-
-    /// What all the copies cost the link, headers included.
-    pub const fn wire_bytes(&self) -> u64 {
-        (self.payload_bytes + HEADER_BYTES) as u64 * self.copies as u64
-    }
-}
 
 /// One direction of one link. The times it is given must not go backwards.
 ///

@@ -2,11 +2,11 @@
 //!
 //! Each direction of a link is one [`Channel`]. It sends one datagram at a time at its [`Profile`]'s rate, from
 //! a queue bounded at 100 ms, and then loses or delays each on its own, so that datagrams overtake each other.
-//! The simulator and the daemon's link emulation share this code, and a seed decides every draw.
+//! The simulator and the test node's link emulation share this code, and a seed decides every draw.
 
 mod channel;
 mod profile;
 mod spells;
 
-pub use channel::{Channel, HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
+pub use channel::Channel;
 pub use profile::{Profile, UnknownProfile};

@@ -1,7 +1,7 @@
 //! The profiles against the figures that define them.
 
-use feederwide_channel::{Channel, Profile, Train};
-use feederwide_model::{BusId, Instant};
+use feederwide_channel::{Channel, Profile};
+use feederwide_model::{BusId, Instant, Train};
 use std::time::Duration;
 
 /// 250 bytes on the wire: 1 ms at 2 Mbit/s.

@@ -2,7 +2,7 @@
 
 use feederwide_channel::{Channel, Profile};
 use feederwide_link::{Address, Key, Lane, Link, LinkKeys, Received};
-use feederwide_model::{BusId, Instant};
+use feederwide_model::{BusId, Instant, Train};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -122,7 +122,7 @@ impl Pair {
         let end = &mut self.ends[from];
         while let Some(train) = end.link.poll(clock) {
             let (payload_bytes, copies, gap) = (train.datagram.len(), train.copies, train.gap);
-            end.channel.send_each(self.now, feederwide_channel::Train { payload_bytes, copies, gap }, |at| {
+            end.channel.send_each(self.now, Train { payload_bytes, copies, gap }, |at| {
                 self.in_flight.insert((at, 1 - from, end.tap.len()), train.datagram.clone());
             });
             end.tap.push(train.datagram);

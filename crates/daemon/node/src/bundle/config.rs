@@ -1,6 +1,5 @@
 //! `node.toml`: the settings of one node process. Unknown keys are errors.
 
-use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_model::{DeviceId, Site};
 use serde::{Deserialize, Serialize};
@@ -28,8 +27,6 @@ pub struct NodeConfig {
     pub solver: Method,
     /// Where the controllers' durable state is kept.
     pub data_dir: PathBuf,
-    /// Where to keep a record of events for a test bench, if anywhere.
-    pub record_dir: Option<PathBuf>,
     /// The links to neighbouring buses.
     pub links: LinksConfig,
     /// The HTTP API.
@@ -37,8 +34,6 @@ pub struct NodeConfig {
     pub http: HttpConfig,
     /// How setpoints reach the equipment.
     pub devices: DevicesConfig,
-    /// For test benches: loss and delay to add to every link.
-    pub emulation: Option<EmulationConfig>,
 }
 
 /// The links to neighbouring buses.
@@ -83,11 +78,6 @@ pub struct TlsConfig {
 pub enum DevicesConfig {
     /// Nothing is driven: the setpoints are only shown in the status.
     Advisory {},
-    /// The simulated devices of a test bench.
-    Plant {
-        /// Where the plant listens.
-        address: SocketAddr,
-    },
     /// Real devices, over SunSpec Modbus TCP.
     Sunspec(SunSpecConfig),
 }
@@ -137,14 +127,4 @@ impl SunSpecConfig {
         }
         unlisted.first().map_or(Ok(()), |device| Err(format!("devices.units: device {device} is missing")))
     }
-}
-
-/// Loss and delay to add to every link, also between two controllers of one node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct EmulationConfig {
-    /// The link profile.
-    pub profile: Profile,
-    /// The seed of its losses and delays.
-    pub seed: u64,
 }

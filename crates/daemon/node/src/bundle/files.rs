@@ -9,7 +9,8 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-pub(super) const PUBLIC: u32 = 0o644;
+/// The mode of a file that anyone may read.
+pub const PUBLIC: u32 = 0o644;
 pub(super) const SECRET: u32 = 0o600;
 
 /// A file of a bundle could not be read or written, or makes no sense.
@@ -21,45 +22,67 @@ pub struct BundleError {
 }
 
 impl BundleError {
-    pub(crate) fn new(file: impl Into<PathBuf>, problem: impl Display) -> Self {
+    /// Says what is wrong with a file.
+    pub fn new(file: impl Into<PathBuf>, problem: impl Display) -> Self {
         Self { file: file.into(), problem: problem.to_string() }
     }
 }
 
-pub(super) fn read_text(path: &Path) -> Result<String, BundleError> {
+/// Reads a text file.
+pub fn read_text(path: &Path) -> Result<String, BundleError> {
     fs::read_to_string(path).map_err(|error| BundleError::new(path, error))
 }
 
-pub(super) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, BundleError> {
+/// Reads a JSON file.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, BundleError> {
     serde_json::from_str(&read_text(path)?).map_err(|error| BundleError::new(path, error))
 }
 
 /// The version is read first, so that a newer file is reported as newer and not as full of unknown keys.
-pub(super) fn read_config(path: &Path) -> Result<NodeConfig, BundleError> {
+pub(super) fn parse_config(path: &Path, text: &str) -> Result<NodeConfig, BundleError> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
     }
-    let text = read_text(path)?;
-    let Versioned { version } = toml::from_str(&text).map_err(|error| BundleError::new(path, error))?;
+    let Versioned { version } = toml::from_str(text).map_err(|error| BundleError::new(path, error))?;
     if version != BUNDLE_VERSION {
         let problem = format!("the bundle has version {version}, and this build reads {BUNDLE_VERSION}");
         return Err(BundleError::new(path, problem));
     }
-    toml::from_str(&text).map_err(|error| BundleError::new(path, error))
+    if let Some(setting) = test_bench_setting(text) {
+        let problem = format!(
+            "{setting} is a setting of the test bench, which this daemon does not contain. Remove it, \
+             provision without --bench and --emulate, or run this bundle with `feederwide node`"
+        );
+        return Err(BundleError::new(path, problem));
+    }
+    toml::from_str(text).map_err(|error| BundleError::new(path, error))
+}
+
+/// These would be refused as unknown anyway. Naming them tells an operator where the bundle came from.
+fn test_bench_setting(text: &str) -> Option<&'static str> {
+    let settings: toml::Table = text.parse().ok()?;
+    let driver = settings.get("devices").and_then(|devices| devices.get("driver")?.as_str());
+    let found = [
+        ("`record_dir`", settings.contains_key("record_dir")),
+        ("`[emulation]`", settings.contains_key("emulation")),
+        ("`driver = \"plant\"`", driver == Some("plant")),
+    ];
+    found.into_iter().find_map(|(setting, is_present)| is_present.then_some(setting))
 }
 
 pub(super) fn write_config(path: &Path, config: &NodeConfig) -> Result<(), BundleError> {
     write_text(path, &toml::to_string(config).map_err(|error| BundleError::new(path, error))?, PUBLIC)
 }
 
-pub(super) fn write_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<(), BundleError> {
+/// Replaces a JSON file in one step.
+pub fn write_json(path: &Path, value: &impl Serialize, mode: u32) -> Result<(), BundleError> {
     let text = serde_json::to_string(value).map_err(|error| BundleError::new(path, error))?;
     write_text(path, &text, mode)
 }
 
 /// Replaces the file in one step, so that a node that reloads it never sees half.
-pub(super) fn write_text(path: &Path, text: &str, mode: u32) -> Result<(), BundleError> {
+pub fn write_text(path: &Path, text: &str, mode: u32) -> Result<(), BundleError> {
     let draft = path.with_extension("new");
     let file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft);
     file.and_then(|mut file| file.write_all(text.as_bytes()))

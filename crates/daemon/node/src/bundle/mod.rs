@@ -6,17 +6,17 @@
 //! | `sites.json` | its own buses, and the addresses of their neighbours on other nodes |
 //! | `keys.json` | the keys of its own links (secret) |
 //! | `token` | the credential for writes to its HTTP API (secret) |
-//! | `losses.json` | only under emulation, and optional: links that a test bench has cut or made lossy |
 //!
-//! A running node reads `keys.json` and `losses.json` again on SIGHUP.
+//! A running node reads `keys.json` again on SIGHUP.
 
 mod config;
-mod files;
+mod endpoint;
+pub mod files;
 
 pub use config::{
-    DEFAULT_PORT, DevicesConfig, EmulationConfig, HttpConfig, LinksConfig, NodeConfig, SunSpecConfig,
-    SunSpecUnit, TlsConfig,
+    DEFAULT_PORT, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, SunSpecConfig, SunSpecUnit, TlsConfig,
 };
+pub use endpoint::{BadEndpoint, Endpoint};
 pub use files::BundleError;
 
 use feederwide_controller::LinkKeys;
@@ -28,10 +28,10 @@ use std::path::{Path, PathBuf};
 /// The version of the bundle format that this build reads and writes.
 pub const BUNDLE_VERSION: u32 = 1;
 
-const CONFIG_FILE: &str = "node.toml";
+/// The file of a bundle that holds its settings.
+pub const CONFIG_FILE: &str = "node.toml";
 const SITES_FILE: &str = "sites.json";
 const KEYS_FILE: &str = "keys.json";
-const LOSSES_FILE: &str = "losses.json";
 const TOKEN_FILE: &str = "token";
 const TOKEN_CHARS_MIN: usize = 16;
 
@@ -87,36 +87,17 @@ impl Keyring {
     }
 }
 
-/// An emulated link direction that loses another share of its datagrams than its profile says.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkLoss {
-    /// The sending bus, which is one of the node's.
-    pub from: BusId,
-    /// The receiving bus.
-    pub to: BusId,
-    /// The share lost; 1 cuts the direction.
-    pub share: f64,
-}
-
-impl LinkLoss {
-    /// Replaces the losses of the bundle in `dir`, atomically.
-    pub fn write_all(dir: &Path, losses: &[Self]) -> Result<(), BundleError> {
-        files::write_json(&dir.join(LOSSES_FILE), &losses, files::PUBLIC)
-    }
-
-    pub(crate) fn read_all(dir: &Path) -> Result<Vec<Self>, BundleError> {
-        let path = dir.join(LOSSES_FILE);
-        if path.exists() { files::read_json(&path) } else { Ok(Vec::new()) }
-    }
-}
-
 impl Bundle {
     /// Reads and checks the bundle in `dir`.
     pub fn read(dir: &Path) -> Result<Self, BundleError> {
+        Self::with_settings(dir, &files::read_text(&dir.join(CONFIG_FILE))?)
+    }
+
+    /// The same, with this text in place of its `node.toml`.
+    pub fn with_settings(dir: &Path, settings: &str) -> Result<Self, BundleError> {
         let bundle = Self {
             dir: dir.to_owned(),
-            config: files::read_config(&dir.join(CONFIG_FILE))?,
+            config: files::parse_config(&dir.join(CONFIG_FILE), settings)?,
             part: files::read_json(&dir.join(SITES_FILE))?,
             keys: Keyring::read(dir)?,
             token: files::read_text(&dir.join(TOKEN_FILE))?.trim().to_owned(),

@@ -1,10 +1,9 @@
 //! The seam between the controllers and their equipment.
 //!
-//! A driver is a task that takes [`Command`]s from an `Inbox`, and confirms each once *all* of the bus's
+//! A driver is a task that takes [`Command`]s from an [`Inbox`], and confirms each once *all* of the bus's
 //! devices have taken it. It never confirms anything else: a neighbour applies a new session on the strength of
 //! a confirmed release. To add one, add a variant to [`DevicesConfig`] and an arm to `Devices::start`.
 
-pub mod plant;
 mod statuses;
 mod sunspec;
 
@@ -46,7 +45,7 @@ impl Waiting {
 }
 
 /// The event loop's end of the seam.
-pub(crate) struct Devices {
+pub struct Devices {
     waiting: Arc<Waiting>,
     statuses: DeviceStatuses,
     confirmed: mpsc::UnboundedReceiver<Vec<Command>>,
@@ -54,25 +53,29 @@ pub(crate) struct Devices {
 }
 
 /// A driver's end of the seam.
-pub(crate) struct Inbox {
+pub struct Inbox {
     waiting: Arc<Waiting>,
     statuses: DeviceStatuses,
     confirm: mpsc::UnboundedSender<Vec<Command>>,
 }
 
 impl Devices {
-    /// Starts the configured driver on the current runtime.
-    pub fn start(config: &DevicesConfig, sites: &[Site]) -> Self {
+    /// Starts the configured driver on the current runtime, or `other` in its place.
+    pub fn start(config: &DevicesConfig, sites: &[Site], other: Option<Box<dyn FnOnce(Inbox)>>) -> Self {
         let (devices, inbox) = Self::with_inbox();
+        if let Some(start) = other {
+            start(inbox);
+            return devices;
+        }
         match config {
             DevicesConfig::Advisory {} => tokio::spawn(confirm_everything(inbox)),
-            DevicesConfig::Plant { address } => tokio::spawn(plant::drive(*address, inbox)),
             DevicesConfig::Sunspec(config) => tokio::spawn(sunspec::Driver::new(config, sites, inbox).run()),
         };
         devices
     }
 
-    fn with_inbox() -> (Self, Inbox) {
+    /// Both ends, for a driver that is started by hand.
+    pub fn with_inbox() -> (Self, Inbox) {
         let waiting = Arc::new(Waiting::default());
         let (confirm, confirmed) = mpsc::unbounded_channel();
         let statuses = DeviceStatuses::default();
@@ -90,7 +93,7 @@ impl Devices {
         self.waiting.arrived.notify_one();
     }
 
-    pub fn statuses(&self) -> &DeviceStatuses {
+    pub(crate) fn statuses(&self) -> &DeviceStatuses {
         &self.statuses
     }
 
@@ -120,10 +123,11 @@ impl Inbox {
         }
     }
 
-    pub fn statuses(&self) -> DeviceStatuses {
+    pub(crate) fn statuses(&self) -> DeviceStatuses {
         self.statuses.clone()
     }
 
+    /// Says that the devices have taken these orders.
     pub fn confirm(&self, commands: Vec<Command>) {
         // Nobody listens once the node is shutting down.
         let _ = self.confirm.send(commands);
@@ -140,7 +144,7 @@ async fn confirm_everything(inbox: Inbox) {
 mod tests {
     use super::*;
 
-    pub fn release(bus: u64, ticket: u64) -> Command {
+    fn release(bus: u64, ticket: u64) -> Command {
         Command {
             bus: BusId(bus),
             devices: vec![DeviceId(bus)],

@@ -43,7 +43,7 @@ impl Handle {
         self.ask(|answer| Request::Buses(only, answer)).await
     }
 
-    /// Has the keys and the emulated losses read again.
+    /// Has the keys read again.
     pub async fn reload(&self) -> Option<()> {
         self.0.send(Request::Reload).await.ok()
     }

@@ -8,14 +8,13 @@ pub(crate) use handle::Handle;
 
 use crate::clock::{self, Alarm};
 use crate::devices::{Command, Devices};
-use crate::logbook::{Happening, Logbook};
+use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{End, Wire};
-use crate::{Bundle, BundleError, Keyring, LinkLoss, NodeError, NodeStatus};
+use crate::{Bundle, BundleError, Keyring, NodeError, NodeStatus};
 use event_log::EventLog;
-use feederwide_channel::Train;
 use feederwide_controller::{Action, Phase, Ticket};
-use feederwide_model::{BusId, Forecast, Instant, Session};
+use feederwide_model::{BusId, Forecast, Instant, Session, Train};
 use handle::{Refusals, Request};
 use hosted::Hosted;
 use std::collections::BTreeMap;
@@ -45,30 +44,32 @@ pub(crate) struct Engine {
     store: Store<Receipt>,
     devices: Devices,
     event_log: EventLog,
-    logbook: Option<Logbook>,
+    observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
     actions: Vec<Action>,
 }
 
 impl Engine {
     /// Boots the bundle's controllers from its store. Nothing is sent before [`run`](Self::run).
-    pub fn boot(bundle: &Bundle) -> Result<(Self, Handle), NodeError> {
-        let mut wire = Wire::bind(bundle)?;
-        wire.set_losses(&LinkLoss::read_all(&bundle.dir)?);
+    pub fn boot(bundle: &Bundle, extensions: Extensions) -> Result<(Self, Handle), NodeError> {
+        let wire = Wire::bind(bundle, extensions.scheduler)?;
         let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
         let (handle, requests) = Handle::new();
-        let engine = Self {
+        let mut engine = Self {
             bundle: bundle.clone(),
             started: clock::now(),
             hosted: Hosted::boot(bundle, saved)?,
             wire,
             store,
-            devices: Devices::start(&bundle.config.devices, &bundle.part.sites),
+            devices: Devices::start(&bundle.config.devices, &bundle.part.sites, extensions.driver),
             event_log: EventLog::default(),
-            logbook: open_logbook(bundle).map_err(NodeError::while_trying("to open the logbook"))?,
+            observer: extensions.observer,
             requests,
             actions: Vec::new(),
         };
+        if let Some(observer) = &mut engine.observer {
+            observer.started().map_err(NodeError::while_trying("to start recording events"))?;
+        }
         let buses = engine.hosted.statuses(None, engine.devices.statuses());
         let records: u32 = buses.iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {
@@ -105,8 +106,8 @@ impl Engine {
         self.wire.dispatch(now, |end, datagram| deliver(&mut self.hosted, end, datagram));
         self.hosted.wake(now);
         self.poll_dirty();
-        if let Some(logbook) = &mut self.logbook {
-            logbook.flush();
+        if let Some(observer) = &mut self.observer {
+            observer.flush();
         }
         self.store.submit();
     }
@@ -136,8 +137,8 @@ impl Engine {
             }
             Action::Report(event) => {
                 self.event_log.note(hosted_bus.bus, &event);
-                if let Some(logbook) = &mut self.logbook {
-                    logbook.note(Happening::Reported(hosted_bus.bus, event));
+                if let Some(observer) = &mut self.observer {
+                    observer.report(hosted_bus.bus, event);
                 }
             }
         }
@@ -235,7 +236,7 @@ impl Engine {
         let keyring = Keyring::read(&self.bundle.dir)?;
         let keys: Vec<_> =
             self.bundle.part.sites.iter().map(|site| keyring.of(site)).collect::<Result<_, _>>()?;
-        self.wire.set_losses(&LinkLoss::read_all(&self.bundle.dir)?);
+        self.wire.reload()?;
         for (place, keys) in keys.into_iter().enumerate() {
             keys.into_iter()
                 .enumerate()
@@ -252,10 +253,4 @@ fn deliver(hosted: &mut Hosted, end: End, datagram: &[u8]) {
 /// A client that has hung up needs no answer.
 fn reply<T>(answer: oneshot::Sender<T>, value: T) {
     let _ = answer.send(value);
-}
-
-fn open_logbook(bundle: &Bundle) -> io::Result<Option<Logbook>> {
-    let buses = bundle.part.sites.iter().map(|site| site.bus).collect();
-    let dir = bundle.config.record_dir.as_ref().map(|dir| bundle.resolve(dir));
-    dir.map(|dir| Logbook::open(&dir, &bundle.config.name, buses)).transpose()
 }

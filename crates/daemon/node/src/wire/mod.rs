@@ -1,9 +1,4 @@
 //! The node's links: one UDP socket, and a schedule of what is to be sent or delivered when.
-//!
-//! Under emulation the sender draws each copy's fate, and holds the survivors back. Only the first to arrive has
-//! any effect, and it is sent exactly when it is due. The others are all sent when the last is due, which costs
-//! both ends one wake-up instead of one for each. Between two of the node's own controllers there is no socket to
-//! load, and only the first is delivered.
 
 mod routes;
 #[cfg(test)]
@@ -11,10 +6,10 @@ mod tests;
 
 pub(crate) use routes::End;
 
-use crate::{Bundle, LinkLoss, NodeError, clock};
-use feederwide_channel::{MAX_PAYLOAD_BYTES, Train};
+use crate::extensions::{Outgoing, Scheduler};
+use crate::{Bundle, BundleError, NodeError, clock};
 use feederwide_controller::{WIRE_VERSION, addressee, version_of};
-use feederwide_model::Instant;
+use feederwide_model::{Instant, MAX_PAYLOAD_BYTES, Train};
 use routes::{Destination, Routes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -72,9 +67,21 @@ struct Parcel {
     copies: u16,
 }
 
+/// Sends every copy when its controller asked. Nothing is lost inside the process, so there one copy is enough.
+struct AsAsked;
+
+impl Scheduler for AsAsked {
+    fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16)) {
+        let Train { copies, gap, .. } = outgoing.train;
+        let copies = if outgoing.is_internal { 1 } else { u32::from(copies) };
+        (0..copies).for_each(|copy| send(now + gap * copy, 1));
+    }
+}
+
 pub(crate) struct Wire {
     socket: AsyncFd<UdpSocket>,
     routes: Routes,
+    scheduler: Box<dyn Scheduler>,
     /// By time, and then in order of scheduling.
     schedule: BTreeMap<(Instant, u64), Parcel>,
     scheduled: u64,
@@ -82,7 +89,7 @@ pub(crate) struct Wire {
 }
 
 impl Wire {
-    pub fn bind(bundle: &Bundle) -> Result<Self, NodeError> {
+    pub fn bind(bundle: &Bundle, scheduler: Option<Box<dyn Scheduler>>) -> Result<Self, NodeError> {
         let address = bundle.config.links.listen;
         let socket =
             open_socket(address).map_err(NodeError::while_trying(format!("to bind UDP {address}")))?;
@@ -90,6 +97,7 @@ impl Wire {
         Ok(Self {
             socket,
             routes,
+            scheduler: scheduler.unwrap_or_else(|| Box::new(AsAsked)),
             schedule: BTreeMap::new(),
             scheduled: 0,
             counters: WireCounters::default(),
@@ -101,8 +109,8 @@ impl Wire {
         Routes::new(bundle).map(drop)
     }
 
-    pub fn set_losses(&mut self, losses: &[LinkLoss]) {
-        self.routes.set_losses(losses);
+    pub fn reload(&mut self) -> Result<(), BundleError> {
+        self.scheduler.reload()
     }
 
     /// Schedules a train of copies of `datagram`.
@@ -113,26 +121,8 @@ impl Wire {
             self.scheduled += 1;
             self.schedule.insert((time, self.scheduled), parcel);
         };
-        match (&mut route.channel, route.destination) {
-            (None, Destination::Own(_)) => schedule(now, 1),
-            (None, Destination::Peer(_)) => {
-                (0..u32::from(train.copies)).for_each(|copy| schedule(now + train.gap * copy, 1));
-            }
-            (Some(channel), Destination::Own(_)) => {
-                channel.send(now, train).into_iter().for_each(|first| schedule(first, 1));
-            }
-            (Some(channel), Destination::Peer(_)) => {
-                let (mut first, mut last, mut survivors) = (Instant::from_micros(u64::MAX), now, 0_u16);
-                channel.send_each(now, train, |time| {
-                    (first, last, survivors) = (first.min(time), last.max(time), survivors + 1);
-                });
-                let parcels = [(first, survivors.min(1)), (last, survivors.saturating_sub(1))];
-                parcels
-                    .into_iter()
-                    .filter(|&(_, copies)| copies > 0)
-                    .for_each(|(time, copies)| schedule(time, copies));
-            }
-        }
+        let is_internal = matches!(route.destination, Destination::Own(_));
+        self.scheduler.schedule(now, Outgoing { address: route.address, is_internal, train }, &mut schedule);
     }
 
     pub fn next_due(&self) -> Option<Instant> {

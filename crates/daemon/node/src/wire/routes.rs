@@ -1,7 +1,6 @@
 //! Where each link leads.
 
-use crate::{Bundle, LinkLoss, NodeError};
-use feederwide_channel::Channel;
+use crate::{Bundle, NodeError};
 use feederwide_controller::{Address, addressee};
 use feederwide_model::{BusId, Port};
 use std::collections::HashMap;
@@ -24,20 +23,19 @@ pub(super) enum Destination {
 
 pub(super) struct Route {
     pub destination: Destination,
-    pub channel: Option<Channel>,
+    pub address: Address,
 }
 
 pub(super) struct Routes {
     /// By controller and port.
     outgoing: Vec<Vec<Route>>,
     incoming: HashMap<Address, End>,
-    usual_loss: f64,
 }
 
 impl Routes {
     /// Host names are looked up here, once.
     pub fn new(bundle: &Bundle) -> Result<Self, NodeError> {
-        let (sites, emulation) = (&bundle.part.sites, bundle.config.emulation.as_ref());
+        let sites = &bundle.part.sites;
         let mut incoming = HashMap::new();
         for (controller, site) in sites.iter().enumerate() {
             for (port, &from) in site.neighbours.iter().enumerate() {
@@ -49,40 +47,20 @@ impl Routes {
                 Some(&end) => Destination::Own(end),
                 None => Destination::Peer(look_up(&bundle.part.peers[&to], bundle.config.links.listen)?),
             };
-            let channel =
-                emulation.map(|emulation| Channel::new(emulation.profile, emulation.seed, from, to));
-            Ok(Route { destination, channel })
+            Ok(Route { destination, address: Address { to, from } })
         };
         let outgoing =
             sites.iter().map(|site| site.neighbours.iter().map(|&to| route(site.bus, to)).collect());
-        Ok(Self {
-            outgoing: outgoing.collect::<Result<_, NodeError>>()?,
-            incoming,
-            usual_loss: emulation.map_or(0.0, |emulation| emulation.profile.loss()),
-        })
+        Ok(Self { outgoing: outgoing.collect::<Result<_, NodeError>>()?, incoming })
     }
 
-    pub fn leaving(&mut self, end: End) -> &mut Route {
-        &mut self.outgoing[end.controller][end.port]
+    pub fn leaving(&self, end: End) -> &Route {
+        &self.outgoing[end.controller][end.port]
     }
 
     /// The end that a datagram claims to be for.
     pub fn arrival_of(&self, datagram: &[u8]) -> Option<End> {
         self.incoming.get(&addressee(datagram)?).copied()
-    }
-
-    /// Gives these directions their losses, and all others the profile's.
-    pub fn set_losses(&mut self, losses: &[LinkLoss]) {
-        for channel in self.outgoing.iter_mut().flatten().filter_map(|route| route.channel.as_mut()) {
-            channel.set_loss(self.usual_loss);
-        }
-        for loss in losses {
-            if let Some(&end) = self.incoming.get(&Address { to: loss.from, from: loss.to })
-                && let Some(channel) = &mut self.leaving(end).channel
-            {
-                channel.set_loss(loss.share);
-            }
-        }
     }
 }
 

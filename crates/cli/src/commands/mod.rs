@@ -1,0 +1,101 @@
+//! The subcommands. Each has its arguments and a `run` in a module of its own.
+
+mod bench;
+mod check;
+mod collect;
+mod completions;
+mod demo;
+mod feed;
+mod generate;
+mod import;
+mod merge;
+mod provision;
+mod replay;
+mod report;
+mod rotate_keys;
+mod run;
+mod sim;
+mod solve;
+mod sweep;
+mod tighten;
+mod verify;
+
+use crate::exit::Exit;
+use feederwided::commands::{run as node, status, validate};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show a small network agreeing on its setpoints, on real processes.
+    Demo(demo::Args),
+    /// Write a synthetic case.
+    Generate(generate::Args),
+    /// Make a case of a radial MATPOWER or pandapower network.
+    Import(import::Args),
+    /// Check a case, and show the shape of its trees.
+    Check(check::Args),
+    /// Copy a case with a safety margin taken off its limits.
+    Tighten(tighten::Args),
+    /// Find the central optimum of each session's relaxation.
+    Solve(solve::Args),
+    /// Run a case in deterministic virtual time, and write its record.
+    Sim(sim::Args),
+    /// Run a case in real time on node processes of this machine, and write its record.
+    Run(run::Args),
+    /// Simulate random faults from many seeds, and check every promise in each run.
+    Sweep(sweep::Args),
+    /// Check the record of a run against every promise.
+    Verify(verify::Args),
+    /// Draw the record of a run as one self-contained web page.
+    Report(report::Args),
+    /// Show what the setpoints in a record do to the limits if the forecast was wrong.
+    Replay(replay::Args),
+    /// Repeat the published figures, or measure other networks the same way.
+    Bench(bench::Args),
+    /// Divide a case among hosts, and write a bundle for each.
+    Provision(provision::Args),
+    /// Check bundles as `node` would, without starting them.
+    Validate(validate::Args),
+    /// Run one bundle's node as `feederwided run` does, and accept the settings of a test bench.
+    Node(node::Args),
+    /// Ask running nodes how they are.
+    Status(status::Args),
+    /// Take the next of the three steps that replace every link's key.
+    RotateKeys(rotate_keys::Args),
+    /// Post a bundle's forecasts to its node on the wall clock, and simulate its devices.
+    Feed(feed::Args),
+    /// Pack a host's logbooks into one small file.
+    Collect(collect::Args),
+    /// Merge the logbooks of many hosts into one record.
+    Merge(merge::Args),
+    /// Print a script that completes these commands in a shell.
+    Completions(completions::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        match self {
+            Self::Generate(args) => generate::run(&args),
+            Self::Import(args) => import::run(&args),
+            Self::Check(args) => check::run(&args),
+            Self::Tighten(args) => tighten::run(&args),
+            Self::Solve(args) => solve::run(&args),
+            Self::Sim(args) => sim::run(&args),
+            Self::Sweep(args) => sweep::run(&args),
+            Self::Verify(args) => verify::run(&args),
+            Self::Report(args) => report::run(&args),
+            Self::Replay(args) => replay::run(&args),
+            Self::Bench(args) => bench::run(&args),
+            Self::Demo(args) => demo::run(&args),
+            Self::Run(args) => run::run(&args),
+            Self::Provision(args) => provision::run(&args),
+            Self::Validate(args) => validate::run(&args, feederwide_testnode::load),
+            Self::Status(args) => status::run(&args),
+            Self::Completions(args) => completions::run(&args),
+            Self::Node(args) => node::run(&args, feederwide_testnode::load),
+            Self::RotateKeys(args) => rotate_keys::run(&args),
+            Self::Feed(args) => feed::run(&args),
+            Self::Collect(args) => collect::run(&args),
+            Self::Merge(args) => merge::run(&args),
+        }
+    }
+}

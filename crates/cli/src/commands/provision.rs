@@ -1,0 +1,81 @@
+//! `feederwide provision`
+
+use crate::exit::{Exit, bad_input};
+use anyhow::{Context, Result, anyhow, ensure};
+use feederwide_channel::Profile;
+use feederwide_controller::Method;
+use feederwide_fleet::{PlantPlace, fit_for_bench};
+use feederwide_grid::Case;
+use feederwide_node::DEFAULT_PORT;
+use feederwide_provision::{Division, Host, Settings};
+use feederwide_testnode::EmulationConfig;
+use std::fs;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that holds the case.
+    case: PathBuf,
+    /// The folder to write the bundles into, one for each host. It must be new or empty.
+    #[arg(long, value_name = "DIR", default_value = "bundles")]
+    out: PathBuf,
+    /// A file with one `host` or `host:port` on each line. To choose where buses go, list them after their hosts.
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// Without a list of hosts: this many nodes on this machine, at 127.0.0.1, 127.0.0.2 and so on.
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "hosts")]
+    nodes: u16,
+    /// What the links are like, which sets the rate that the nodes keep to: lan, field, uniform, bursty or radio.
+    #[arg(long, value_name = "PROFILE", default_value_t)]
+    links: Profile,
+    /// Have the nodes add that profile's loss and delay to every link themselves.
+    #[arg(long)]
+    emulate: bool,
+    /// The seed of the emulated losses and delays. Keys never come from it.
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "emulate")]
+    seed: u64,
+    /// For a test bench: the nodes keep logbooks, and drive the devices that `feed` simulates.
+    #[arg(long)]
+    bench: bool,
+    /// The controllers' solver: curvature or plain.
+    #[arg(long, value_name = "NAME", default_value_t)]
+    solver: Method,
+}
+
+pub fn run(args: &Args) -> Result<Exit> {
+    let case = Case::read(&args.case)?;
+    let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
+    if fs::read_dir(&args.out).is_ok_and(|mut entries| entries.next().is_some()) {
+        return Err(bad_input(anyhow!(
+            "{} is not empty, and may hold keys that are in use",
+            args.out.display()
+        )));
+    }
+    ensure!(
+        !(args.bench && case.holds_energy()),
+        "a bench's forecasts are written in advance, so its batteries cannot have capacities"
+    );
+    let settings = Settings { solver: args.solver, rate_bit_s: args.links.rate_bit_s() };
+    let bundles = division.provision(&args.out, &settings)?;
+    let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
+    fit_for_bench(&bundles, args.bench.then_some(PlantPlace::OnEachHost), emulation)?;
+    let sizes = || bundles.iter().map(|bundle| bundle.part.sites.len());
+    let (least, most) = (sizes().min().unwrap_or(0), sizes().max().unwrap_or(0));
+    let (count, out) = (bundles.len(), args.out.display());
+    writeln!(
+        io::stdout(),
+        "Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys."
+    )?;
+    Ok(Exit::Success)
+}
+
+impl Args {
+    fn hosts(&self) -> Result<Vec<Host>> {
+        let Some(path) = &self.hosts else {
+            return Ok(Host::on_loopback(self.nodes.into(), 0, DEFAULT_PORT));
+        };
+        let text = fs::read_to_string(path).map_err(anyhow::Error::from);
+        text.and_then(|text| Host::parse_list(&text)).with_context(|| path.display().to_string())
+    }
+}

@@ -1,0 +1,27 @@
+//! The `feederwide` command. Each subcommand is a thin module in [`commands`] over a library crate.
+
+mod commands;
+mod numbers;
+mod scenario;
+
+use clap::Parser;
+use feederwide_grid::InputError;
+use feederwided::{exit, output};
+use std::process::ExitCode;
+
+/// Distributed optimal power flow for radial networks, with one controller at each bus.
+#[derive(Parser)]
+#[command(name = "feederwide", version, after_help = format!("{}\n`sim` and `run` have done their work whether or not sessions committed.", exit::HELP))]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&blame(error))).into()
+}
+
+/// An [`InputError`] is the user's without any command having to say so.
+fn blame(error: anyhow::Error) -> anyhow::Error {
+    if error.chain().any(|cause| cause.is::<InputError>()) { exit::bad_input(error) } else { error }
+}

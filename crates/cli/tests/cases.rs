@@ -1,0 +1,110 @@
+//! The commands that make, check and judge cases, through the real binary.
+
+use serde_json::Value;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+/// Runs a command line in a folder, checks its exit code, and returns all that it printed.
+#[track_caller]
+fn run(folder: &Path, line: &str, expected_code: i32) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_feederwide"));
+    let output =
+        command.args(line.split(' ')).current_dir(folder).env("RAYON_NUM_THREADS", "2").output().unwrap();
+    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected_code), "{line}:\n{printed}");
+    printed
+}
+
+fn with_small_case() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    run(folder.path(), "generate case --buses 60 --depth 5 --shape twin --sessions 3", 0);
+    folder
+}
+
+fn edit(path: &Path, change: impl FnOnce(String) -> String) {
+    fs::write(path, change(fs::read_to_string(path).unwrap())).unwrap();
+}
+
+#[test]
+fn check_shows_the_shape_and_what_the_links_allow() {
+    let folder = with_small_case();
+    let trees: Value =
+        serde_json::from_str(&run(folder.path(), "check case --links field --format json", 0)).unwrap();
+    assert_eq!((&trees[0]["depth"], &trees[0]["diameter"]), (&5.into(), &10.into()));
+    assert_eq!((&trees[0]["floor_s"], &trees[0]["within_reach"]), (&0.5.into(), &"yes".into()));
+}
+
+#[test]
+fn bad_input_exits_with_2_and_names_the_fault() {
+    let folder = with_small_case();
+    edit(&folder.path().join("case/sessions.csv"), |text| text.replacen(",50", ",NaN", 1));
+    for line in ["check case", "solve case", "verify case nowhere", "sim case --out out", "bench cases case"]
+    {
+        assert!(run(folder.path(), line, 2).contains("sessions.csv, row 2: loss_price is `NaN`"), "{line}");
+    }
+    assert!(run(folder.path(), "generate other --buses 5 --depth 9", 2).contains("too few"));
+    assert!(run(folder.path(), "import missing.m other", 2).contains("missing.m"));
+}
+
+#[test]
+fn verify_passes_a_simulation_and_fails_a_forged_record() {
+    let folder = with_small_case();
+    run(folder.path(), "sim case --out out --threads 2", 0);
+    assert!(run(folder.path(), "verify case out --cold 1 --share 1", 0).contains("0 broken; 0 late; 2 of 2"));
+    run(folder.path(), "verify case out --p99-s 0.1", 1);
+
+    edit(&folder.path().join("out/events.csv"), |text| text + "900,3,1,,apply,,,\n");
+    assert!(run(folder.path(), "verify case out", 1).contains("BROKEN: promise 4"));
+    edit(&folder.path().join("out/events.csv"), |text| text + "900,4000,1,,apply,,,\n");
+    assert!(run(folder.path(), "verify case out", 2).contains("bus is `4000`"));
+}
+
+#[test]
+fn shards_of_a_benchmark_add_up_to_the_whole() {
+    let folder = with_small_case();
+    run(folder.path(), "generate other --buses 30 --depth 4 --sessions 2 --with linear,mixed", 0);
+    for shard in 0..2 {
+        run(folder.path(), &format!("bench cases . --threads 2 --shard {shard}/2 --out {shard}.jsonl"), 0);
+    }
+    let report = run(folder.path(), "bench report 0.jsonl 1.jsonl", 0);
+    assert!(report.ends_with("2 runs, 0 broken promises\n"), "{report}");
+    assert!(run(folder.path(), "bench cases . --threads 2", 0).starts_with(&report));
+}
+
+#[test]
+fn an_imported_network_can_be_solved() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("town.json"), include_str!("../../tools/import/tests/data/town.json"))
+        .unwrap();
+    run(folder.path(), "import town.json case --add-devices 1 --sessions 2", 0);
+    let rows: Value =
+        serde_json::from_str(&run(folder.path(), "solve case --session 2 --format json", 0)).unwrap();
+    assert_eq!((&rows[0]["session"], &rows[0]["exact"]), (&2.into(), &true.into()));
+}
+
+#[test]
+fn a_margin_keeps_the_limits_that_a_forecast_error_breaks() {
+    let folder = tempfile::tempdir().unwrap();
+    let sessions_out = |case: &str| {
+        run(folder.path(), &format!("sim {case} --out record"), 0);
+        run(folder.path(), &format!("verify {case} record --share 1"), 0);
+        let printed = run(folder.path(), "replay case record --forecast-error-percent 0,10 --format json", 0);
+        let rows: Value = serde_json::from_str(&printed).unwrap();
+        [0, 1].map(|row| rows[row]["applied_sessions_out"].as_u64().unwrap())
+    };
+    run(folder.path(), "generate case --buses 100 --depth 10 --sessions 12", 0);
+    run(folder.path(), "tighten case safe --voltage-pu 0.005 --current-percent 15", 0);
+    assert!(matches!(sessions_out("case"), [0, (1..)]));
+    assert_eq!(sessions_out("safe"), [0, 0]);
+    assert!(run(folder.path(), "tighten case none --voltage-pu 0.2", 2).contains("leaves nothing"));
+}
+
+#[test]
+fn a_state_of_charge_is_a_share() {
+    let folder = tempfile::tempdir().unwrap();
+    run(folder.path(), "generate case --buses 60 --depth 5 --battery-hours 2", 0);
+    run(folder.path(), "check case", 0);
+    edit(&folder.path().join("case/devices.csv"), |text| text.replace(",0.5\n", ",50\n"));
+    assert!(run(folder.path(), "check case", 2).contains("soc is `50`, but must be from 0 to 1"));
+}

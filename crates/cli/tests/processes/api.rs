@@ -1,0 +1,175 @@
+//! One node and its HTTP API, with curl as the client.
+
+use crate::support::{Bench, Host, curl, wait_until};
+use std::io::Read;
+use std::net::{TcpStream, UdpSocket};
+
+const CSV_HEADING: &str = "?session=1&energy_price=80&loss_price=50";
+
+fn one_host(sessions: u32) -> (Bench, Host) {
+    let bench = Bench::new(sessions);
+    let host = bench.provision(1, "--links lan").remove(0);
+    (bench, host)
+}
+
+#[test]
+fn rows_of_the_case_posted_as_csv_become_setpoints() {
+    let (bench, host) = one_host(1);
+    let _node = bench.start_node(&host);
+    let (status, body) = host.post(CSV_HEADING, "text/csv", &bench.read("case/forecast.csv"));
+    assert_eq!((status, body.as_str()), (200, r#"{"buses":30,"session":1}"#));
+    host.wait_until_applied(1);
+
+    assert_eq!(host.get("/v1/status")["phases"]["applied"], 30);
+    let buses = host.get("/v1/buses");
+    let setpoints =
+        buses.as_array().unwrap().iter().map(|bus| bus["applied"]["setpoints"].as_array().unwrap().len());
+    assert_eq!(setpoints.sum::<usize>(), bench.read("case/devices.csv").lines().count() - 1);
+    assert_eq!(host.get("/v1/buses/7")["bus"], 7);
+}
+
+#[test]
+fn a_write_without_the_token_changes_nothing() {
+    let (bench, host) = one_host(1);
+    let _node = bench.start_node(&host);
+    let url = format!("http://{}/v1/forecasts", host.address);
+    for credential in
+        ["X-Nothing: 1", "Authorization: Bearer ", &format!("Authorization: Bearer {}0", host.token)]
+    {
+        let headers = ["--header", credential, "--header", "Content-Type: application/json"];
+        assert_eq!(curl(&[&[&url, "--data-binary", host.forecast(1)], &headers[..]].concat()).0, 401);
+    }
+    assert_eq!(host.get("/v1/status")["session"], 0);
+}
+
+#[test]
+fn bad_forecasts_are_named_and_change_nothing() {
+    let (bench, host) = one_host(1);
+    let _node = bench.start_node(&host);
+    let too_long = "x".repeat(100_000);
+    for (query, content_type, body, expected_status, expected_text) in [
+        (CSV_HEADING, "text/csv", "bus,p_kw,q_kvar\n1,2,3\n2,NaN,0", 422, "row 2: p_kw is NaN"),
+        (CSV_HEADING, "text/csv", "bus,p_kw,q_kvar\n1,2,3", 422, "has no row"),
+        ("?session=1", "text/csv", "bus,p_kw", 400, "energy_price"),
+        ("", "application/json", r#"{"sesion": 1}"#, 422, "sesion"),
+        ("", "text/plain", "hello", 415, "text/csv"),
+        (CSV_HEADING, "text/csv", too_long.as_str(), 413, "limit"),
+    ] {
+        let (status, answer) = host.post(query, content_type, body);
+        assert!(status == expected_status && answer.contains(expected_text), "{status}: {answer}");
+    }
+    assert_eq!(host.get("/v1/status")["session"], 0);
+}
+
+#[test]
+fn a_forecast_may_come_twice_but_not_changed_or_out_of_order() {
+    let (bench, host) = one_host(2);
+    let _node = bench.start_node(&host);
+    assert_eq!([2, 2, 1].map(|session| host.post_forecast(session)), [200, 200, 409]);
+    let changed = host.forecast(1).replace(r#""session":1"#, r#""session":2"#);
+    assert_eq!(host.post("", "application/json", &changed).0, 409);
+}
+
+#[test]
+fn a_forecast_that_was_issued_long_ago_is_not_applied() {
+    let (bench, host) = one_host(1);
+    let _node = bench.start_node(&host);
+    let query =
+        format!("{CSV_HEADING}&issued_unix_s={}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 100);
+    assert_eq!(host.post(&query, "text/csv", &bench.read("case/forecast.csv")).0, 200);
+    // It is older than the node, whose empty disk cannot tell a first start from a lost commit.
+    wait_until("all give up", || host.get("/v1/status")["phases"]["in_doubt"] == 30);
+    let buses = host.get("/v1/buses");
+    assert!(
+        buses.as_array().unwrap().iter().all(|bus| bus["applied"].is_null() && bus["reason"].is_string())
+    );
+}
+
+#[test]
+fn a_forecast_that_was_confirmed_survives_a_kill() {
+    let (bench, host) = one_host(1);
+    let node = bench.start_node(&host);
+    assert_eq!(host.post_forecast(1), 200);
+    drop(node);
+    let _node = bench.start_node(&host);
+    assert_eq!(host.get("/v1/status")["oldest_session"], 1);
+}
+
+#[test]
+fn on_a_full_disk_nothing_is_confirmed_or_applied_until_there_is_room() {
+    let (bench, host) = one_host(1);
+    let node = bench.start_node_on_fillable_disk(&host);
+    wait_until("it is ready", || host.get("/v1/status")["ready"] == true);
+    node.limit_file_size(Some(0));
+    std::thread::scope(|threads| {
+        let post = threads.spawn(|| host.post_forecast(1));
+        wait_until("it has the forecast", || host.get("/v1/status")["oldest_session"] == 1);
+        wait_until("it keeps trying", || host.get("/v1/status")["store"]["failures"].as_u64() > Some(10));
+        let phases = host.get("/v1/status")["phases"].to_string();
+        assert!(
+            !post.is_finished() && !phases.contains("released") && !phases.contains("applied"),
+            "{phases}"
+        );
+        node.limit_file_size(None);
+        assert_eq!(post.join().unwrap(), 200);
+    });
+    host.wait_until_applied(1);
+}
+
+#[test]
+fn with_a_certificate_the_api_speaks_only_tls() {
+    let (bench, host) = one_host(1);
+    let identity =
+        rcgen::generate_simple_self_signed([host.address.split(':').next().unwrap().to_owned()]).unwrap();
+    bench.write("cert.pem", &identity.cert.pem());
+    bench.write("key.pem", &identity.signing_key.serialize_pem());
+    let config = format!("{}/node.toml", host.bundle);
+    let tls = "\n[http.tls]\ncertificate = '../../cert.pem'\nkey = '../../key.pem'\n";
+    bench.write(&config, &(bench.read(&config) + tls));
+    let _node = bench.start_node(&host);
+
+    let trusted = bench.path("cert.pem").display().to_string();
+    assert_eq!(curl(&[&format!("https://{}/v1/status", host.address), "--cacert", &trusted]).0, 200);
+    assert_eq!(curl(&[&format!("http://{}/v1/status", host.address)]).0, 0);
+    let status = bench.output(&format!("feederwided status {} --trust cert.pem --show buses", host.address));
+    assert_eq!(String::from_utf8_lossy(&status.stdout).lines().count(), 31, "{status:?}");
+}
+
+#[test]
+fn a_bad_bundle_is_named_with_its_value() {
+    let (bench, host) = one_host(1);
+    for (file, from, to, expected) in [
+        ("node.toml", "data_dir", "data_folder", "unknown field `data_folder`"),
+        ("node.toml", "version = 1", "version = 7\nnovelty = 1", "has version 7"),
+        ("sites.json", r#""r_pu":"#, r#""r_pu":-"#, "r_pu is negative: -"),
+        ("keys.json", r#""current":""#, r#""current":"zz"#, "64 hexadecimal digits"),
+    ] {
+        let path = format!("{}/{file}", host.bundle);
+        let original = bench.read(&path);
+        bench.write(&path, &original.replacen(from, to, 1));
+        let message = bench.refusal(&format!("feederwided run {}", host.bundle));
+        assert!(message.contains(file) && message.contains(expected), "{message}");
+        bench.write(&path, &original);
+    }
+}
+
+#[test]
+fn a_session_commits_under_a_flood_of_datagrams_and_idle_clients() {
+    let (bench, host) = one_host(1);
+    let _node = bench.start_node(&host);
+    let idle: Vec<_> = (0..140).map(|_| TcpStream::connect(&host.address).unwrap()).collect();
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let flood = |count| {
+        for _ in 0..count {
+            let junk: Vec<u8> = (0..rand::random_range(0..100)).map(|_| rand::random_range(0..30)).collect();
+            stranger.send_to(&junk, &host.address).unwrap();
+        }
+    };
+    assert_eq!(host.post_forecast(1), 200);
+    wait_until("all apply", || {
+        flood(20_000);
+        host.get("/v1/status")["phases"]["applied"] == 30
+    });
+    assert!(host.get("/v1/status")["datagrams"]["stray"].as_u64().unwrap() > 0);
+    assert_eq!((&idle[0]).read(&mut [0]).unwrap(), 0, "a client that says nothing is hung up on");
+}

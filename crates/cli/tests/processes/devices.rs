@@ -1,0 +1,216 @@
+//! A real node driving SunSpec devices that someone else's code serves.
+
+use crate::inverters::{Inverters, Seen};
+use crate::support::{Bench, Host, Running, python, wait_until};
+use serde_json::Value;
+
+const BUSES: &str = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1.03,1.03\n";
+const DEVICES: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n";
+const FORECAST: &str = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n";
+
+/// Half of the coarsest step of any device: 0.01% of 2 MW.
+const ROUNDING_KW: f64 = 0.1001;
+
+struct Rig {
+    bench: Bench,
+    host: Host,
+    inverters: Inverters,
+    node: Option<Running>,
+}
+
+impl Rig {
+    /// A device of each of these kinds and flavours, with a node that has not had a forecast yet.
+    fn new(devices: &[(&str, &str)], revert_s: u32) -> Self {
+        let bench = Bench::new(2);
+        write_case(&bench, devices.iter().map(|(kind, _)| *kind));
+        let host = bench.provision(1, "--links lan").remove(0);
+        let ip = host.address.split(':').next().unwrap();
+        let inverters = Inverters::start(ip, &Vec::from_iter(devices.iter().map(|(_, flavour)| *flavour)));
+        let unit = |(device, port)| format!("{{ device = {device}, address = '{ip}:{port}', unit = 7 }}");
+        let units = Vec::from_iter(inverters.ports.iter().enumerate().map(unit)).join(", ");
+        let config = format!("{}/node.toml", host.bundle);
+        let driver = format!("'sunspec'\nrevert_s = {revert_s}\nunits = [{units}]");
+        bench.write(&config, &bench.read(&config).replace("\"advisory\"", &driver));
+        Self { node: Some(bench.start_node(&host)), bench, host, inverters }
+    }
+
+    /// Two solar inverters at adjacent buses, following session 1.
+    fn pair(revert_s: u32) -> (Self, Vec<Seen>) {
+        let mut rig = Self::new(&[("solar", "704"), ("solar", "123")], revert_s);
+        assert_eq!(rig.host.post_forecast(1), 200);
+        let first = rig.wait_until_followed(1);
+        (rig, first)
+    }
+
+    fn bus_of(&self, device: usize) -> Value {
+        self.host.get(&format!("/v1/buses/{}", device + 1))
+    }
+
+    fn follows(&self, device: usize, seen: Seen, session: usize) -> bool {
+        let applied = &self.bus_of(device)["applied"];
+        let is_near = |seen: Option<f64>, name: &str| {
+            (seen.zip(applied["setpoints"][0][name].as_f64()))
+                .is_some_and(|(a, b)| (a - b).abs() <= ROUNDING_KW)
+        };
+        applied["session"] == session && is_near(seen.p, "p_kw") && is_near(seen.q, "q_kvar")
+    }
+
+    fn wait_until_followed(&mut self, session: usize) -> Vec<Seen> {
+        wait_until("all devices follow", || {
+            let seen = self.inverters.look();
+            seen.iter().enumerate().all(|(device, &seen)| self.follows(device, seen, session))
+                && self.host.get("/v1/status")["devices"]["following"] == seen.len()
+        });
+        self.inverters.look()
+    }
+
+    fn wait_for_trouble(&self, device: usize, state: &str, problem: &str) {
+        wait_until(&format!("the device is {state}: {problem}"), || {
+            let status = &self.bus_of(device)["devices"][0];
+            status["state"] == state && status["problem"].as_str().is_some_and(|text| text.contains(problem))
+        });
+    }
+
+    /// The second promise, at the devices: device 1 takes session 2 only once device 0 has let go of session 1.
+    fn change_over_despite(&mut self, mood: &str, problem: &str) {
+        self.inverters.set_mood(0, mood);
+        let old = self.inverters.look()[1].p;
+        assert_eq!(self.host.post_forecast(2), 200);
+        self.wait_for_trouble(0, "unconfirmed", problem);
+        wait_until("the neighbour applies", || {
+            let seen = self.inverters.look();
+            let has_applied = seen[1].p.is_some() && seen[1].p != old;
+            assert!(!has_applied || (seen[0].p, seen[0].q) == (None, None), "two sessions at once: {seen:?}");
+            has_applied
+        });
+        self.inverters.set_mood(0, "well");
+        self.wait_until_followed(2);
+    }
+}
+
+/// A chain in which bus `n + 1` has device `n`. With four solar inverters, the voltage limit binds.
+fn write_case<'a>(bench: &Bench, kinds: impl Iterator<Item = &'a str>) {
+    let (mut buses, mut devices, mut forecast) = (BUSES.to_owned(), DEVICES.to_owned(), FORECAST.to_owned());
+    for (device, kind) in kinds.enumerate() {
+        let bus = device + 1;
+        buses += &format!("{bus},{device},0.004,0.004,,0.95,1.05\n");
+        devices += &format!("{device},{bus},{kind},1400,,0,200,50\n");
+        for (session, kw) in [(1, 1000), (2, 600)] {
+            let (preferred, least) = if kind == "solar" { (kw, 0) } else { (-kw, -kw) };
+            forecast +=
+                &format!("{session},{bus},,50,40,,\n{session},{bus},{device},{preferred},,{least},{kw}\n");
+        }
+    }
+    for (name, text) in [("buses", buses), ("devices", devices), ("forecast", forecast)] {
+        bench.write(&format!("case/{name}.csv"), &text);
+    }
+}
+
+#[test]
+fn devices_of_every_model_take_each_session_s_setpoints() {
+    let solar = ["704", "704-limit", "123", "123-var-max"].map(|flavour| ("solar", flavour));
+    let mut rig = Rig::new(&[&[("battery", "704")], &solar[..]].concat(), 600);
+    assert_eq!(rig.host.post_forecast(1), 200);
+    let seen = rig.wait_until_followed(1);
+    assert!(seen[0].p.unwrap() < -100.0, "the battery charges: {seen:?}");
+    assert!(seen[1..].iter().all(|seen| seen.p.unwrap() > 100.0 && seen.q.unwrap() < -10.0), "{seen:?}");
+    assert_eq!(rig.host.post_forecast(2), 200);
+    rig.wait_until_followed(2);
+}
+
+#[test]
+fn setpoints_outlive_their_timer_and_a_restart_but_not_the_node() {
+    let (mut rig, first) = Rig::pair(12);
+    rig.node = None;
+    rig.node = Some(rig.bench.start_node(&rig.host));
+    // Six visits, a quarter of the timer apart, to two functions each.
+    let renewals = rig.inverters.look()[0].renewals + 12;
+    wait_until("the timer is renewed", || rig.inverters.look()[0].renewals >= renewals);
+    for (now, first) in rig.inverters.look().iter().zip(first) {
+        assert_eq!((now.p, now.q, now.reverts), (first.p, first.q, 0));
+    }
+    rig.node = None;
+    wait_until("all revert", || rig.inverters.look().iter().all(|seen| (seen.p, seen.q) == (None, None)));
+}
+
+#[test]
+fn a_device_that_cannot_be_reached_holds_its_neighbour_until_its_timer_is_out() {
+    Rig::pair(8).0.change_over_despite("gone", "cannot connect");
+}
+
+#[test]
+fn so_does_one_that_the_node_has_not_reached_since_it_started() {
+    let (mut rig, _) = Rig::pair(8);
+    rig.inverters.set_mood(0, "gone");
+    rig.node = None;
+    rig.node = Some(rig.bench.start_node(&rig.host));
+    rig.change_over_despite("gone", "cannot connect");
+}
+
+#[test]
+fn so_does_one_that_refuses_writes() {
+    Rig::pair(8).0.change_over_despite("refusing", "refused");
+}
+
+#[test]
+fn so_does_one_that_acknowledges_writes_and_ignores_them() {
+    Rig::pair(8).0.change_over_despite("ignoring", "reads back as 1");
+}
+
+#[test]
+fn so_does_one_that_garbles_its_answers() {
+    Rig::pair(8).0.change_over_despite("garbling", "does not fit");
+}
+
+#[test]
+fn a_device_whose_timer_is_dead_holds_its_neighbour_until_it_is_mended() {
+    let (mut rig, first) = Rig::pair(4);
+    rig.inverters.set_mood(0, "stuck");
+    assert_eq!(rig.host.post_forecast(2), 200);
+    // Visits that fail are two seconds apart, so these span the timer more than twice.
+    wait_until("it has failed for long", || rig.bus_of(0)["devices"][0]["failures"].as_u64() >= Some(8));
+    let seen = rig.inverters.look();
+    assert_eq!((seen[0].p, seen[1].p), (first[0].p, None));
+    assert_eq!(rig.bus_of(0)["devices"][0]["state"], "unconfirmed");
+    assert_eq!(rig.host.metrics()[r#"feederwide_devices{state="unconfirmed"}"#], 1.0);
+    let status = rig.bench.output(&format!("feederwided status {}", rig.host.address));
+    assert!(String::from_utf8_lossy(&status.stdout).contains("device 0: cannot write WSetEna"), "{status:?}");
+    rig.inverters.set_mood(0, "well");
+    rig.wait_until_followed(2);
+}
+
+#[test]
+fn a_device_that_cannot_be_driven_safely_is_named_and_left_alone() {
+    let mut rig = Rig::new(&[("battery", "704-timerless"), ("battery", "123"), ("solar", "704")], 4);
+    assert_eq!(rig.host.post_forecast(1), 200);
+    rig.wait_for_trouble(0, "lapsed", "revert timer");
+    rig.wait_for_trouble(1, "lapsed", "lacks model 704");
+    wait_until("the third follows", || rig.inverters.look()[2].p.is_some());
+    assert!(rig.inverters.look()[..2].iter().all(|seen| seen.renewals == 0));
+}
+
+#[test]
+fn every_device_must_have_a_unit_of_its_own() {
+    let rig = Rig::new(&[("solar", "704"), ("solar", "704")], 60);
+    let config = format!("{}/node.toml", rig.host.bundle);
+    let (original, ports) = (rig.bench.read(&config), &rig.inverters.ports);
+    for (from, to, expected) in [
+        ("device = 1", "device = 9", "device 9 is repeated or not on this node"),
+        ("}, {", "}] # {", "device 1 is missing"),
+        (&format!(":{}'", ports[1]), &format!(":{}'", ports[0]), "two devices are unit 7"),
+        ("revert_s = 60", "revert_s = 0", "revert_s is 0"),
+        ("revert_s = 60", "revert_s = 60\nretries = 3", "unknown field `retries`"),
+    ] {
+        rig.bench.write(&config, &original.replacen(from, to, 1));
+        let message = rig.bench.refusal(&format!("feederwided run {}", rig.host.bundle));
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+/// This is here because only a node with devices fills in every part of its answers.
+#[test]
+fn the_api_is_as_its_openapi_description_says() {
+    let (Rig { host, .. }, _) = &Rig::pair(60);
+    let checked = python("conformance.py").args([&host.address, &host.token, host.forecast(1)]).status();
+    assert!(checked.unwrap().success());
+}

@@ -1,0 +1,187 @@
+//! What an operator sees: `status`, `validate`, the metrics and the log.
+
+use crate::support::{Bench, wait_until};
+use serde_json::Value;
+use std::net::UdpSocket;
+
+#[test]
+fn status_shows_the_nodes_and_says_by_its_exit_code_whether_all_is_well() {
+    let bench = Bench::new(1);
+    let hosts = bench.provision(2, "--links lan");
+    let status = format!("feederwided status {} {}", hosts[0].address, hosts[1].address);
+    let _first = bench.start_node(&hosts[0]);
+    let output = bench.output(&status);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("does not hear bus"));
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains(&format!("{} does not answer", hosts[1].address))
+    );
+
+    let _second = bench.start_node(&hosts[1]);
+    wait_until("all is well", || bench.output(&status).status.success());
+    assert_eq!([hosts[0].post_forecast(1), hosts[1].post_forecast(1)], [200, 200]);
+    hosts.iter().for_each(|host| host.wait_until_applied(1));
+    let devices = bench.read("case/devices.csv").lines().count() - 1;
+    for (view, count) in [("nodes", 2), ("buses", 30), ("links", 58), ("devices", devices)] {
+        let rows = bench.succeed(&format!("{status} --show {view} --format json"));
+        assert_eq!(serde_json::from_str::<Vec<Value>>(&rows).unwrap().len(), count, "{view}");
+    }
+}
+
+#[test]
+fn a_failure_and_its_cause_are_in_the_status_the_metrics_and_the_log() {
+    let bench = Bench::new(2);
+    let host = bench.provision(1, "--links lan").remove(0);
+    let _node = bench.start_logged_node(&host, "log");
+    assert_eq!(host.post_forecast(1), 200);
+    host.wait_until_applied(1);
+    let only_the_source = "?session=2&energy_price=80&loss_price=50&buses=0";
+    assert_eq!(host.post(only_the_source, "text/csv", "bus,p_kw").0, 200);
+    wait_until("all fail", || host.get("/v1/status")["events"]["failed"] == 30);
+
+    let (bus, metrics) = (host.get("/v1/buses/7"), host.metrics());
+    assert_eq!(metrics[r#"feederwide_failed_buses{cause="no_forecast"}"#], 30.0);
+    assert_eq!(metrics[r#"feederwide_events_total{kind="apply"}"#], 30.0);
+    assert_eq!((metrics["feederwide_session"], metrics["feederwide_applied_session"]), (2.0, 1.0));
+
+    let reason = bus["reason"].as_str().unwrap();
+    let output = bench.output(&format!("feederwided status {}", host.address));
+    assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stdout).contains(reason));
+    let log = bench.log("log");
+    let failures: Vec<_> = log.iter().filter(|line| line["message"] == "failed").collect();
+    assert!(
+        matches!(failures[..], [line] if line["session"] == 2 && line["reason"].as_str().is_some_and(|text| text.contains("has no forecast"))),
+        "{log:?}"
+    );
+}
+
+#[test]
+fn every_metric_is_documented_and_every_alert_has_its_metrics() {
+    let bench = Bench::new(1);
+    let host = bench.provision(1, "--links lan").remove(0);
+    let _node = bench.start_node(&host);
+    assert_eq!(host.post_forecast(1), 200);
+    host.wait_until_applied(1);
+    let metrics = host.metrics();
+    let names: Vec<_> = metrics.keys().filter_map(|series| series.split('{').next()).collect();
+    for name in &names {
+        let documented = format!("`{}`", name.trim_start_matches("feederwide_"));
+        assert!(include_str!("../../../../docs/operating.md").contains(&documented), "{name}");
+    }
+    let words =
+        include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_alphabetic() && c != '_');
+    words
+        .filter(|word| word.starts_with("feederwide_"))
+        .for_each(|name| assert!(names.contains(&name), "{name}"));
+}
+
+#[test]
+fn a_node_with_many_buses_has_no_series_for_each() {
+    let bench = Bench::new(1);
+    bench.succeed("generate case --buses 300 --depth 10 --sessions 1");
+    let host = bench.provision(1, "--links lan").remove(0);
+    let _node = bench.start_node(&host);
+    let metrics = host.metrics();
+    assert!(metrics.len() < 60 && metrics.contains_key("feederwide_link_loss_ratio"), "{metrics:?}");
+}
+
+#[test]
+fn a_neighbour_of_another_version_is_named() {
+    let bench = Bench::new(1);
+    let host = bench.provision(1, "--links lan").remove(0);
+    let _node = bench.start_logged_node(&host, "log");
+    let neighbour = host.get("/v1/buses/0")["links"][0]["neighbour"].as_u64().unwrap() as u8;
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[0x20, 0, neighbour, 9, 9], &host.address).unwrap();
+    wait_until("it is counted", || {
+        host.metrics()[r#"feederwide_datagrams_dropped_total{why="other_version"}"#] == 1.0
+    });
+    let line = bench.log("log").pop().unwrap();
+    assert!(line["neighbour"] == neighbour && line["theirs"] == 2 && line["ours"] == 1, "{line}");
+}
+
+#[test]
+fn a_store_of_another_version_is_refused_and_left_alone() {
+    const USER_VERSION_BYTE: usize = 63;
+    let bench = Bench::new(1);
+    let host = bench.provision(1, "--links lan").remove(0);
+    let store = bench.path("elsewhere/state.db");
+    std::fs::create_dir(bench.path("elsewhere")).unwrap();
+    let mut create = std::process::Command::new("python3");
+    create
+        .args(["-c", "import sqlite3, sys; sqlite3.connect(sys.argv[1]).execute('PRAGMA user_version = 9')"]);
+    assert!(create.arg(&store).status().unwrap().success());
+    let message = bench.refusal(&format!("feederwided run {} --data-dir elsewhere", host.bundle));
+    assert!(message.contains("the store has version 9, and this build reads 1"), "{message}");
+    assert_eq!(std::fs::read(store).unwrap()[USER_VERSION_BYTE], 9);
+}
+
+#[test]
+fn validate_finds_what_would_stop_a_node() {
+    let bench = Bench::new(1);
+    let host = bench.provision(1, "--links lan").remove(0);
+    let (validate, config) =
+        (format!("feederwided validate {}", host.bundle), format!("{}/node.toml", host.bundle));
+    let _node = bench.start_node(&host);
+    assert!(bench.succeed(&validate).contains("30 buses"));
+    let original = bench.read(&config);
+    for (addition, expected) in [
+        ("[http.tls]\ncertificate = 'lost.pem'\nkey = 'lost.pem'", "lost.pem"),
+        ("[metrics]", "unknown field `metrics`"),
+    ] {
+        bench.write(&config, &format!("{original}\n{addition}"));
+        let message = bench.refusal(&validate);
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn bash_completes_commands_and_their_options() {
+    let bench = Bench::new(1);
+    let ask = "COMP_WORDS=(feederwide status --sh) COMP_CWORD=2; _feederwide feederwide --sh status; echo $COMPREPLY";
+    bench.write("ask", &(bench.succeed("completions bash") + ask));
+    let output = std::process::Command::new("bash").arg(bench.path("ask")).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "--show\n");
+}
+
+#[test]
+fn hosts_that_name_their_buses_get_exactly_those() {
+    let bench = Bench::new(1);
+    let rest = Vec::from_iter((0..28).map(|bus| bus.to_string())).join(" ");
+    let provision = "provision case --hosts hosts --out bundles";
+    for (elm, expected) in [
+        ("28", "bus 29 has no host"),
+        ("27 28 29", "27 has a host already"),
+        ("30", "no bus 30"),
+        ("", "names no bus"),
+    ] {
+        bench.write("hosts", &format!("ash {rest}\nelm {elm}"));
+        assert!(bench.refusal(provision).contains(expected), "{expected}");
+    }
+    bench.write("hosts", &format!("ash {rest}\nelm 28 29"));
+    bench.succeed(provision);
+    let part: Value = serde_json::from_str(&bench.read("bundles/elm/sites.json")).unwrap();
+    let mut buses: Vec<_> =
+        part["sites"].as_array().unwrap().iter().map(|site| site["bus"].as_u64()).collect();
+    buses.sort();
+    assert_eq!(buses, [Some(28), Some(29)]);
+}
+
+#[test]
+fn the_daemon_refuses_each_setting_of_the_test_bench_and_says_what_to_do() {
+    let bench = Bench::new(1);
+    let bundle = bench.provision(1, "--links lan").remove(0).bundle;
+    let config = format!("{bundle}/node.toml");
+    let plain = bench.read(&config);
+    for (setting, text) in [
+        ("record_dir", format!("record_dir = 'record'\n{plain}")),
+        ("[emulation]", format!("{plain}[emulation]\nprofile = 'field'\nseed = 1\n")),
+        ("plant", plain.replace(r#""advisory""#, "'plant'\naddress = '127.0.0.1:1'")),
+    ] {
+        bench.write(&config, &text);
+        for command in ["validate", "run"] {
+            let message = bench.refusal(&format!("feederwided {command} {bundle}"));
+            assert!(message.contains(setting) && message.contains("`feederwide node`"), "{message}");
+        }
+        bench.succeed(&format!("validate {bundle}"));
+    }
+}

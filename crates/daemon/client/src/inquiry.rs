@@ -1,0 +1,91 @@
+//! Asking running nodes how they are.
+
+use crate::client::Client;
+use anyhow::{Context, Result, ensure};
+use feederwide_controller::Phase;
+use feederwide_node::{BusStatus, Endpoint, NodeStatus, crypto_provider};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use std::path::Path;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsConnector;
+
+/// Within the usual limit of 1,024 open files.
+static SEATS: Semaphore = Semaphore::const_new(512);
+
+/// A way to reach nodes.
+pub struct Inquiry(Option<TlsConnector>);
+
+/// All that one node says of itself.
+pub struct Snapshot {
+    /// The node at a glance.
+    pub node: NodeStatus,
+    /// Its buses.
+    pub buses: Vec<BusStatus>,
+}
+
+impl Inquiry {
+    /// Over HTTPS if given a PEM file of certificates to trust, and otherwise over HTTP.
+    pub fn new(trusted: Option<&Path>) -> Result<Self> {
+        let connector = |path: &Path| tls_connector(path).with_context(|| path.display().to_string());
+        trusted.map(connector).transpose().map(Self)
+    }
+
+    /// Asks all the hosts at once, and gives an answer or an error for each.
+    pub fn ask(&self, hosts: &[Endpoint]) -> Result<Vec<Result<Snapshot>>> {
+        let runtime = tokio::runtime::Runtime::new()?;
+        let ask = |host: &Endpoint| {
+            let client = Client::reading(&host.to_string(), self.0.clone());
+            runtime.spawn(async move {
+                let _seat = SEATS.acquire().await?;
+                Ok(Snapshot { node: client.status().await?, buses: client.get("/v1/buses").await? })
+            })
+        };
+        let asked: Vec<_> = hosts.iter().map(ask).collect();
+        Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
+    }
+}
+
+impl Snapshot {
+    /// The first thing on this node that wants an operator's attention, causes before their effects.
+    pub fn trouble(&self) -> Option<String> {
+        [device_trouble, link_trouble, session_trouble]
+            .iter()
+            .find_map(|trouble| self.buses.iter().find_map(trouble))
+    }
+}
+
+fn device_trouble(bus: &BusStatus) -> Option<String> {
+    bus.devices
+        .iter()
+        .find_map(|status| Some(format!("device {}: {}", status.device, status.problem.as_ref()?)))
+}
+
+fn link_trouble(bus: &BusStatus) -> Option<String> {
+    let link = bus.links.iter().find(|link| !link.up)?;
+    Some(format!("bus {} does not hear bus {}", bus.bus, link.neighbour))
+}
+
+fn session_trouble(bus: &BusStatus) -> Option<String> {
+    let BusStatus { bus, session, phase, reason, .. } = bus;
+    match phase {
+        Phase::Joining => Some(format!("bus {bus} is still joining")),
+        Phase::LocalControl => Some(format!("bus {bus} has lost its setpoints for session {session}")),
+        Phase::Failed | Phase::InDoubt => {
+            Some(format!("session {session}: {}", reason.as_deref().unwrap_or("its outcome is not known")))
+        }
+        _ => None,
+    }
+}
+
+fn tls_connector(trusted: &Path) -> Result<TlsConnector> {
+    let mut roots = rustls::RootCertStore::empty();
+    for certificate in CertificateDer::pem_file_iter(trusted)? {
+        roots.add(certificate?)?;
+    }
+    ensure!(!roots.is_empty(), "it holds no certificate");
+    let builder = rustls::ClientConfig::builder_with_provider(crypto_provider());
+    let config = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+    Ok(Arc::new(config.with_no_client_auth()).into())
+}

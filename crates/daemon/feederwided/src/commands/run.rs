@@ -1,0 +1,55 @@
+//! `feederwided run`, and `feederwide node`
+
+use super::Load;
+use crate::exit::{Exit, bad_input};
+use anyhow::Result;
+use feederwide_node::{NodeError, StoreError};
+use std::path::PathBuf;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Which node to run, and how it logs.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's bundle: a folder written by `provision`.
+    bundle: PathBuf,
+    /// Keep the durable state here, whatever the bundle says.
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// How to write the log, which goes to standard error.
+    #[arg(long, value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+    /// The least that is logged: error, warn or info.
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+    /// End when this parent process ends, however it ends.
+    #[arg(long, value_name = "PID")]
+    die_with_parent: Option<i32>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    /// A line of `key=value` fields for each event.
+    Text,
+    /// A JSON object on a line for each event.
+    Json,
+}
+
+/// Runs the node until it is told to stop.
+pub fn run(args: &Args, load: Load) -> Result<Exit> {
+    args.die_with_parent.map(feederwide_node::die_with_parent).transpose()?;
+    // Complaining that the log cannot be written would itself panic, and a full disk must not stop the node.
+    let log = tracing_subscriber::fmt()
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .log_internal_errors(false)
+        .with_max_level(args.log_level);
+    match args.log_format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+    feederwide_node::run(|| load(&args.bundle), args.data_dir.as_deref()).map_err(|error| match error {
+        NodeError::Bundle(_) | NodeError::Store(StoreError::Version { .. }) => bad_input(error),
+        _ => error.into(),
+    })?;
+    Ok(Exit::Success)
+}

@@ -1,0 +1,167 @@
+//! `feederwided status`
+
+use crate::exit::{Exit, bad_input};
+use crate::output::{self, Format};
+use anyhow::Result;
+use feederwide_client::{Inquiry, Snapshot};
+use feederwide_controller::Phase;
+use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_node::devices::DeviceState;
+use feederwide_node::{BusStatus, Endpoint};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// Which nodes to ask, and what to show.
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if a node does not answer, or anything on one is in trouble.")]
+pub struct Args {
+    /// The nodes' APIs, each as `host` or `host:port`.
+    #[arg(default_value = "127.0.0.1")]
+    nodes: Vec<Endpoint>,
+    /// What to show a row for.
+    #[arg(long, value_enum, default_value_t = View::Nodes)]
+    show: View,
+    /// Speak HTTPS, and trust the certificates in this PEM file.
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
+    /// How to print the rows.
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum View {
+    Nodes,
+    Buses,
+    Links,
+    Devices,
+}
+
+/// Asks the nodes, and prints their answers.
+pub fn run(args: &Args) -> Result<Exit> {
+    let hosts = &args.nodes;
+    let answers = Inquiry::new(args.trust.as_deref()).map_err(bad_input)?.ask(hosts)?;
+    let mut snapshots = Vec::new();
+    for (host, answer) in hosts.iter().zip(answers) {
+        match answer {
+            Ok(snapshot) => snapshots.push(snapshot),
+            Err(error) => output::progress(&format!("{host} does not answer: {error:#}")),
+        }
+    }
+    let buses = || snapshots.iter().flat_map(|snapshot| &snapshot.buses);
+    match args.show {
+        View::Nodes => output::print(&Vec::from_iter(snapshots.iter().map(NodeRow::of)), args.format),
+        View::Buses => output::print(&Vec::from_iter(buses().map(BusRow::of)), args.format),
+        View::Links => output::print(&Vec::from_iter(buses().flat_map(LinkRow::all_of)), args.format),
+        View::Devices => output::print(&Vec::from_iter(buses().flat_map(DeviceRow::all_of)), args.format),
+    }?;
+    let is_well = snapshots.len() == hosts.len() && snapshots.iter().all(|node| node.trouble().is_none());
+    Ok(if is_well { Exit::Success } else { Exit::CheckFailed })
+}
+
+#[derive(Serialize)]
+struct NodeRow<'a> {
+    node: &'a str,
+    version: &'a str,
+    session: Session,
+    phases: String,
+    applied_age_s: Option<f64>,
+    links_down: usize,
+    trouble: Option<String>,
+}
+
+impl<'a> NodeRow<'a> {
+    fn of(snapshot: &'a Snapshot) -> Self {
+        let Snapshot { node, buses } = snapshot;
+        let phases = node.phases.iter().map(|(phase, count)| format!("{count} {}", <&str>::from(phase)));
+        Self {
+            node: &node.name,
+            version: &node.version,
+            session: node.session,
+            phases: Vec::from_iter(phases).join(", "),
+            applied_age_s: buses.iter().filter_map(|bus| Some(bus.applied.as_ref()?.age_s)).reduce(f64::max),
+            links_down: node.links_down,
+            trouble: snapshot.trouble(),
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct BusRow<'a> {
+    bus: BusId,
+    centre: Option<bool>,
+    session: Session,
+    phase: Phase,
+    residual: Option<f64>,
+    applied: Option<Session>,
+    applied_age_s: Option<f64>,
+    reason: Option<&'a str>,
+}
+
+impl<'a> BusRow<'a> {
+    fn of(bus: &'a BusStatus) -> Self {
+        Self {
+            bus: bus.bus,
+            centre: bus.is_centre,
+            session: bus.session,
+            phase: bus.phase,
+            residual: bus.residual,
+            applied: bus.applied.as_ref().map(|applied| applied.session),
+            applied_age_s: bus.applied.as_ref().map(|applied| applied.age_s),
+            reason: bus.reason.as_deref(),
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct LinkRow {
+    bus: BusId,
+    neighbour: BusId,
+    up: bool,
+    silent_s: Option<f64>,
+    delay_ms: Option<f64>,
+    loss_share: f64,
+    unauthentic: u64,
+}
+
+impl LinkRow {
+    fn all_of(bus: &BusStatus) -> impl Iterator<Item = Self> {
+        bus.links.iter().map(|link| Self {
+            bus: bus.bus,
+            neighbour: link.neighbour,
+            up: link.up,
+            silent_s: link.silent_s,
+            delay_ms: link.delay_ms,
+            loss_share: link.loss_share,
+            unauthentic: link.counters.unauthentic,
+        })
+    }
+}
+
+#[derive(Default, Serialize)]
+struct DeviceRow<'a> {
+    device: DeviceId,
+    bus: BusId,
+    p_kw: Option<f64>,
+    q_kvar: Option<f64>,
+    state: Option<DeviceState>,
+    problem: Option<&'a str>,
+}
+
+impl<'a> DeviceRow<'a> {
+    /// A device that has neither a setpoint nor a driver has nothing to show.
+    fn all_of(bus: &'a BusStatus) -> impl Iterator<Item = Self> {
+        let mut rows = BTreeMap::new();
+        let blank = |device| Self { device, bus: bus.bus, ..Self::default() };
+        for setpoint in bus.applied.iter().flat_map(|applied| &applied.setpoints) {
+            let (p_kw, q_kvar) = (Some(setpoint.p_kw), Some(setpoint.q_kvar));
+            rows.insert(setpoint.device, Self { p_kw, q_kvar, ..blank(setpoint.device) });
+        }
+        for status in &bus.devices {
+            let row = rows.entry(status.device).or_insert(blank(status.device));
+            (row.state, row.problem) = (Some(status.state), status.problem.as_deref());
+        }
+        rows.into_values()
+    }
+}

@@ -1,0 +1,32 @@
+//! `feederwided`: the daemon, and the two checks that an operator needs on a controller.
+
+use clap::Parser;
+use feederwide_node::Bundle;
+use feederwide_node::extensions::Extensions;
+use feederwided::commands::{Load, run, status, validate};
+use feederwided::exit;
+use std::process::ExitCode;
+
+/// The Feederwide daemon, which runs the bus controllers of one machine.
+#[derive(Parser)]
+#[command(version, after_help = exit::HELP)]
+enum Command {
+    /// Run the controllers of one bundle, until SIGINT or SIGTERM.
+    Run(run::Args),
+    /// Check bundles as `run` would, without starting them.
+    Validate(validate::Args),
+    /// Ask running nodes how they are.
+    Status(status::Args),
+}
+
+/// In the field nothing is plugged into a node.
+const LOAD: Load = |dir| Ok((Bundle::read(dir)?, Extensions::default()));
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Run(args) => run::run(&args, LOAD),
+        Command::Validate(args) => validate::run(&args, LOAD),
+        Command::Status(args) => status::run(&args),
+    };
+    outcome.unwrap_or_else(|error| exit::report(&error)).into()
+}

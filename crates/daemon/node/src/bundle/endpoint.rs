@@ -1,0 +1,53 @@
+//! The address of a node, as an operator writes it.
+
+use super::DEFAULT_PORT;
+use std::fmt;
+use std::net::Ipv6Addr;
+use std::str::FromStr;
+
+/// A `host` or `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    /// The host as it was written, with any brackets.
+    pub host: String,
+    /// The port, which is [`DEFAULT_PORT`] if none was written.
+    pub port: u16,
+}
+
+/// Why some text is no [`Endpoint`].
+#[derive(Debug, thiserror::Error)]
+pub enum BadEndpoint {
+    /// Its port is not a number from 1 to 65535.
+    #[error("bad port")]
+    Port,
+    /// Its host is neither a name nor an address.
+    #[error("expected a name, an IPv4 address or an IPv6 address in brackets")]
+    Host,
+}
+
+impl FromStr for Endpoint {
+    type Err = BadEndpoint;
+
+    fn from_str(text: &str) -> Result<Self, BadEndpoint> {
+        let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+            Some((host, port)) => {
+                (host, port.parse().ok().filter(|&port| port > 0).ok_or(BadEndpoint::Port)?)
+            }
+            None => (text, DEFAULT_PORT),
+        };
+        let is_host = match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+            Some(inner) => inner.parse::<Ipv6Addr>().is_ok(),
+            None => {
+                host.starts_with(|c: char| c.is_ascii_alphanumeric())
+                    && host.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c))
+            }
+        };
+        is_host.then(|| Self { host: host.to_owned(), port }).ok_or(BadEndpoint::Host)
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}

@@ -1,0 +1,55 @@
+//! The three places where another program can plug its own parts into a node.
+//!
+//! The daemon plugs in nothing. The test bench plugs in emulated links, a driver for simulated devices, and a
+//! logbook, so that none of those has to ship on a controller.
+
+use crate::BundleError;
+use crate::devices::Inbox;
+use feederwide_controller::{Address, Event};
+use feederwide_model::{BusId, Instant, Train};
+use std::io;
+
+/// The parts to plug in. The default is a node as it runs in the field.
+#[derive(Default)]
+pub struct Extensions {
+    /// Takes the place of sending every datagram as its controller asked.
+    pub scheduler: Option<Box<dyn Scheduler>>,
+    /// Takes the place of the configured device driver. It is called once, and spawns the driver's task.
+    pub driver: Option<Box<dyn FnOnce(Inbox)>>,
+    /// Is told all that the controllers report.
+    pub observer: Option<Box<dyn Observer>>,
+}
+
+/// A train of copies of one datagram that a controller wants sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Outgoing {
+    /// The buses that it goes from and to.
+    pub address: Address,
+    /// Whether both buses are in this process, so that the datagram needs no socket.
+    pub is_internal: bool,
+    /// Its size, and how it is to be repeated.
+    pub train: Train,
+}
+
+/// Decides when the copies of a datagram leave the node, and which never do.
+pub trait Scheduler {
+    /// Calls `send` with each time at which some copies are to leave, and with their number.
+    fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16));
+
+    /// Reads its files again, after a SIGHUP. If that fails, it must change nothing.
+    fn reload(&mut self) -> Result<(), BundleError> {
+        Ok(())
+    }
+}
+
+/// Keeps a record of what the controllers report.
+pub trait Observer {
+    /// The node has its socket and its store, and can take a SIGHUP. Nothing has been reported yet.
+    fn started(&mut self) -> io::Result<()>;
+
+    /// A controller has reported an event.
+    fn report(&mut self, bus: BusId, event: Event);
+
+    /// Is called before any datagram or order that follows from the events so far leaves the process.
+    fn flush(&mut self);
+}

@@ -1,0 +1,16 @@
+//! Many nodes at once. This is the only part of a real-time run that sees the whole case, and no setpoint
+//! depends on it.
+//!
+//! - [`fit_for_bench`] adds the settings of a test bench to provisioned bundles.
+//! - [`run`] does a whole run on this machine.
+//! - On many machines each host runs its node and [`feed()`], and their [`Logbooks`] are merged afterwards.
+
+mod bank;
+mod feed;
+mod fitting;
+mod records;
+pub mod run;
+
+pub use feed::{Timetable, feed};
+pub use fitting::{PlantPlace, fit_for_bench};
+pub use records::Logbooks;

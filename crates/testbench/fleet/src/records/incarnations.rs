@@ -1,0 +1,101 @@
+//! Reading logbooks, incarnation by incarnation, without the votes that no record needs.
+
+use anyhow::{Context, Result};
+use feederwide_controller::{Event, EventKind};
+use feederwide_model::{BusId, Session};
+use feederwide_testnode::logbook::{self, Entry, Happening};
+use flate2::read::MultiGzDecoder;
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
+
+/// What one process noted from its start to its end.
+pub(super) struct Incarnation {
+    pub name: String,
+    pub buses: Vec<BusId>,
+    pub began_us: u64,
+    /// The time of its last entry.
+    pub last_us: u64,
+    /// In order of time.
+    pub entries: Vec<Entry>,
+}
+
+/// The logbooks in or below these places, plain or compressed.
+pub(super) fn find(places: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let (mut pending, mut found) = (places.to_vec(), Vec::new());
+    while let Some(path) = pending.pop() {
+        if fs::metadata(&path).with_context(|| format!("reading {}", path.display()))?.is_dir() {
+            for entry in fs::read_dir(&path)? {
+                pending.push(entry?.path());
+            }
+        } else if [".jsonl", ".jsonl.gz"].iter().any(|end| path.to_string_lossy().ends_with(end)) {
+            found.push(path);
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+pub(super) fn read(path: &Path) -> Result<Vec<Incarnation>> {
+    let open = || -> io::Result<Box<dyn Read>> {
+        let file = File::open(path)?;
+        let is_compressed = path.extension().is_some_and(|extension| extension == "gz");
+        Ok(if is_compressed { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) })
+    };
+    open().and_then(|text| split(BufReader::new(text))).with_context(|| format!("reading {}", path.display()))
+}
+
+fn split(text: impl BufRead) -> io::Result<Vec<Incarnation>> {
+    let (mut incarnations, mut votes) = (Vec::<Incarnation>::new(), Votes::default());
+    for line in text.split(b'\n') {
+        let Some(entry) = logbook::entries(&line?).next() else { continue };
+        if let Happening::Started { name, buses } = &entry.what {
+            incarnations.last_mut().into_iter().for_each(|incarnation| votes.give_back(incarnation));
+            let (name, buses, now_us) = (name.clone(), buses.clone(), entry.unix_us);
+            incarnations.push(Incarnation {
+                name,
+                buses,
+                began_us: now_us,
+                last_us: now_us,
+                entries: Vec::new(),
+            });
+        }
+        if let Some(incarnation) = incarnations.last_mut() {
+            incarnation.last_us = entry.unix_us;
+            votes.sift(entry, incarnation);
+        }
+    }
+    incarnations.last_mut().into_iter().for_each(|incarnation| votes.give_back(incarnation));
+    Ok(incarnations)
+}
+
+/// A bus's votes after its first in a session, held until it learns the outcome. Then only the committed one
+/// matters. If it never learns, any of them may have been committed, and all are kept.
+#[derive(Default)]
+struct Votes(HashMap<(BusId, Session), Vec<NumberedVote>>);
+
+type NumberedVote = (Option<u64>, Entry);
+
+impl Votes {
+    fn sift(&mut self, entry: Entry, incarnation: &mut Incarnation) {
+        if let Happening::Reported(bus, Event { kind, session, vote, .. }) = entry.what {
+            match (kind, self.0.get_mut(&(bus, session))) {
+                (EventKind::Converged, Some(held)) => return held.push((vote, entry)),
+                (EventKind::Converged, None) => drop(self.0.insert((bus, session), Vec::new())),
+                (EventKind::Release | EventKind::Apply, Some(held)) if vote.is_some() => {
+                    held.retain(|(number, _)| *number == vote);
+                    held.shrink_to_fit();
+                }
+                (EventKind::Failed, Some(held)) => *held = Vec::new(),
+                _ => {}
+            }
+        }
+        incarnation.entries.push(entry);
+    }
+
+    fn give_back(&mut self, incarnation: &mut Incarnation) {
+        incarnation.entries.extend(self.0.drain().flat_map(|(_, held)| held).map(|(_, entry)| entry));
+        incarnation.entries.sort_by_key(|entry| entry.unix_us);
+    }
+}

@@ -1,0 +1,163 @@
+//! From the logbooks of nodes and plants to the record of a run.
+
+mod incarnations;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use anyhow::{Context, Result, ensure};
+use feederwide_controller::{EventKind, Order};
+use feederwide_grid::Case;
+use feederwide_node::devices::Command;
+use feederwide_plant::{Plant, StageTotal, totals, write_excursions};
+use feederwide_record::{ChargeRow, Files, Recorder, What};
+use feederwide_testnode::logbook::{Disturbance, Entry, Happening};
+use flate2::write::GzEncoder;
+use incarnations::Incarnation;
+use rayon::prelude::*;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+/// The plant runs on for this long after the last entry, so that the devices finish their ramps.
+const SETTLING_S: f64 = 60.0;
+
+/// Logbooks in memory, without the votes that no record needs.
+pub struct Logbooks {
+    /// By name, and then oldest first.
+    incarnations: Vec<Incarnation>,
+}
+
+impl Logbooks {
+    /// Reads all the logbooks in or below these places.
+    ///
+    /// An incarnation may be there twice, as when a host was collected more than once. The longer copy counts.
+    pub fn read(places: &[PathBuf]) -> Result<Self> {
+        let files = incarnations::find(places)?.into_par_iter().map(|path| incarnations::read(&path));
+        let mut incarnations: Vec<Incarnation> =
+            files.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect();
+        ensure!(!incarnations.is_empty(), "there is no logbook in {places:?}");
+        incarnations.sort_by_cached_key(|incarnation| {
+            (incarnation.name.clone(), incarnation.began_us, std::cmp::Reverse(incarnation.last_us))
+        });
+        incarnations
+            .dedup_by(|later, earlier| later.name == earlier.name && later.began_us == earlier.began_us);
+        Ok(Self { incarnations })
+    }
+
+    /// Writes them as one small file, which [`read`](Self::read) finds if its name ends in `.jsonl.gz`.
+    pub fn pack(&self, out: &Path) -> Result<()> {
+        let file = File::create(out).with_context(|| format!("creating {}", out.display()))?;
+        let mut packed = BufWriter::new(GzEncoder::new(file, flate2::Compression::default()));
+        for entry in self.incarnations.iter().flat_map(|incarnation| &incarnation.entries) {
+            serde_json::to_writer(&mut packed, entry)?;
+            packed.write_all(b"\n")?;
+        }
+        packed.into_inner().map_err(|error| error.into_error())?.finish()?;
+        Ok(())
+    }
+
+    /// Fails unless they cover exactly the buses of `case`. A record that lacks a host would show promises as
+    /// broken that were kept.
+    pub fn check_complete(&self, case: &Case) -> Result<()> {
+        let logged: BTreeSet<_> =
+            self.incarnations.iter().flat_map(|incarnation| incarnation.buses.iter().copied()).collect();
+        let known: BTreeSet<_> = case.sites().iter().map(|site| site.bus).collect();
+        if let Some(bus) = logged.difference(&known).next() {
+            anyhow::bail!("the logbooks are not of this case, which has no bus {bus}");
+        }
+        let missing: Vec<_> = known.difference(&logged).collect();
+        ensure!(missing.is_empty(), "no logbook covers bus {}, nor {} others", missing[0], missing.len() - 1);
+        Ok(())
+    }
+
+    /// Writes their record into the folder `out`, with the first forecast at time 0. Returns the plant's
+    /// excursions.
+    pub fn merge(self, case: &Case, out: &Path) -> Result<Vec<StageTotal>> {
+        let timed = from_first_forecast(in_order(self.incarnations));
+        let (excursions, written) =
+            rayon::join(|| run_plant(case, &timed), || write_record(case, &timed, out));
+        let written = written.and_then(|()| write_excursions(out, &excursions));
+        written.with_context(|| format!("writing {}", out.display()))?;
+        Ok(totals(&excursions))
+    }
+}
+
+fn from_first_forecast(entries: Vec<Entry>) -> Vec<(f64, Happening)> {
+    let is_forecast = |entry: &&Entry| matches!(&entry.what, Happening::Reported(_, event) if event.kind == EventKind::Forecast);
+    let origin_us = entries.iter().find(is_forecast).or(entries.last()).map_or(0, |entry| entry.unix_us);
+    entries.into_iter().map(|entry| ((entry.unix_us as f64 - origin_us as f64) / 1e6, entry.what)).collect()
+}
+
+/// Where no test bench noted what it did, a node that began a new incarnation is taken to have crashed after the last
+/// entry of its former one.
+fn in_order(incarnations: Vec<Incarnation>) -> Vec<Entry> {
+    let is_disturbance = |entry: &Entry| matches!(entry.what, Happening::Disturbed(..));
+    let mut inferred = Vec::new();
+    if !incarnations.iter().flat_map(|incarnation| &incarnation.entries).any(is_disturbance) {
+        for [former, next] in incarnations.array_windows().filter(|[former, next]| former.name == next.name) {
+            let at = |unix_us, what| Entry { unix_us, what: Happening::Disturbed(next.buses.clone(), what) };
+            inferred.extend([
+                at(former.last_us + 1, Disturbance::Crash),
+                at(next.began_us, Disturbance::Restart),
+            ]);
+        }
+    }
+    inferred.extend(incarnations.into_iter().flat_map(|incarnation| incarnation.entries));
+    inferred.par_sort_by_key(|entry| entry.unix_us);
+    inferred
+}
+
+fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io::Result<()> {
+    let mut recorder = Recorder::new(case.network(), Files::create(out)?);
+    for &(time_s, ref happening) in timed {
+        let mut push = |bus, what| recorder.push(feederwide_record::Entry { time_s, bus, what });
+        match happening {
+            Happening::Reported(bus, event) => push(*bus, What::Report(event.clone()))?,
+            Happening::Told(Command { bus, devices, order: Order::Apply { session, setpoints }, .. }) => {
+                for (&device, &setpoint) in devices.iter().zip(setpoints) {
+                    push(*bus, What::Told { session: *session, device, setpoint })?;
+                }
+            }
+            &Happening::Metered { bus, session, device, soc } => {
+                push(bus, What::Metered(ChargeRow { session, device, soc }))?
+            }
+            Happening::Disturbed(buses, how) => {
+                buses.iter().try_for_each(|&bus| push(bus, as_recorded(*how)))?
+            }
+            Happening::Told(_) | Happening::Started { .. } => {}
+        }
+    }
+    recorder.finish().map(drop)
+}
+
+fn as_recorded(disturbance: Disturbance) -> What {
+    match disturbance {
+        Disturbance::Crash => What::Crash,
+        Disturbance::Restart => What::Restart,
+        Disturbance::Pause => What::Pause,
+        Disturbance::Resume => What::Resume,
+    }
+}
+
+/// The conditions of a session begin when its first forecast arrives anywhere.
+fn run_plant(case: &Case, timed: &[(f64, Happening)]) -> Vec<feederwide_plant::Excursion> {
+    let (mut plant, mut newest) = (Plant::new(case), Default::default());
+    for &(time_s, ref happening) in timed {
+        match happening {
+            Happening::Reported(_, event) if event.session > newest && case.has_session(event.session) => {
+                newest = event.session;
+                plant.forecast(time_s, newest);
+            }
+            Happening::Told(Command { bus, order, .. }) => match (case.network().bus_index(*bus), order) {
+                (Some(bus), Order::Release) => plant.release(time_s, bus),
+                (Some(bus), Order::Apply { session, setpoints }) => {
+                    plant.apply(time_s, bus, *session, setpoints)
+                }
+                (None, _) => {}
+            },
+            _ => {}
+        }
+    }
+    plant.finish(timed.last().map_or(0.0, |(time_s, _)| time_s + SETTLING_S))
+}

@@ -1,0 +1,192 @@
+//! The course of a run: start the nodes, wait until they are ready, keep to the agenda, and know when it is over.
+
+use super::agenda::{Agenda, Step};
+use super::meters::Meters;
+use super::nodes::Nodes;
+use super::tail::Tail;
+use super::tally::Tally;
+use anyhow::{Result, ensure};
+use feederwide_model::Session;
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_node::{Submission, unix_micros};
+use feederwide_provision::Division;
+use feederwide_testnode::logbook::Happening;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// The longest wait for the survey of heights, which takes about a diameter's worth of hops.
+const SURVEY_TIME: Duration = Duration::from_secs(900);
+
+/// After the last step, an outcome that has not reached a bus within this time never will.
+const LONGEST_WAIT: Duration = DEADLINE.saturating_mul(2);
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// The logbooks are read this often, which is also how late a triggered fault can be.
+const LOOK_EVERY_MIN: Duration = Duration::from_millis(5);
+const LOOK_EVERY_PER_NODE: Duration = Duration::from_micros(80);
+
+pub(super) struct Conductor<'a> {
+    pub division: &'a Division<'a>,
+    pub nodes: Nodes<'a>,
+    /// One for each node, and then the plant's.
+    pub tails: Vec<Tail>,
+    pub agenda: Agenda,
+    pub tally: Tally<'a>,
+    pub meters: Meters<'a>,
+    pub deliveries: JoinSet<Result<()>>,
+    /// The newest session that is due, and when it is too late to deliver its forecast.
+    pub current: Option<(Session, Instant)>,
+    /// When each session's forecast was first sent, in seconds since 1970.
+    pub issued: BTreeMap<Session, f64>,
+    pub say: &'a dyn Fn(&str),
+}
+
+impl Conductor<'_> {
+    pub async fn conduct(&mut self) -> Result<()> {
+        let began = Instant::now();
+        for node in 0..self.node_count() {
+            self.nodes.start(node)?;
+            // Lets Ctrl-C be noticed while thousands start.
+            yield_now().await;
+        }
+        self.await_survey().await?;
+        (self.say)(&format!(
+            "{} nodes are ready after {:.1} s",
+            self.node_count(),
+            began.elapsed().as_secs_f64()
+        ));
+        self.keep_to_agenda().await
+    }
+
+    fn node_count(&self) -> usize {
+        self.division.buses_of().len()
+    }
+
+    fn look_every(&self) -> Duration {
+        LOOK_EVERY_MIN + LOOK_EVERY_PER_NODE * self.node_count() as u32
+    }
+
+    /// The nodes are asked one after the other, since all must be ready anyway.
+    async fn await_survey(&mut self) -> Result<()> {
+        let (began, mut reported) = (Instant::now(), Instant::now());
+        for node in 0..self.node_count() {
+            while !self.nodes.processes()[node].client.status().await.is_ok_and(|status| status.ready) {
+                self.nodes.processes().iter_mut().try_for_each(|process| process.check_alive())?;
+                ensure!(began.elapsed() < SURVEY_TIME, "node {node} never found the centre of its tree");
+                if reported.elapsed() >= PROGRESS_EVERY {
+                    reported = Instant::now();
+                    (self.say)("the buses are finding the centres of their trees");
+                }
+                sleep(self.look_every() * 4).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_to_agenda(&mut self) -> Result<()> {
+        let origin = Instant::now();
+        let (mut stepped, mut looked, mut reported) = (origin, origin, origin);
+        loop {
+            while let Some(step) = self.agenda.take_due(origin.elapsed()) {
+                self.carry_out(step)?;
+                stepped = Instant::now();
+            }
+            if looked.elapsed() >= self.look_every() {
+                self.look(origin)?;
+                looked = Instant::now();
+            }
+            if reported.elapsed() >= PROGRESS_EVERY {
+                self.report();
+                reported = Instant::now();
+            }
+            let next_step = self.agenda.next_time().map(|time| origin + time);
+            if next_step.is_none() && (self.is_over() || stepped.elapsed() > LONGEST_WAIT) {
+                return Ok(());
+            }
+            sleep_until(next_step.into_iter().fold(looked + self.look_every(), Instant::min)).await;
+        }
+    }
+
+    fn carry_out(&mut self, step: Step) -> Result<()> {
+        let host_of = self.division.host_of();
+        match step {
+            Step::Forecast(session) => {
+                self.meters.read(session);
+                self.current = Some((session, Instant::now() + DEADLINE));
+                (0..self.node_count()).for_each(|node| self.deliver_current(node));
+            }
+            Step::ForecastAt(session, bus) => {
+                self.deliver(host_of[bus], session, &[bus], Instant::now() + DEADLINE)
+            }
+            Step::BackUp(bus) => self.nodes.processes()[host_of[bus]].back_up_disk()?,
+            Step::Begin(strike) | Step::End(strike) => {
+                if let Some(revived) = self.nodes.inflict(strike, matches!(step, Step::Begin(_)))? {
+                    self.deliver_current(revived);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_current(&mut self, node: usize) {
+        if let Some((session, until)) = self.current.filter(|&(_, until)| Instant::now() < until) {
+            let buses = self.division.buses_of()[node].iter().copied();
+            let buses: Vec<_> = buses.filter(|&bus| !self.agenda.is_withheld(session, bus)).collect();
+            self.deliver(node, session, &buses, until);
+        }
+    }
+
+    fn deliver(&mut self, node: usize, session: Session, buses: &[usize], until: Instant) {
+        let (client, forecast) =
+            (self.nodes.processes()[node].client.clone(), self.division.submission(session, buses));
+        let issued_unix_s = Some(*self.issued.entry(session).or_insert(unix_micros() as f64 / 1e6));
+        let mut forecast = Submission { issued_unix_s, ..forecast };
+        self.meters.add_readings(&mut forecast);
+        self.deliveries.spawn(async move { client.deliver(&forecast, until).await });
+    }
+
+    /// Reads what is new in the logbooks, and fails if a node has died or has refused a forecast.
+    fn look(&mut self, origin: Instant) -> Result<()> {
+        self.nodes.processes().iter_mut().try_for_each(|process| process.check_alive())?;
+        while let Some(delivery) = self.deliveries.try_join_next() {
+            delivery??;
+        }
+        for (index, tail) in self.tails.iter_mut().enumerate() {
+            for entry in tail.news()? {
+                self.meters.take(&entry);
+                if let Some(completed) = self.tally.take(&entry) {
+                    (self.say)(&completed.to_string());
+                }
+                match (&entry.what, self.nodes.processes().get_mut(index)) {
+                    (Happening::Started { .. }, Some(process)) => process.note_started(entry.unix_us),
+                    (Happening::Reported(bus, event), _) => {
+                        let bus = self.division.case().network().bus_index(*bus);
+                        bus.into_iter().for_each(|bus| self.agenda.observe(origin.elapsed(), bus, event));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn report(&self) {
+        let progress = self.current.and_then(|(session, _)| self.tally.of(session));
+        if let Some(progress) = progress.filter(|progress| !progress.is_over()) {
+            (self.say)(&progress.to_string());
+        }
+    }
+
+    /// Whether the outcome of the newest session has reached every live bus, and no older one is still open.
+    fn is_over(&self) -> bool {
+        let Some(progress) = self.current.and_then(|(session, _)| self.tally.of(session)) else {
+            return false;
+        };
+        let mut buses = self.division.host_of().iter().enumerate();
+        buses.all(|(bus, &node)| progress.has_reached(bus) || !self.nodes.is_running(node))
+            && !self.tally.awaits_a_deadline(unix_micros())
+    }
+}

@@ -1,0 +1,182 @@
+//! A whole case on this machine, in real time: node processes, their plant and their forecasts.
+
+mod agenda;
+mod conductor;
+mod damage;
+mod meters;
+mod nodes;
+mod process;
+mod tail;
+mod tally;
+mod usage;
+
+pub use nodes::can_inflict;
+pub use tally::SessionOutcome;
+pub use usage::Usage;
+
+use crate::fitting::RECORD_DIR;
+use crate::{Logbooks, PlantPlace, bank, fit_for_bench};
+use agenda::Agenda;
+use anyhow::{Context, Result};
+use conductor::Conductor;
+use feederwide_channel::Profile;
+use feederwide_controller::Method;
+use feederwide_faults::{Layout, Strike};
+use feederwide_grid::Case;
+use feederwide_plant::StageTotal;
+use feederwide_provision::{Division, Host, Settings};
+use feederwide_testnode::EmulationConfig;
+use feederwide_testnode::logbook::{self, Logbook};
+use meters::Meters;
+use nodes::Nodes;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use tail::Tail;
+use tally::Tally;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The folder, inside a run's output, that holds the nodes' bundles, disks and logbooks while it runs.
+const NODES_DIR: &str = "nodes";
+
+/// The threads that post forecasts and play the devices.
+const BENCH_THREADS: usize = 8;
+
+/// How to run a case.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `feederwide` executable, to start the nodes with.
+    pub program: PathBuf,
+    /// The profile of every link.
+    pub links: Profile,
+    /// The solver.
+    pub solver: Method,
+    /// The time from one forecast to the next.
+    pub period: Duration,
+    /// The seed of the links' losses and delays, and of the faults.
+    pub seed: u64,
+    /// Whether to leave the nodes' folders behind.
+    pub keep_nodes: bool,
+}
+
+/// A case divided among processes on this machine.
+pub struct Run<'a> {
+    division: Division<'a>,
+    centres: Vec<usize>,
+    options: Options,
+}
+
+/// How a run went.
+#[derive(Clone, Debug)]
+pub struct Summary {
+    /// Each session that began.
+    pub sessions: Vec<SessionOutcome>,
+    /// What the plant went through.
+    pub excursions: Vec<StageTotal>,
+    /// What each node cost.
+    pub usage: Vec<Usage>,
+    /// The time for which the nodes ran.
+    pub elapsed: Duration,
+}
+
+impl<'a> Run<'a> {
+    /// Divides the case. Each run draws its own addresses, so that several can share a machine.
+    pub fn new(case: &'a Case, processes: usize, options: Options) -> Result<Self> {
+        let hosts =
+            Host::on_loopback(processes, rand::random_range(1..=200), rand::random_range(10_000..30_000));
+        let centres = case.network().trees().iter().map(|tree| tree.centre).collect();
+        Ok(Self { division: Division::new(case, hosts)?, centres, options })
+    }
+
+    /// What a fault script needs to know. Each process counts as a machine.
+    pub fn layout(&self) -> Layout<'_> {
+        let case = self.division.case();
+        let sessions = case.sessions().len() as u32;
+        Layout {
+            sites: case.sites(),
+            machines: self.division.host_of(),
+            centres: &self.centres,
+            sessions,
+            period: self.options.period,
+        }
+    }
+
+    /// Runs the case, and writes its record into `out`. Call this from the main thread.
+    ///
+    /// Nothing is left running, however this process ends. After SIGINT or SIGTERM the record so far is
+    /// written, and the result is an error.
+    pub fn perform(&self, strikes: &[Strike], out: &Path, say: &dyn Fn(&str)) -> Result<Summary> {
+        let dir = out.join(NODES_DIR);
+        prepare(&dir).with_context(|| format!("preparing {}", dir.display()))?;
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(BENCH_THREADS).enable_all().build()?;
+        let performance = runtime.block_on(self.conduct(strikes, &dir, say));
+        drop(runtime);
+        let excursions =
+            Logbooks::read(std::slice::from_ref(&dir)).and_then(|all| all.merge(self.division.case(), out));
+        let mut summary = performance?;
+        summary.excursions = excursions?;
+        if !self.options.keep_nodes {
+            fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
+        }
+        Ok(summary)
+    }
+
+    async fn conduct(&self, strikes: &[Strike], dir: &Path, say: &dyn Fn(&str)) -> Result<Summary> {
+        let (mut interrupts, mut terminations) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut conductor = self.assemble(strikes, dir, say)?;
+        let began = Instant::now();
+        tokio::select! {
+            outcome = conductor.conduct() => outcome?,
+            _ = interrupts.recv() => anyhow::bail!("interrupted"),
+            _ = terminations.recv() => anyhow::bail!("terminated"),
+        }
+        let (elapsed, usage) = (began.elapsed(), usage::measure(conductor.nodes.processes()).await);
+        Ok(Summary { sessions: conductor.tally.outcomes(), excursions: Vec::new(), usage, elapsed })
+    }
+
+    fn assemble<'b>(
+        &'b self,
+        strikes: &[Strike],
+        dir: &Path,
+        say: &'b dyn Fn(&str),
+    ) -> Result<Conductor<'b>> {
+        let (Options { links, solver, period, seed, .. }, division) = (self.options.clone(), &self.division);
+        let plant = bank::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
+        let bundles = division.write_bundles(dir, &Settings { solver, rate_bit_s: links.rate_bit_s() })?;
+        fit_for_bench(
+            &bundles,
+            Some(PlantPlace::Shared(plant)),
+            Some(EmulationConfig { profile: links, seed }),
+        )?;
+        let logbooks =
+            bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));
+        let faults = Logbook::open(dir, "faults", Vec::new())?;
+        Ok(Conductor {
+            division,
+            nodes: Nodes::new(division, &bundles, self.options.program.clone(), faults, seed),
+            tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
+            agenda: Agenda::new(division.case().sessions(), period, strikes),
+            tally: Tally::new(division.case().network()),
+            meters: Meters::new(division.case(), Logbook::open(dir, "meters", Vec::new())?),
+            deliveries: tokio::task::JoinSet::new(),
+            current: None,
+            issued: Default::default(),
+            say,
+        })
+    }
+}
+
+/// Clears away what an earlier run left, and allows a connection from each of thousands of nodes.
+fn prepare(dir: &Path) -> std::io::Result<()> {
+    if logbook::path(dir, "plant").exists() {
+        fs::remove_dir_all(dir)?;
+    }
+    dir.parent().map_or(Ok(()), fs::create_dir_all)?;
+    fs::create_dir(dir)?;
+    let limit = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?)
+}

@@ -1,0 +1,186 @@
+//! All the node processes of a run, and the faults that are in force on them.
+//!
+//! A script strikes buses, and a signal strikes a process, so a kill or a pause takes every bus of the process.
+
+use super::process::NodeProcess;
+use anyhow::Result;
+use feederwide_faults::{Direction, DiskDamage, Effect, Strike};
+use feederwide_node::Bundle;
+use feederwide_provision::Division;
+use feederwide_testnode::LinkLoss;
+use feederwide_testnode::logbook::{Disturbance, Happening, Logbook};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rustix::process::{Signal, setpriority_process};
+use std::path::PathBuf;
+
+/// This many nodes would starve the few threads that bring them their forecasts, so they give way.
+const CROWD: usize = 1000;
+const CROWD_NICENESS: i32 = 19;
+
+/// Whether real processes can be made to suffer this. The rest is for the simulator.
+pub fn can_inflict(effect: Effect) -> bool {
+    use Effect::{Cut, Forecast, Kill, Loss, Pause};
+    matches!(effect, Kill { .. } | Pause {} | Cut { .. } | Loss { .. } | Forecast { .. })
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Running,
+    Paused,
+    Down,
+}
+
+/// The faults in force at one node. They may overlap.
+#[derive(Clone, Default)]
+struct Affliction {
+    state: State,
+    kills: i32,
+    pauses: i32,
+    /// What it will find on its disk when it next starts.
+    damage: Vec<DiskDamage>,
+    losses: Vec<LinkLoss>,
+}
+
+pub(super) struct Nodes<'a> {
+    division: &'a Division<'a>,
+    program: PathBuf,
+    processes: Vec<NodeProcess>,
+    afflictions: Vec<Affliction>,
+    logbook: Logbook,
+    random: StdRng,
+}
+
+impl<'a> Nodes<'a> {
+    pub fn new(
+        division: &'a Division,
+        bundles: &[Bundle],
+        program: PathBuf,
+        logbook: Logbook,
+        seed: u64,
+    ) -> Self {
+        let processes = bundles.iter().map(NodeProcess::new).collect();
+        let afflictions = vec![Affliction::default(); bundles.len()];
+        Self { division, program, processes, afflictions, logbook, random: StdRng::seed_from_u64(seed) }
+    }
+
+    pub fn processes(&mut self) -> &mut [NodeProcess] {
+        &mut self.processes
+    }
+
+    pub fn start(&mut self, node: usize) -> Result<()> {
+        self.processes[node].start(&self.program)?;
+        if self.processes.len() >= CROWD {
+            // A node that has died already is noticed elsewhere.
+            let _ = setpriority_process(self.processes[node].pid(), CROWD_NICENESS);
+        }
+        Ok(())
+    }
+
+    pub fn is_running(&self, node: usize) -> bool {
+        self.afflictions[node].state == State::Running
+    }
+
+    /// Begins or ends a strike. Returns the node if this has brought it back from the dead.
+    pub fn inflict(&mut self, strike: Strike, begins: bool) -> Result<Option<usize>> {
+        let node = self.division.host_of()[strike.bus];
+        let (affliction, change) = (&mut self.afflictions[node], if begins { 1 } else { -1 });
+        match strike.effect {
+            Effect::Kill { disk } => {
+                affliction.kills += change;
+                affliction.damage.extend(begins.then_some(disk));
+            }
+            Effect::Pause {} => affliction.pauses += change,
+            Effect::Cut { neighbour, direction } => {
+                self.spoil(strike.bus, neighbour, direction, 1.0, begins)?
+            }
+            Effect::Loss { share } => self.spoil(strike.bus, None, Direction::Out, share, begins)?,
+            _ => {}
+        }
+        Ok(self.settle(node)?.then_some(node))
+    }
+
+    /// Puts the process in the state that its faults call for, and says whether that took a new incarnation.
+    fn settle(&mut self, node: usize) -> Result<bool> {
+        let affliction = &mut self.afflictions[node];
+        let wanted = match (affliction.kills, affliction.pauses) {
+            (0, 0) => State::Running,
+            (0, _) if affliction.state != State::Down => State::Paused,
+            _ => State::Down,
+        };
+        let former = std::mem::replace(&mut affliction.state, wanted);
+        let process = &mut self.processes[node];
+        match (former, wanted) {
+            _ if former == wanted => {}
+            (_, State::Down) => {
+                process.kill();
+                self.note(node, Disturbance::Crash);
+            }
+            (State::Down, _) => {
+                affliction.damage.drain(..).try_for_each(|how| process.damage_disk(how, &mut self.random))?;
+                self.note(node, Disturbance::Restart);
+                self.start(node)?;
+            }
+            (_, State::Paused) => {
+                process.signal(Signal::STOP);
+                self.note(node, Disturbance::Pause);
+            }
+            (_, State::Running) => {
+                self.note(node, Disturbance::Resume);
+                self.processes[node].signal(Signal::CONT);
+            }
+        }
+        Ok(former == State::Down && wanted == State::Running)
+    }
+
+    /// Adds or removes a loss on links of `bus`, at whichever node sends over each.
+    fn spoil(
+        &mut self,
+        bus: usize,
+        only: Option<feederwide_model::BusId>,
+        direction: Direction,
+        share: f64,
+        begins: bool,
+    ) -> Result<()> {
+        let network = self.division.case().network();
+        let id = |bus: usize| network.sites()[bus].bus;
+        let others = network.links(bus).iter().map(|&(other, _)| other);
+        for other in others.filter(|&other| only.is_none_or(|only| only == id(other))) {
+            let ways = [(bus, other, Direction::In), (other, bus, Direction::Out)];
+            for (from, to, _) in ways.into_iter().filter(|&(.., spared_by)| spared_by != direction) {
+                self.set_loss(
+                    self.division.host_of()[from],
+                    LinkLoss { from: id(from), to: id(to), share },
+                    begins,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Of two losses on one direction the later in the file counts, so the greatest is put last.
+    fn set_loss(&mut self, node: usize, loss: LinkLoss, begins: bool) -> Result<()> {
+        let losses = &mut self.afflictions[node].losses;
+        if begins {
+            losses.insert(losses.partition_point(|other| other.share <= loss.share), loss);
+        } else if let Some(index) = losses.iter().position(|other| *other == loss) {
+            losses.remove(index);
+        }
+        self.processes[node].set_losses(losses)
+    }
+
+    fn note(&mut self, node: usize, disturbance: Disturbance) {
+        let sites = self.division.case().sites();
+        let buses = self.division.buses_of()[node].iter().map(|&bus| sites[bus].bus).collect();
+        self.logbook.note(Happening::Disturbed(buses, disturbance));
+        self.logbook.flush();
+    }
+}
+
+/// All are signalled before any is waited for, so that none outlives its neighbours for long.
+impl Drop for Nodes<'_> {
+    fn drop(&mut self) {
+        self.processes.iter().for_each(|process| process.signal(Signal::KILL));
+    }
+}

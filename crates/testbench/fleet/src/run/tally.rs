@@ -1,0 +1,171 @@
+//! How far each session has come, as the logbooks tell it.
+
+use feederwide_controller::{EventKind, Order};
+use feederwide_grid::Network;
+use feederwide_model::Session;
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_node::devices::Command;
+use feederwide_testnode::logbook::{Entry, Happening};
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+/// A live bus says something of a session within this time of its forecast, and its logbook has it.
+const REPORTED_WITHIN: Duration = DEADLINE.saturating_add(Duration::from_secs(3));
+
+/// How a session went, over all the trees of the case.
+#[derive(Clone, Debug, Serialize)]
+pub struct SessionOutcome {
+    /// The session.
+    pub session: Session,
+    /// The buses that applied it.
+    pub applied: usize,
+    /// The buses that reported it as failed.
+    pub failed: usize,
+    /// The time from its first forecast until the last device had its setpoint, if all got one.
+    pub seconds: Option<f64>,
+    /// The first reason given for a failure.
+    pub reason: Option<String>,
+}
+
+/// The last that was heard from a bus of one session. It only moves forwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+enum Stage {
+    Waiting,
+    Solving,
+    Voted,
+    #[strum(serialize = "in doubt")]
+    InDoubt,
+    Released,
+    Failed,
+    Applied,
+}
+
+pub(super) struct Progress {
+    session: Session,
+    /// By bus index.
+    stages: Vec<Stage>,
+    counts: BTreeMap<Stage, usize>,
+    first_us: u64,
+    last_forecast_us: u64,
+    last_applied_us: u64,
+    reason: Option<String>,
+}
+
+pub(super) struct Tally<'a> {
+    network: &'a Network,
+    sessions: BTreeMap<Session, Progress>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(network: &'a Network) -> Self {
+        Self { network, sessions: BTreeMap::new() }
+    }
+
+    /// A bus with devices has applied a session once they say so. Returns the session that this entry completes.
+    pub fn take(&mut self, entry: &Entry) -> Option<&Progress> {
+        let (bus, session, stage, reason) = match &entry.what {
+            Happening::Told(Command { bus, order: Order::Apply { session, .. }, .. }) => {
+                (self.network.bus_index(*bus)?, *session, Stage::Applied, None)
+            }
+            Happening::Reported(bus, event) => {
+                let bus = self.network.bus_index(*bus)?;
+                let stage = match event.kind {
+                    EventKind::Forecast => Stage::Solving,
+                    EventKind::Converged | EventKind::Decide => Stage::Voted,
+                    EventKind::InDoubt => Stage::InDoubt,
+                    EventKind::Apply if self.network.devices_at(bus).is_empty() => Stage::Applied,
+                    EventKind::Release | EventKind::Apply => Stage::Released,
+                    EventKind::Failed => Stage::Failed,
+                };
+                (bus, event.session, stage, event.reason.as_ref().filter(|_| stage == Stage::Failed))
+            }
+            _ => return None,
+        };
+        let buses = self.network.sites().len();
+        let progress = self.sessions.entry(session).or_insert_with(|| Progress::new(session, buses));
+        let was_over = progress.is_over();
+        progress.reason = progress.reason.take().or_else(|| reason.cloned());
+        progress.advance(bus, stage, entry.unix_us);
+        (progress.is_over() && !was_over).then_some(progress)
+    }
+
+    pub fn of(&self, session: Session) -> Option<&Progress> {
+        self.sessions.get(&session)
+    }
+
+    /// Whether some bus may yet report on a session at its deadline. A newer session does not hurry that.
+    pub fn awaits_a_deadline(&self, unix_us: u64) -> bool {
+        let is_due =
+            |progress: &Progress| unix_us < progress.last_forecast_us + REPORTED_WITHIN.as_micros() as u64;
+        self.sessions.values().any(|progress| !progress.is_over() && is_due(progress))
+    }
+
+    pub fn outcomes(&self) -> Vec<SessionOutcome> {
+        self.sessions.values().map(Progress::outcome).collect()
+    }
+}
+
+impl Progress {
+    fn new(session: Session, buses: usize) -> Self {
+        let (stages, counts) = (vec![Stage::Waiting; buses], BTreeMap::from([(Stage::Waiting, buses)]));
+        Self {
+            session,
+            stages,
+            counts,
+            first_us: u64::MAX,
+            last_forecast_us: 0,
+            last_applied_us: 0,
+            reason: None,
+        }
+    }
+
+    fn advance(&mut self, bus: usize, stage: Stage, unix_us: u64) {
+        self.first_us = self.first_us.min(unix_us);
+        if stage == Stage::Solving {
+            self.last_forecast_us = self.last_forecast_us.max(unix_us);
+        }
+        if stage > self.stages[bus] {
+            *self.counts.entry(std::mem::replace(&mut self.stages[bus], stage)).or_default() -= 1;
+            *self.counts.entry(stage).or_default() += 1;
+            if stage == Stage::Applied {
+                self.last_applied_us = self.last_applied_us.max(unix_us);
+            }
+        }
+    }
+
+    fn count(&self, stage: Stage) -> usize {
+        self.counts.get(&stage).copied().unwrap_or(0)
+    }
+
+    /// Whether the outcome has reached every bus.
+    pub fn is_over(&self) -> bool {
+        self.count(Stage::Applied) + self.count(Stage::Failed) == self.stages.len()
+    }
+
+    pub fn has_reached(&self, bus: usize) -> bool {
+        self.stages[bus] >= Stage::Failed
+    }
+
+    fn outcome(&self) -> SessionOutcome {
+        let (applied, failed) = (self.count(Stage::Applied), self.count(Stage::Failed));
+        let seconds =
+            (applied == self.stages.len()).then(|| (self.last_applied_us - self.first_us) as f64 / 1e6);
+        SessionOutcome { session: self.session, applied, failed, seconds, reason: self.reason.clone() }
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "session {}: ", self.session)?;
+        if let Some(seconds) = self.outcome().seconds {
+            return write!(f, "applied at all {} buses in {seconds:.2} s", self.stages.len());
+        }
+        let present = self.counts.iter().filter(|(_, count)| **count > 0);
+        let parts: Vec<_> = present.map(|(stage, count)| format!("{count} {stage}")).collect();
+        write!(f, "{}", parts.join(", "))?;
+        self.reason.iter().try_for_each(|reason| write!(f, " ({reason})"))
+    }
+}

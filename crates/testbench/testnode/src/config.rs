@@ -1,0 +1,117 @@
+//! The settings that a test bench adds to a bundle's `node.toml`.
+
+use feederwide_channel::Profile;
+use feederwide_node::{Bundle, BundleError, CONFIG_FILE, files};
+use serde::{Deserialize, Serialize};
+use std::error::Error;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use toml_edit::{DocumentMut, Table, value};
+
+/// The settings that only `feederwide node` accepts.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct BenchConfig {
+    /// Where to keep a logbook, if anywhere. A relative path starts at the bundle's folder.
+    pub record_dir: Option<PathBuf>,
+    /// Where the simulated devices listen, if the node drives any.
+    pub plant: Option<SocketAddr>,
+    /// Loss and delay to add to every link.
+    pub emulation: Option<EmulationConfig>,
+}
+
+/// Loss and delay to add to every link, also between two controllers of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EmulationConfig {
+    /// The link profile.
+    pub profile: Profile,
+    /// The seed of its losses and delays.
+    pub seed: u64,
+}
+
+impl BenchConfig {
+    /// Reads the bundle in `dir`, and these settings apart from the daemon's.
+    pub fn read(dir: &Path) -> Result<(Bundle, Self), BundleError> {
+        let path = dir.join(CONFIG_FILE);
+        let text = files::read_text(&path)?;
+        let (config, rest) = Self::split(&text).map_err(|error| BundleError::new(path, error))?;
+        Ok((Bundle::with_settings(dir, &rest)?, config))
+    }
+
+    /// Adds these settings to the bundle in `dir`.
+    pub fn add_to(&self, dir: &Path) -> Result<(), BundleError> {
+        let path = dir.join(CONFIG_FILE);
+        let text = self.join(&files::read_text(&path)?).map_err(|error| BundleError::new(&path, error))?;
+        files::write_text(&path, &text, files::PUBLIC)
+    }
+
+    /// These settings, and the text without them. The daemon's own driver is then the one that drives nothing.
+    fn split(text: &str) -> Result<(Self, String), Box<dyn Error>> {
+        #[derive(Deserialize)]
+        struct Settings {
+            record_dir: Option<PathBuf>,
+            emulation: Option<EmulationConfig>,
+            devices: Option<toml::Table>,
+        }
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields, tag = "driver", rename_all = "snake_case")]
+        enum Driver {
+            Plant { address: SocketAddr },
+        }
+        let Settings { record_dir, emulation, devices } = toml::from_str(text)?;
+        let mut rest: DocumentMut = text.parse()?;
+        rest.remove("record_dir");
+        rest.remove("emulation");
+        let mut plant = None;
+        if let Some(devices) = devices.filter(|devices| devices.get("driver") == Some(&"plant".into())) {
+            let Driver::Plant { address } = devices.try_into()?;
+            plant = Some(address);
+            rest["devices"] = Table::from_iter([("driver", "advisory")]).into();
+        }
+        Ok((Self { record_dir, plant, emulation }, rest.to_string()))
+    }
+
+    fn join(&self, text: &str) -> Result<String, Box<dyn Error>> {
+        let mut settings: DocumentMut = text.parse()?;
+        if let Some(dir) = &self.record_dir {
+            settings["record_dir"] = value(dir.display().to_string());
+        }
+        if let Some(address) = self.plant {
+            settings["devices"]["driver"] = value("plant");
+            settings["devices"]["address"] = value(address.to_string());
+        }
+        let emulation = self.emulation.map(|emulation| toml::to_string(&emulation)).transpose()?;
+        Ok(emulation
+            .map_or(settings.to_string(), |emulation| format!("{settings}\n[emulation]\n{emulation}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLAIN: &str = "version = 1\n\n[devices]\ndriver = \"advisory\"\n";
+
+    #[test]
+    fn what_is_added_can_be_taken_out_again() {
+        let config = BenchConfig {
+            record_dir: Some("record".into()),
+            plant: Some("127.0.0.1:8400".parse().unwrap()),
+            emulation: Some(EmulationConfig { profile: Profile::Field, seed: 7 }),
+        };
+        for config in [config, BenchConfig::default()] {
+            let (read, rest) = BenchConfig::split(&config.join(PLAIN).unwrap()).unwrap();
+            assert_eq!((read, rest.as_str()), (config, PLAIN));
+        }
+    }
+
+    #[test]
+    fn an_unknown_key_among_them_is_refused() {
+        for text in [
+            "devices = { driver = 'plant', address = '127.0.0.1:1', novelty = 1 }",
+            "emulation = { profile = 'lan', seed = 1, novelty = 1 }",
+        ] {
+            assert!(BenchConfig::split(text).unwrap_err().to_string().contains("unknown field `novelty`"));
+        }
+    }
+}

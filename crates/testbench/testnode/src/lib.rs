@@ -1,0 +1,40 @@
+//! What turns the daemon's library into `feederwide node`, the node of a test bench.
+//!
+//! A test bench's bundle has up to three more settings in its `node.toml`, which `feederwided` refuses. Each
+//! plugs one part into the node's [`Extensions`]:
+//!
+//! | setting | part |
+//! | --- | --- |
+//! | `[emulation]` | links that lose and delay datagrams as a profile says |
+//! | `driver = "plant"` | a driver for simulated devices, in [`plant`] |
+//! | `record_dir` | a [`logbook`] of all that the controllers report |
+
+mod config;
+mod emulation;
+pub mod logbook;
+pub mod plant;
+
+pub use config::{BenchConfig, EmulationConfig};
+pub use emulation::LinkLoss;
+
+use emulation::EmulatedLinks;
+use feederwide_node::extensions::Extensions;
+use feederwide_node::{Bundle, BundleError};
+use logbook::NodeLogbook;
+use std::path::Path;
+
+/// Reads the bundle in `dir`, and makes the parts that its settings ask for. No file is written yet.
+pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
+    let (bundle, config) = BenchConfig::read(dir)?;
+    let mut extensions = Extensions::default();
+    if let Some(emulation) = config.emulation {
+        extensions.scheduler = Some(Box::new(EmulatedLinks::new(emulation, dir)?));
+    }
+    if let Some(address) = config.plant {
+        extensions.driver = Some(Box::new(move |inbox| drop(tokio::spawn(plant::drive(address, inbox)))));
+    }
+    if let Some(record_dir) = config.record_dir {
+        extensions.observer = Some(Box::new(NodeLogbook::new(&bundle, &record_dir)));
+    }
+    Ok((bundle, extensions))
+}

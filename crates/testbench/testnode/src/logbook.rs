@@ -1,0 +1,167 @@
+//! A host's own raw record for test benches: one JSON object a line, on the wall clock.
+//!
+//! An entry reaches the kernel before any datagram or order that follows from it leaves the process, so killing
+//! the process never leaves an effect without its cause. The file is not synced, and grows for as long as it is
+//! configured. Each incarnation starts on a fresh line, and readers skip a line that a crash has torn.
+
+use feederwide_controller::Event;
+use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_node::devices::Command;
+use feederwide_node::extensions::Observer;
+use feederwide_node::{Bundle, unix_micros};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// One line of a logbook.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// When it happened, in microseconds since 1970.
+    pub unix_us: u64,
+    /// What happened.
+    pub what: Happening,
+}
+
+/// What a logbook can say.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Happening {
+    /// The process that keeps the logbook began an incarnation.
+    Started {
+        /// Its name, which is the same in every incarnation.
+        name: String,
+        /// The buses it controls.
+        buses: Vec<BusId>,
+    },
+    /// A controller reported an event.
+    Reported(BusId, Event),
+    /// Simulated devices took an order.
+    Told(Command),
+    /// A simulated battery gave its state of charge for a forecast.
+    Metered {
+        /// Its bus.
+        bus: BusId,
+        /// The forecast's session.
+        session: Session,
+        /// The battery.
+        device: DeviceId,
+        /// The reading.
+        soc: f64,
+    },
+    /// A test bench did something to the node that controls these buses.
+    Disturbed(Vec<BusId>, Disturbance),
+}
+
+/// What a test bench can do to a node's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disturbance {
+    /// Killed it.
+    Crash,
+    /// Started it again.
+    Restart,
+    /// Froze it.
+    Pause,
+    /// Let it carry on.
+    Resume,
+}
+
+/// Appends to a logbook.
+pub struct Logbook {
+    file: File,
+    unwritten: Vec<u8>,
+    failures: u64,
+}
+
+/// Where the process with this name keeps its logbook.
+pub fn path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.jsonl"))
+}
+
+/// The entries in some whole lines of a logbook.
+pub fn entries(text: &[u8]) -> impl Iterator<Item = Entry> {
+    text.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok())
+}
+
+impl Logbook {
+    /// Begins an incarnation in the logbook of `name` in `dir`.
+    pub fn open(dir: &Path, name: &str, buses: Vec<BusId>) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        let file = File::options().append(true).create(true).open(path(dir, name))?;
+        let mut logbook = Self { file, unwritten: vec![b'\n'], failures: 0 };
+        logbook.note(Happening::Started { name: name.to_owned(), buses });
+        logbook.flush();
+        Ok(logbook)
+    }
+
+    /// Notes that something happens now. It is written by the next [`flush`](Self::flush).
+    pub fn note(&mut self, what: Happening) {
+        let entry = Entry { unix_us: unix_micros(), what };
+        serde_json::to_writer(&mut self.unwritten, &entry).expect("an entry is plain data");
+        self.unwritten.push(b'\n');
+    }
+
+    /// Writes what was noted. If the disk refuses, it is lost: control matters more than its record.
+    pub fn flush(&mut self) {
+        let outcome = self.file.write_all(&self.unwritten);
+        self.unwritten.clear();
+        if let Err(error) = outcome {
+            self.unwritten.push(b'\n');
+            self.failures += 1;
+            if self.failures.is_power_of_two() {
+                tracing::error!(%error, failures = self.failures, "cannot write the logbook");
+            }
+        }
+    }
+}
+
+/// The logbook of a node. It is opened only once the node has started, so a node that cannot start writes nothing.
+pub(crate) struct NodeLogbook {
+    dir: PathBuf,
+    name: String,
+    buses: Vec<BusId>,
+    open: Option<Logbook>,
+}
+
+impl NodeLogbook {
+    pub fn new(bundle: &Bundle, record_dir: &Path) -> Self {
+        let buses = bundle.part.sites.iter().map(|site| site.bus).collect();
+        Self { dir: bundle.resolve(record_dir), name: bundle.config.name.clone(), buses, open: None }
+    }
+
+    fn logbook(&mut self) -> &mut Logbook {
+        self.open.as_mut().expect("a node reports nothing before it has started")
+    }
+}
+
+impl Observer for NodeLogbook {
+    fn started(&mut self) -> io::Result<()> {
+        self.open = Some(Logbook::open(&self.dir, &self.name, self.buses.clone())?);
+        Ok(())
+    }
+
+    fn report(&mut self, bus: BusId, event: Event) {
+        self.logbook().note(Happening::Reported(bus, event));
+    }
+
+    fn flush(&mut self) {
+        self.logbook().flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_torn_line_costs_only_itself() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut first = Logbook::open(dir.path(), "a", vec![BusId(1)]).unwrap();
+        first.file.write_all(br#"{"unix_us":17,"wh"#).unwrap();
+        Logbook::open(dir.path(), "a", vec![BusId(2)]).unwrap();
+        let read: Vec<_> =
+            entries(&fs::read(path(dir.path(), "a")).unwrap()).map(|entry| entry.what).collect();
+        assert_eq!(read, [1, 2].map(|bus| Happening::Started { name: "a".into(), buses: vec![BusId(bus)] }));
+    }
+}

@@ -1,0 +1,101 @@
+//! Where the nodes are.
+
+use anyhow::{Context, Result, ensure};
+use feederwide_model::BusId;
+use feederwide_node::Endpoint;
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+/// Where one node will run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Host {
+    /// The name of the node and of its bundle's folder.
+    pub name: String,
+    /// The `host:port` at which its neighbours reach it.
+    pub address: String,
+    /// What its UDP socket binds.
+    pub links: SocketAddr,
+    /// What its HTTP API binds, which is always on loopback.
+    pub http: SocketAddr,
+    /// The buses that it must control, as when it is wired to their devices. If no host has any, they are shared out.
+    pub buses: Vec<BusId>,
+}
+
+impl Host {
+    /// Reads one `host` or `host:port` a line, and any buses after it. Blank lines, and whatever follows a `#`, are ignored.
+    pub fn parse_list(text: &str) -> Result<Vec<Self>> {
+        let (mut hosts, mut addresses) = (Vec::new(), BTreeSet::new());
+        for (index, line) in text.lines().enumerate() {
+            let entry = line.split('#').next().unwrap_or_default().trim();
+            if entry.is_empty() {
+                continue;
+            }
+            let host = Self::parse(entry).with_context(|| format!("line {}: `{entry}`", index + 1))?;
+            ensure!(addresses.insert(host.address.clone()), "line {}: `{entry}` is repeated", index + 1);
+            hosts.push(host);
+        }
+        ensure!(!hosts.is_empty(), "there are no hosts");
+        Ok(hosts)
+    }
+
+    /// Nodes on this machine, each with a loopback address of its own from 127.`block`.0.1 on, so that any number
+    /// of them take one port and none can collide with a port that the kernel hands out.
+    pub fn on_loopback(count: usize, block: u8, port: u16) -> Vec<Self> {
+        let first = u32::from(Ipv4Addr::new(127, block, 0, 1));
+        let host = |index: usize| {
+            let address = SocketAddr::from((Ipv4Addr::from(first + index as u32), port));
+            Self {
+                name: format!("n{index}"),
+                address: address.to_string(),
+                links: address,
+                http: address,
+                buses: Vec::new(),
+            }
+        };
+        (0..count).map(host).collect()
+    }
+
+    fn parse(line: &str) -> Result<Self> {
+        let mut words = line.split_whitespace();
+        let entry = words.next().unwrap_or_default();
+        let buses = words.map(|word| word.parse().map(BusId).with_context(|| format!("`{word}` is no bus")));
+        let Endpoint { host, port } = entry.parse()?;
+        let any: IpAddr =
+            if host.starts_with('[') { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let loopback = host.trim_matches(['[', ']']).parse().ok().filter(IpAddr::is_loopback);
+        Ok(Self {
+            name: entry.replace(['[', ']'], "").replace(':', "-"),
+            address: format!("{host}:{port}"),
+            links: (loopback.unwrap_or(any), port).into(),
+            http: (loopback.unwrap_or(Ipv4Addr::LOCALHOST.into()), port).into(),
+            buses: buses.collect::<Result<_>>()?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn links_listen_widely_and_the_api_on_loopback() {
+        let hosts = Host::parse_list("# depot\nash\n\nelm:9000 # spare\n[fd00::1]\n127.0.0.9:81\n").unwrap();
+        let shown: Vec<_> =
+            hosts.iter().map(|h| format!("{} {} {} {}", h.name, h.address, h.links, h.http)).collect();
+        let expected = [
+            "ash ash:7400 0.0.0.0:7400 127.0.0.1:7400",
+            "elm-9000 elm:9000 0.0.0.0:9000 127.0.0.1:9000",
+            "fd00--1 [fd00::1]:7400 [::]:7400 127.0.0.1:7400",
+            "127.0.0.9-81 127.0.0.9:81 127.0.0.9:81 127.0.0.9:81",
+        ];
+        assert_eq!(shown, expected);
+    }
+
+    #[test]
+    fn a_bad_line_is_named() {
+        for bad in ["ash:7400", "elm:x", "../etc", "a b"] {
+            let error = format!("{:#}", Host::parse_list(&format!("ash\n{bad}\n")).unwrap_err());
+            assert!(error.starts_with(&format!("line 2: `{bad}`")), "{error}");
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! From a case and a list of hosts to one bundle for each host.
+
+mod hosts;
+mod partition;
+mod rotation;
+#[cfg(test)]
+mod tests;
+
+pub use hosts::Host;
+pub use rotation::{RotationStep, rotate_keys};
+
+use anyhow::{Context, Result, ensure};
+use feederwide_controller::{Key, Method};
+use feederwide_grid::Case;
+use feederwide_model::Session;
+use feederwide_node::{
+    BUNDLE_VERSION, Bundle, DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part, Row,
+    Submission,
+};
+use rayon::prelude::*;
+use std::fs;
+use std::path::Path;
+
+/// In a bundle: the host's own share of the case's forecasts, one JSON body a line.
+pub const FORECASTS_FILE: &str = "forecasts.jsonl";
+
+/// In a bundle: the node's durable state.
+pub const DATA_DIR: &str = "data";
+
+/// What all the bundles have in common.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    /// The solver.
+    pub solver: Method,
+    /// What each link can carry in each direction, if that is known.
+    pub rate_bit_s: Option<u64>,
+}
+
+/// A case divided among hosts.
+pub struct Division<'a> {
+    case: &'a Case,
+    hosts: Vec<Host>,
+    /// By bus index.
+    host_of: Vec<usize>,
+    /// By host.
+    buses_of: Vec<Vec<usize>>,
+}
+
+impl<'a> Division<'a> {
+    /// Gives each host a piece of the network, all with about the same traffic, unless the hosts name their buses.
+    pub fn new(case: &'a Case, hosts: Vec<Host>) -> Result<Self> {
+        let (nodes, buses) = (hosts.len(), case.sites().len());
+        ensure!((1..=buses).contains(&nodes), "{buses} buses take from 1 to {buses} nodes, not {nodes}");
+        let host_of = if hosts.iter().all(|host| host.buses.is_empty()) {
+            partition::partition(case.network(), nodes)
+        } else {
+            as_named(case, &hosts)?
+        };
+        let mut buses_of = vec![Vec::new(); nodes];
+        host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
+        Ok(Self { case, hosts, host_of, buses_of })
+    }
+
+    /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
+    pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
+        let bundles = self.write_bundles(dir, settings)?;
+        bundles.par_iter().zip(&self.buses_of).try_for_each(|(bundle, buses)| {
+            let lines =
+                self.case.sessions().map(|session| serde_json::to_string(&self.submission(session, buses)));
+            let text = lines.map(|line| Ok(line? + "\n")).collect::<Result<String>>()?;
+            let path = bundle.dir.join(FORECASTS_FILE);
+            fs::write(&path, text).with_context(|| format!("writing {}", path.display()))
+        })?;
+        Ok(bundles)
+    }
+
+    /// Writes each host's bundle, without forecasts.
+    pub fn write_bundles(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
+        // A link's key is kept at the index of the bus that its line feeds.
+        let keys: Vec<Key> = self.host_of.iter().map(|_| fresh_key()).collect();
+        let write = |(index, host): (usize, &Host)| {
+            let bundle = Bundle {
+                dir: dir.join(&host.name),
+                config: settings.config_of(host),
+                part: self.part_of(index),
+                keys: self.keyring_of(index, &keys),
+                token: fresh_key().into(),
+            };
+            bundle.write()?;
+            Ok(bundle)
+        };
+        self.hosts.par_iter().enumerate().map(write).collect()
+    }
+
+    /// The forecast of `session` for these buses.
+    pub fn submission(&self, session: Session, buses: &[usize]) -> Submission {
+        let (sites, conditions) = (self.case.sites(), self.case.conditions(session));
+        let mut rows = Vec::new();
+        for &bus in buses {
+            rows.extend(Row::all_of(&sites[bus], &self.case.forecast_at(session, bus)));
+        }
+        Submission {
+            session,
+            energy_price: conditions.energy_price,
+            loss_price: conditions.loss_price,
+            issued_unix_s: None,
+            buses: Some(buses.iter().map(|&bus| sites[bus].bus).collect()),
+            rows,
+        }
+    }
+
+    /// The case.
+    pub fn case(&self) -> &'a Case {
+        self.case
+    }
+
+    /// The host of each bus, by bus index.
+    pub fn host_of(&self) -> &[usize] {
+        &self.host_of
+    }
+
+    /// The bus indices of each host.
+    pub fn buses_of(&self) -> &[Vec<usize>] {
+        &self.buses_of
+    }
+
+    fn part_of(&self, host: usize) -> Part {
+        let (sites, buses) = (self.case.sites(), &self.buses_of[host]);
+        let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
+        let foreign = adjacent.filter(|&other| self.host_of[other] != host);
+        Part {
+            sites: buses.iter().map(|&bus| sites[bus].clone()).collect(),
+            peers: foreign
+                .map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()))
+                .collect(),
+        }
+    }
+
+    fn keyring_of(&self, host: usize, keys: &[Key]) -> Keyring {
+        let sites = self.case.sites();
+        let keys_at = |bus: usize| {
+            let links = self.case.network().links(bus).iter();
+            links.map(|&(other, _)| (sites[other].bus, keys[bus.max(other)].into())).collect()
+        };
+        Keyring(self.buses_of[host].iter().map(|&bus| (sites[bus].bus, keys_at(bus))).collect())
+    }
+}
+
+impl Settings {
+    fn config_of(&self, host: &Host) -> NodeConfig {
+        NodeConfig {
+            version: BUNDLE_VERSION,
+            name: host.name.clone(),
+            solver: self.solver,
+            data_dir: DATA_DIR.into(),
+            links: LinksConfig { listen: host.links, rate_bit_s: self.rate_bit_s },
+            http: HttpConfig { listen: host.http, tls: None },
+            devices: DevicesConfig::Advisory {},
+        }
+    }
+}
+
+/// The host of each bus, by bus index.
+fn as_named(case: &Case, hosts: &[Host]) -> Result<Vec<usize>> {
+    let mut host_of = vec![None; case.sites().len()];
+    for (index, Host { name, buses, .. }) in hosts.iter().enumerate() {
+        ensure!(!buses.is_empty(), "{name} names no bus, and other hosts do");
+        for &bus in buses {
+            let place = case
+                .network()
+                .bus_index(bus)
+                .with_context(|| format!("{name}: the case has no bus {bus}"))?;
+            ensure!(host_of[place].replace(index).is_none(), "{name}: bus {bus} has a host already");
+        }
+    }
+    let named = host_of.into_iter().zip(case.sites());
+    named.map(|(host, site)| host.with_context(|| format!("bus {} has no host", site.bus))).collect()
+}
+
+/// From a cryptographic generator that the operating system seeds, and never from a run's seed.
+fn fresh_key() -> Key {
+    Key(rand::random())
+}
