@@ -6,6 +6,7 @@ use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate, with_capacities};
+use feederwide_model::KW_PER_MW;
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 
@@ -40,6 +41,9 @@ pub struct Args {
     /// Give each battery a capacity of this many hours at its rating. It starts half full.
     #[arg(long, value_name = "HOURS", conflicts_with = "family", value_parser = crate::numbers::positive)]
     battery_hours: Option<f64>,
+    /// Cap each solar device at this while it has no setpoint, as when it is out of reach.
+    #[arg(long, value_name = "KW", conflicts_with = "family", value_parser = crate::numbers::non_negative)]
+    fallback_kw: Option<f64>,
     /// Instead of one case, write this many of the standard family of awkward networks, each in a subfolder.
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["buses", "depth", "shape", "start", "sessions", "loss_price", "seed", "with"])]
     family: Option<u64>,
@@ -66,7 +70,8 @@ pub fn run(args: &Args) -> Result<Exit> {
         [] => generate(&recipe),
         quirks => Member { recipe, quirks: quirks.iter().copied().collect() }.build(),
     };
-    let case = case.map_err(bad_input)?;
+    let cap_mw = args.fallback_kw.map(|kw| kw / KW_PER_MW);
+    let case = cap_mw.into_iter().fold(case.map_err(bad_input)?, Case::with_solar_fallback);
     write(&args.battery_hours.into_iter().fold(case, with_capacities), &args.out)?;
     Ok(Exit::Success)
 }

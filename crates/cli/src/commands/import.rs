@@ -3,8 +3,9 @@
 use crate::exit::Exit;
 use crate::{numbers, output};
 use anyhow::{Context, Result};
+use feederwide_grid::Case;
 use feederwide_import::{Imported, Options, Schedule, import};
-use feederwide_model::BusId;
+use feederwide_model::{BusId, KW_PER_MW};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
@@ -18,6 +19,9 @@ pub struct Args {
     /// Add random solar, batteries and flexible loads, rated in all at about this multiple of the load.
     #[arg(long, value_name = "MULTIPLE", default_value_t = 0.0, value_parser = numbers::non_negative)]
     add_devices: f64,
+    /// Cap each solar device at this while it has no setpoint, as when it is out of reach.
+    #[arg(long, value_name = "KW", value_parser = numbers::non_negative)]
+    fallback_kw: Option<f64>,
     /// Write this many sessions of a synthetic day whose peak is the file's load, instead of the file's one state.
     #[arg(long)]
     sessions: Option<NonZeroUsize>,
@@ -56,6 +60,7 @@ struct Voltage {
 pub fn run(args: &Args) -> Result<Exit> {
     let Imported { case, voltages_pu, notes } = import(&args.file, &args.options())?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
+    let case = args.fallback_kw.map(|kw| kw / KW_PER_MW).into_iter().fold(case, Case::with_solar_fallback);
     case.write(&args.out).with_context(|| format!("writing {}", args.out.display()))?;
     if let Some(path) = &args.voltages {
         let rows: Vec<_> = voltages_pu.into_iter().map(|(bus, v_pu)| Voltage { bus, v_pu }).collect();

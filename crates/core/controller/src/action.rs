@@ -62,14 +62,14 @@ pub enum Order {
     Apply {
         /// The session that committed them.
         session: Session,
-        /// One for each of the site's devices, in order.
-        setpoints: Vec<Power>,
+        /// One for each of the site's devices, in order. A device that was left out has none, and stays released.
+        setpoints: Vec<Option<Power>>,
     },
 }
 
 impl Order {
     /// The setpoints and their session, unless this is a release.
-    pub fn setpoints(&self) -> Option<(Session, &[Power])> {
+    pub fn setpoints(&self) -> Option<(Session, &[Option<Power>])> {
         match self {
             Self::Release => None,
             Self::Apply { session, setpoints } => Some((*session, setpoints)),
@@ -92,10 +92,21 @@ pub struct Event {
     pub reason: Option<String>,
     /// With `Decide` and the centre's `Converged`, the proven distance from the optimum as a share of the cost scale.
     pub gap_share: Option<f64>,
-    /// With `Converged`, the setpoints that the vote is for.
-    pub setpoints: Vec<Power>,
+    /// With `Converged`, the setpoints that the vote is for. A device that it leaves out has none.
+    pub setpoints: Vec<Option<Power>>,
+    /// With `Converged`, whether the vote rests on a provisional forecast.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
     /// With `Converged`, which vote of each neighbour farther from the centre it merges.
     pub merged: Vec<(Port, u64)>,
+}
+
+impl Event {
+    /// An event with no more than every event has.
+    pub fn new(kind: EventKind, session: Session) -> Self {
+        let (candidate, vote, reason, gap_share, setpoints, is_provisional, merged) = Default::default();
+        Self { kind, session, candidate, vote, reason, gap_share, setpoints, is_provisional, merged }
+    }
 }
 
 /// The events that a controller reports. Its host adds crashes and restarts.

@@ -104,6 +104,6 @@ pub struct Applied {
     pub session: Session,
     /// The time since it began to apply them, or since its boot if a former incarnation did.
     pub age_s: f64,
-    /// One for each device.
-    pub setpoints: Vec<Power>,
+    /// One for each device. A device that the session left out has none.
+    pub setpoints: Vec<Option<Power>>,
 }

@@ -72,6 +72,9 @@ pub struct Device {
     pub cost_pp: f64,
     /// The quadratic cost of reactive power; at least 0.
     pub cost_qq: f64,
+    /// The most that it injects while it has no setpoint. Without this it has no cap.
+    #[serde(default)]
+    pub fallback_mw: Option<f64>,
 }
 
 impl Device {
@@ -79,6 +82,20 @@ impl Device {
     pub fn cost(&self, p_ref: f64, setpoint: Power) -> f64 {
         let shift = setpoint.p - p_ref;
         (self.cost_p + self.cost_pp * shift) * shift + self.cost_qq * setpoint.q * setpoint.q
+    }
+
+    /// What it injects when it is left to itself: its preferred power, capped, and then moved into `range`.
+    pub fn fallback(&self, range: DeviceRange) -> Power {
+        let p = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY)).min(range.p_max).max(range.p_min);
+        Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
+    }
+
+    /// The same device and range, with the [`fallback`](Self::fallback) as the only injection that they allow.
+    /// This is how a device that is left out of a session appears in that session's problem.
+    pub fn fixed_at_fallback(self, range: DeviceRange) -> (Self, DeviceRange) {
+        let p = self.fallback(range).p;
+        let device = Self { q_per_p: self.q_per_p.or(Some(0.0)), ..self };
+        (device, DeviceRange { p_min: p, p_max: p, ..range })
     }
 
     /// The nearest that it can come to `wanted` within `range`, with real power first.

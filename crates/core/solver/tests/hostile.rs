@@ -14,6 +14,7 @@ fn site(bus: u64, line: Option<Line>) -> Site {
         cost_p: -10.0,
         cost_pp: 0.0,
         cost_qq: 0.0,
+        fallback_mw: None,
     };
     let (v_min_pu, v_max_pu) = if line.is_some() { (0.95, 1.05) } else { (1.0, 1.0) };
     Site { bus: BusId(bus), line, neighbours: vec![BusId(1 - bus)], v_min_pu, v_max_pu, devices: vec![solar] }

@@ -3,9 +3,10 @@
 use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
-use feederwide_model::{BusId, DeviceId, KW_PER_MW, Session};
+use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::iter::zip;
 
 /// A node at a glance. Its size does not depend on the number of buses.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,8 +75,10 @@ pub struct AppliedSetpoints {
     pub session: Session,
     /// The time since this incarnation of the controller began to apply them.
     pub age_s: f64,
-    /// One for each device.
+    /// One for each device that takes part.
     pub setpoints: Vec<Setpoint>,
+    /// The other devices. The session was solved and proved with each of them at its fallback.
+    pub left_out: Vec<DeviceId>,
 }
 
 /// What one device is to inject.
@@ -94,12 +97,17 @@ impl BusStatus {
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,
             age_s: applied.age_s,
-            setpoints: std::iter::zip(devices, applied.setpoints)
-                .map(|(&device, power)| Setpoint {
-                    device,
-                    p_kw: power.p * KW_PER_MW,
-                    q_kvar: power.q * KW_PER_MW,
+            setpoints: zip(devices, &applied.setpoints)
+                .filter_map(|(&device, &power)| {
+                    power.map(|Power { p, q }| Setpoint {
+                        device,
+                        p_kw: p * KW_PER_MW,
+                        q_kvar: q * KW_PER_MW,
+                    })
                 })
+                .collect(),
+            left_out: zip(devices, &applied.setpoints)
+                .filter_map(|(&device, power)| power.is_none().then_some(device))
                 .collect(),
         });
         Self {

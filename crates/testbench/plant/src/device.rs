@@ -2,7 +2,8 @@
 //!
 //! It heads for its setpoint, within its present range and no faster than its ramp limit. Without a setpoint it
 //! heads for its preferred injection, corrected by the default volt-var and volt-watt curves of IEEE 1547-2018
-//! (category B), and follows that with a first-order lag.
+//! (category B) and held under any cap, and follows that with a first-order lag. A device that is left out of the
+//! sessions heads for exactly the fallback that the case format defines.
 
 use crate::store::Store;
 use feederwide_grid::Case;
@@ -17,13 +18,30 @@ const VOLT_VAR_SHARE: f64 = 0.44;
 /// Closer than this share of its rating to its target, a device is at rest.
 const AT_REST_SHARE: f64 = 1e-3;
 
+/// What a device is steering by.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mode {
+    /// Local control, as between one session's setpoint and the next.
+    Local,
+    /// Its fallback: it is left out, or its revert timer has run out. Only a setpoint ends this.
+    Fallback,
+    /// A session's setpoint.
+    Setpoint(Session, Power),
+}
+
+impl Mode {
+    /// The mode of a device when its bus applies `session`, in which it may have no setpoint.
+    pub fn applying(session: Session, setpoint: Option<Power>) -> Self {
+        setpoint.map_or(Self::Fallback, |setpoint| Self::Setpoint(session, setpoint))
+    }
+}
+
 /// A device in motion.
 #[derive(Clone, Debug)]
 pub(crate) struct Unit {
     device: Device,
     range: DeviceRange,
-    /// What it was last told, unless it is under local control.
-    pub order: Option<(Session, Power)>,
+    pub mode: Mode,
     /// What it injects at `as_of_s`.
     pub output: Power,
     as_of_s: f64,
@@ -41,8 +59,15 @@ impl Unit {
     }
 
     fn new(device: Device, range: DeviceRange, store: Option<Store>) -> Self {
-        let mut unit =
-            Self { device, range, order: None, output: Power::default(), as_of_s: 0.0, v_pu: 1.0, store };
+        let mut unit = Self {
+            device,
+            range,
+            mode: Mode::Local,
+            output: Power::default(),
+            as_of_s: 0.0,
+            v_pu: 1.0,
+            store,
+        };
         unit.output = unit.target();
         unit
     }
@@ -53,19 +78,29 @@ impl Unit {
         self.output = self.possible(self.output);
     }
 
+    /// Takes up `mode` at this time. Returns whether that is a change.
+    pub fn steer(&mut self, time_s: f64, mode: Mode) -> bool {
+        let is_change = self.mode != mode && (self.mode, mode) != (Mode::Fallback, Mode::Local);
+        if is_change {
+            self.advance(time_s);
+            self.mode = mode;
+        }
+        is_change
+    }
+
     pub fn advance(&mut self, time_s: f64) {
         let elapsed_s = (time_s - self.as_of_s).max(0.0);
         self.as_of_s += elapsed_s;
         let (dp, dq, distance) = self.way_to_go();
         let (p_before, ramp_mva_s) = (self.output.p, self.ramp_share_s() * self.device.s_max_mva);
         if distance > 0.0 {
-            let wanted = if self.order.is_some() { 1.0 } else { 1.0 - (-elapsed_s / LOCAL_LAG_S).exp() };
+            let wanted = if self.mode != Mode::Local { 1.0 } else { 1.0 - (-elapsed_s / LOCAL_LAG_S).exp() };
             let share = wanted.min(ramp_mva_s * elapsed_s / distance);
             self.output = Power { p: self.output.p + share * dp, q: self.output.q + share * dq };
         }
         if let Some(store) = &mut self.store {
             // A lag delivers as much as a ramp that takes twice its time constant.
-            let lag_s = if self.order.is_some() { 0.0 } else { 2.0 * LOCAL_LAG_S };
+            let lag_s = if self.mode != Mode::Local { 0.0 } else { 2.0 * LOCAL_LAG_S };
             let moving_s = (distance / ramp_mva_s).max(lag_s).min(elapsed_s);
             store.discharge(self.output.p * elapsed_s - (self.output.p - p_before) * moving_s / 2.0);
             self.output = self.possible(self.output);
@@ -98,10 +133,14 @@ impl Unit {
     fn target(&self) -> Power {
         let slope = |from: f64, to: f64| ((self.v_pu - from) / (to - from)).clamp(0.0, 1.0);
         let local = || Power {
-            p: self.range.p_ref.min(self.device.s_max_mva * (1.0 - slope(1.06, 1.10))),
+            p: self.device.fallback(self.range).p.min(self.device.s_max_mva * (1.0 - slope(1.06, 1.10))),
             q: self.device.s_max_mva * VOLT_VAR_SHARE * (slope(0.98, 0.92) - slope(1.02, 1.08)),
         };
-        self.possible(self.order.map_or_else(local, |(_, setpoint)| setpoint))
+        self.possible(match self.mode {
+            Mode::Local => local(),
+            Mode::Fallback => self.device.fallback(self.range),
+            Mode::Setpoint(_, setpoint) => setpoint,
+        })
     }
 
     /// The nearest that it can come to `wanted`. An empty battery does not discharge, nor a full one charge.
@@ -124,15 +163,23 @@ mod tests {
 
     fn inverter() -> Unit {
         let (id, kind) = (DeviceId(0), DeviceKind::Solar);
-        let device =
-            Device { id, kind, s_max_mva: 1.0, q_per_p: None, cost_p: 0.0, cost_pp: 0.0, cost_qq: 0.0 };
+        let device = Device {
+            id,
+            kind,
+            s_max_mva: 1.0,
+            q_per_p: None,
+            cost_p: 0.0,
+            cost_pp: 0.0,
+            cost_qq: 0.0,
+            fallback_mw: None,
+        };
         Unit::new(device, DeviceRange { p_ref: 0.8, p_min: 0.0, p_max: 0.8 }, None)
     }
 
     #[test]
     fn it_ramps_to_a_setpoint() {
         let mut unit = inverter();
-        unit.order = Some((Session(1), Power { p: 0.3, q: 0.0 }));
+        unit.mode = Mode::Setpoint(Session(1), Power { p: 0.3, q: 0.0 });
         unit.advance(2.0);
         assert!((unit.output.p - 0.4).abs() < 1e-12 && !unit.is_at_rest());
         unit.advance(9.0);
@@ -145,7 +192,7 @@ mod tests {
         let mut unit =
             Unit::new(inverter().device, DeviceRange { p_ref: 0.0, p_min: -1.0, p_max: 1.0 }, Some(store));
         let total = |unit: &Unit| BatteryTotal::of(unit.store.into_iter()).unwrap();
-        unit.order = Some((Session(1), Power { p: 1.0, q: 0.0 }));
+        unit.mode = Mode::Setpoint(Session(1), Power { p: 1.0, q: 0.0 });
         unit.advance(902.5);
         assert!((total(&unit).lowest_soc - 0.25).abs() < 1e-12 && total(&unit).cut_off == 0);
         unit.advance(2000.0);

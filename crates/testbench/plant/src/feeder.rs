@@ -2,12 +2,12 @@
 //!
 //! The power flow is solved once a second while any device moves, and not at all while none does.
 
-use crate::device::Unit;
+use crate::device::{Mode, Unit};
 use crate::store::Store;
 use crate::{Excursion, Stage};
 use feederwide_grid::{Case, Tree};
+use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Power, Session};
 
 const STEP_S: f64 = 1.0;
 
@@ -56,13 +56,10 @@ impl<'a> Feeder<'a> {
     }
 
     /// `device` is an index into the whole network's devices.
-    pub fn order(&mut self, time_s: f64, device: usize, order: Option<(Session, Power)>) {
+    pub fn steer(&mut self, time_s: f64, device: usize, mode: Mode) {
         self.run_until(time_s);
-        let unit = &mut self.units[device - self.tree.devices.start];
-        if unit.order != order {
-            unit.advance(time_s);
-            unit.order = order;
-            self.ordered = true;
+        if self.units[device - self.tree.devices.start].steer(time_s, mode) {
+            self.ordered |= mode != Mode::Fallback;
             self.sample_s = self.sample_s.min(time_s + STEP_S);
         }
     }
@@ -107,7 +104,11 @@ impl<'a> Feeder<'a> {
     }
 
     fn stage(&self, time_s: f64, at_rest: bool) -> Stage {
-        let is_current = |unit: &Unit| unit.order.is_some_and(|(session, _)| session == self.session);
+        let is_current = |unit: &Unit| match unit.mode {
+            Mode::Local => false,
+            Mode::Fallback => self.ordered,
+            Mode::Setpoint(session, _) => session == self.session,
+        };
         if at_rest && self.units.iter().all(is_current) {
             Stage::Applied
         } else if self.ordered {

@@ -17,6 +17,7 @@ mod meter;
 mod replay;
 mod store;
 
+pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
 pub use meter::Meter;
 pub use replay::Replay;
@@ -43,16 +44,16 @@ impl<'a> Plant<'a> {
         self.feeders.iter_mut().for_each(|feeder| feeder.begin(time_s, session));
     }
 
-    /// The devices of the bus with this index are told a session's setpoints.
-    pub fn apply(&mut self, time_s: f64, bus: usize, session: Session, setpoints: &[Power]) {
+    /// The devices of the bus with this index are told a session's setpoints, unless it left them out.
+    pub fn apply(&mut self, time_s: f64, bus: usize, session: Session, setpoints: &[Option<Power>]) {
         for (device, &setpoint) in self.case.network().devices_at(bus).zip(setpoints) {
-            self.order(time_s, device, Some((session, setpoint)));
+            self.steer(time_s, device, Mode::applying(session, setpoint));
         }
     }
 
     /// The devices of the bus with this index go back to local control.
     pub fn release(&mut self, time_s: f64, bus: usize) {
-        self.case.network().devices_at(bus).for_each(|device| self.order(time_s, device, None));
+        self.case.network().devices_at(bus).for_each(|device| self.steer(time_s, device, Mode::Local));
     }
 
     /// What the batteries have been through by now, if any has a capacity.
@@ -67,8 +68,9 @@ impl<'a> Plant<'a> {
         all
     }
 
-    fn order(&mut self, time_s: f64, device: usize, order: Option<(Session, Power)>) {
+    /// The device with this index takes up a mode.
+    pub fn steer(&mut self, time_s: f64, device: usize, mode: Mode) {
         let network = self.case.network();
-        self.feeders[network.tree_of(network.devices()[device].0)].order(time_s, device, order);
+        self.feeders[network.tree_of(network.devices()[device].0)].steer(time_s, device, mode);
     }
 }

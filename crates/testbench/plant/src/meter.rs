@@ -1,6 +1,6 @@
 //! The batteries of one bus while a run goes on, since each forecast must say how full they are.
 
-use crate::device::Unit;
+use crate::device::{Mode, Unit};
 use feederwide_grid::Case;
 use feederwide_model::{Charge, Forecast, Power, Session};
 
@@ -25,9 +25,10 @@ impl Meter {
     }
 
     /// The bus's devices are told a session's setpoints, or go back to local control.
-    pub fn order(&mut self, time_s: f64, order: Option<(Session, &[Power])>) {
+    pub fn order(&mut self, time_s: f64, order: Option<(Session, &[Option<Power>])>) {
         for (nth, unit) in self.advance(time_s) {
-            unit.order = order.map(|(session, setpoints)| (session, setpoints[*nth]));
+            unit.mode =
+                order.map_or(Mode::Local, |(session, setpoints)| Mode::applying(session, setpoints[*nth]));
         }
     }
 

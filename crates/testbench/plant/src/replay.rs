@@ -1,9 +1,9 @@
 //! The orders in a record, given again to a plant whose loads, sun or limits may differ from the forecast.
 
-use crate::{BatteryTotal, Excursion, Plant};
+use crate::{BatteryTotal, Excursion, Mode, Plant};
 use feederwide_grid::{Case, InputError};
-use feederwide_model::{Power, Session, tolerance};
-use feederwide_record::{Kind, read_events, read_setpoints};
+use feederwide_model::{Session, tolerance};
+use feederwide_record::{DeviceRow, Kind, read_assumed, read_events, read_setpoints};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -17,7 +17,7 @@ pub struct Replay {
 enum Step {
     Forecast(Session),
     Release { bus: usize },
-    Told { device: usize, session: Session, setpoint: Power },
+    Steer { device: usize, mode: Mode },
 }
 
 impl Replay {
@@ -25,6 +25,11 @@ impl Replay {
     pub fn read(case: &Case, folder: &Path) -> Result<Self, InputError> {
         let network = case.network();
         let (mut steps, mut starts, mut end_s) = (Vec::new(), BTreeMap::new(), 0.0f64);
+        let mut left_out: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for row in read_assumed(folder)? {
+            let device = row.device.and_then(|device| network.device_index(device));
+            left_out.entry((row.session, row.bus)).or_default().extend(device);
+        }
         read_events(folder, |row| {
             let bus = network.bus_index(row.bus).ok_or_else(|| foreign("bus", row.bus))?;
             end_s = end_s.max(row.time_s);
@@ -35,15 +40,26 @@ impl Replay {
                     *start_s = row.time_s.min(*start_s);
                 }
                 (Kind::Release, _) => steps.push((row.time_s, Step::Release { bus })),
+                (Kind::Apply, Some(session)) => {
+                    let devices = left_out.get(&(session, row.bus)).into_iter().flatten();
+                    steps.extend(
+                        devices.map(|&device| (row.time_s, Step::Steer { device, mode: Mode::Fallback })),
+                    );
+                }
                 _ => {}
             }
             Ok(())
         })?;
         steps.extend(starts.into_iter().map(|(session, start_s)| (start_s, Step::Forecast(session))));
         read_setpoints(folder, |row| {
-            let device = network.device_index(row.device).ok_or_else(|| foreign("device", row.device))?;
-            let step = Step::Told { device, session: row.session, setpoint: row.setpoint };
-            steps.extend(row.time_s.map(|time_s| (time_s, step)));
+            let (time_s, id, mode) = match row {
+                DeviceRow::Setpoint(row) => {
+                    (row.time_s, row.device, Mode::Setpoint(row.session, row.setpoint))
+                }
+                DeviceRow::Fallback(row) => (Some(row.time_s), row.device, Mode::Fallback),
+            };
+            let device = network.device_index(id).ok_or_else(|| foreign("device", id))?;
+            steps.extend(time_s.map(|time_s| (time_s, Step::Steer { device, mode })));
             Ok(())
         })?;
         // The sort is stable, so at one instant a release comes before a setpoint.
@@ -59,9 +75,7 @@ impl Replay {
             match step {
                 Step::Forecast(session) => plant.forecast(time_s, session),
                 Step::Release { bus } => plant.release(time_s, bus),
-                Step::Told { device, session, setpoint } => {
-                    plant.order(time_s, device, Some((session, setpoint)))
-                }
+                Step::Steer { device, mode } => plant.steer(time_s, device, mode),
             }
         }
         let end_s = self.end_s + tolerance::DEADLINE.as_secs_f64();

@@ -39,4 +39,8 @@ pub enum What {
         /// The setpoint, as the device saw it.
         setpoint: Power,
     },
+    /// One of the bus's devices took an order to drop its setpoint.
+    Released(DeviceId),
+    /// One of the bus's devices dropped its setpoint by itself, because its revert timer ran out.
+    FellBack(DeviceId),
 }

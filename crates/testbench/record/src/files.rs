@@ -1,6 +1,6 @@
-//! `events.csv`, `setpoints.csv` and `charges.csv`, written and read a row at a time.
+//! `events.csv`, `setpoints.csv`, `assumed.csv` and `charges.csv`, written and read a row at a time.
 
-use crate::{ChargeRow, EventRow, Kind, Record, SetpointRow, Sink};
+use crate::{AssumedRow, ChargeRow, DeviceRow, EventRow, FallbackRow, Kind, Record, SetpointRow, Sink};
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session};
 use std::fmt;
@@ -10,16 +10,20 @@ use std::path::{Path, PathBuf};
 
 const EVENTS: &str = "events.csv";
 const SETPOINTS: &str = "setpoints.csv";
+const ASSUMED: &str = "assumed.csv";
 const CHARGES: &str = "charges.csv";
 const EVENT_COLUMNS: [&str; 8] =
     ["time_s", "bus", "session", "candidate", "event", "vote", "gap_share", "reason"];
 const SETPOINT_COLUMNS: [&str; 5] = ["time_s", "session", "device", "p_kw", "q_kvar"];
+const ASSUMED_COLUMNS: [&str; 3] = ["session", "bus", "device"];
 const CHARGE_COLUMNS: [&str; 3] = ["session", "device", "soc"];
 
 /// The files of a record, being written.
 pub struct Files {
     events: BufWriter<File>,
     setpoints: BufWriter<File>,
+    /// Made only if a session does without something.
+    assumed: Option<BufWriter<File>>,
     /// Made only if a battery gives a reading.
     charges: Option<BufWriter<File>>,
     folder: PathBuf,
@@ -29,18 +33,30 @@ impl Files {
     /// Starts a record in a folder, which is made if need be. An earlier record there is replaced.
     pub fn create(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        if folder.join(CHARGES).exists() {
-            fs::remove_file(folder.join(CHARGES))?;
-        }
+        let optional = [ASSUMED, CHARGES].map(|name| folder.join(name));
+        optional.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let (events, setpoints) =
             (start(folder, EVENTS, &EVENT_COLUMNS)?, start(folder, SETPOINTS, &SETPOINT_COLUMNS)?);
-        Ok(Self { events, setpoints, charges: None, folder: folder.into() })
+        Ok(Self { events, setpoints, assumed: None, charges: None, folder: folder.into() })
     }
 }
 
 fn start(folder: &Path, name: &str, columns: &[&str]) -> io::Result<BufWriter<File>> {
     let mut file = BufWriter::with_capacity(1 << 18, File::create(folder.join(name))?);
     writeln!(file, "{}", columns.join(",")).map(|()| file)
+}
+
+/// An optional file, which its first row creates.
+fn started<'a>(
+    file: &'a mut Option<BufWriter<File>>,
+    folder: &Path,
+    name: &str,
+    columns: &[&str],
+) -> io::Result<&'a mut BufWriter<File>> {
+    match file {
+        Some(file) => Ok(file),
+        none => Ok(none.insert(start(folder, name, columns)?)),
+    }
 }
 
 impl Sink for Files {
@@ -67,16 +83,22 @@ impl Sink for Files {
         )
     }
 
+    fn fallback(&mut self, FallbackRow { time_s, device }: FallbackRow) -> io::Result<()> {
+        writeln!(self.setpoints, "{},,{device},,", Seconds(time_s))
+    }
+
+    fn assumed(&mut self, AssumedRow { session, bus, device }: AssumedRow) -> io::Result<()> {
+        let file = started(&mut self.assumed, &self.folder, ASSUMED, &ASSUMED_COLUMNS)?;
+        writeln!(file, "{session},{bus},{}", OrEmpty(device))
+    }
+
     fn charge(&mut self, ChargeRow { session, device, soc }: ChargeRow) -> io::Result<()> {
-        let file = match &mut self.charges {
-            Some(file) => file,
-            none => none.insert(start(&self.folder, CHARGES, &CHARGE_COLUMNS)?),
-        };
+        let file = started(&mut self.charges, &self.folder, CHARGES, &CHARGE_COLUMNS)?;
         writeln!(file, "{session},{device},{soc}")
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.charges.iter_mut().try_for_each(Write::flush)?;
+        self.assumed.iter_mut().chain(&mut self.charges).try_for_each(Write::flush)?;
         self.events.flush()?;
         self.setpoints.flush()
     }
@@ -109,11 +131,30 @@ impl Record {
             Ok(())
         })?;
         read_setpoints(folder, |row| {
-            record.setpoints.push(row);
+            match row {
+                DeviceRow::Setpoint(row) => record.setpoints.push(row),
+                DeviceRow::Fallback(row) => record.fallbacks.push(row),
+            }
             Ok(())
         })?;
-        Ok(Self { charges: read_charges(folder)?, ..record })
+        Ok(Self { assumed: read_assumed(folder)?, charges: read_charges(folder)?, ..record })
     }
+}
+
+/// What the sessions did without, if anything.
+pub fn read_assumed(folder: &Path) -> Result<Vec<AssumedRow>, InputError> {
+    let (path, mut rows) = (folder.join(ASSUMED), Vec::new());
+    if path.exists() {
+        let mut table = Table::open(&path, ASSUMED_COLUMNS)?;
+        while let Some([session, bus, device]) = table.next_row()? {
+            rows.push(AssumedRow {
+                session: Session(session.integer()?),
+                bus: BusId(bus.integer()?),
+                device: device.optional(Cell::integer)?.map(DeviceId),
+            });
+        }
+    }
+    Ok(rows)
 }
 
 /// The batteries' readings, if the record has any.
@@ -156,19 +197,24 @@ pub fn read_events(
     Ok(())
 }
 
-/// Hands each setpoint to `take`, which may say what is wrong with it.
+/// Hands each row of `setpoints.csv` to `take`, which may say what is wrong with it.
 pub fn read_setpoints(
     folder: &Path,
-    mut take: impl FnMut(SetpointRow) -> Result<(), String>,
+    mut take: impl FnMut(DeviceRow) -> Result<(), String>,
 ) -> Result<(), InputError> {
     let path = folder.join(SETPOINTS);
     let mut table = Table::open(&path, SETPOINT_COLUMNS)?;
     while let Some([time, session, device, p, q]) = table.next_row()? {
-        let row = SetpointRow {
-            time_s: time.optional(Cell::number)?,
-            session: Session(session.integer()?),
-            device: DeviceId(device.integer()?),
-            setpoint: Power { p: p.number()? / KW_PER_MW, q: q.number()? / KW_PER_MW },
+        let device = DeviceId(device.integer()?);
+        let row = if [session, p, q].iter().all(|cell| cell.is_empty()) {
+            DeviceRow::Fallback(FallbackRow { time_s: time.number()?, device })
+        } else {
+            DeviceRow::Setpoint(SetpointRow {
+                time_s: time.optional(Cell::number)?,
+                session: Session(session.integer()?),
+                device,
+                setpoint: Power { p: p.number()? / KW_PER_MW, q: q.number()? / KW_PER_MW },
+            })
         };
         take(row).map_err(|problem| InputError::in_row(&path, time.row(), problem))?;
     }

@@ -8,6 +8,7 @@
 //! The files are described in `docs/case-format.md`.
 
 mod entry;
+mod fallbacks;
 mod files;
 mod recorder;
 mod rows;
@@ -15,9 +16,9 @@ mod verify;
 mod votes;
 
 pub use entry::{Entry, What};
-pub use files::{Files, read_events, read_setpoints};
+pub use files::{Files, read_assumed, read_events, read_setpoints};
 pub use recorder::Recorder;
-pub use rows::{ChargeRow, EventRow, Kind, Record, SetpointRow, Sink};
+pub use rows::{AssumedRow, ChargeRow, DeviceRow, EventRow, FallbackRow, Kind, Record, SetpointRow, Sink};
 pub use verify::{
     Allowances, Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder,
 };

@@ -9,8 +9,9 @@
 //! The centre's durable vote *is* its decision, though it binds only once a neighbour holds it. So `decide` is
 //! written when the commit first shows at any bus, with the time of that vote.
 
+use crate::fallbacks::Fallbacks;
 use crate::votes::{OpenVotes, Vote};
-use crate::{Entry, EventRow, Kind, SetpointRow, Sink, What};
+use crate::{AssumedRow, Entry, EventRow, FallbackRow, Kind, SetpointRow, Sink, What};
 use feederwide_controller::{Event, EventKind};
 use feederwide_grid::Network;
 use feederwide_model::{DeviceId, Port, Power, Session};
@@ -27,6 +28,7 @@ pub struct Recorder<S> {
     ballots: Vec<BTreeMap<Session, Ballot>>,
     /// Committed setpoints that have not reached their devices yet.
     owed: BTreeMap<(Session, DeviceId), Power>,
+    fallbacks: Fallbacks,
 }
 
 /// One bus's votes in one session.
@@ -49,7 +51,13 @@ impl<S: Sink> Recorder<S> {
     /// Starts a record of a run on `network`.
     pub fn new(network: &Network, sink: S) -> Self {
         let ballots = network.sites().iter().map(|_| BTreeMap::new()).collect();
-        Self { network: network.clone(), sink, ballots, owed: BTreeMap::new() }
+        Self {
+            network: network.clone(),
+            sink,
+            ballots,
+            owed: BTreeMap::new(),
+            fallbacks: Fallbacks::default(),
+        }
     }
 
     /// Takes one observation.
@@ -70,8 +78,11 @@ impl<S: Sink> Recorder<S> {
             What::Metered(row) => self.sink.charge(row),
             What::Told { session, device, setpoint } => {
                 self.owed.remove(&(session, device));
+                self.fallbacks.told(device, session);
                 self.sink.setpoint(SetpointRow { time_s: Some(time_s), session, device, setpoint })
             }
+            What::Released(device) => self.note_fallback(|all| all.released(device, time_s)),
+            What::FellBack(device) => self.note_fallback(|all| all.fell_back(device, time_s)),
         }
     }
 
@@ -124,7 +135,7 @@ impl<S: Sink> Recorder<S> {
             let ballot = self.ballot(bus, session);
             let Choice { candidate, vote } = *ballot.committed.get_or_insert(choice);
             let open = std::mem::take(&mut ballot.open);
-            let Some(Vote { time_s, gap_share, setpoints, merged }) = open.find(vote) else {
+            let Some(committed @ Vote { time_s, gap_share, merged, .. }) = open.find(vote) else {
                 ballot.open = open;
                 continue;
             };
@@ -140,14 +151,35 @@ impl<S: Sink> Recorder<S> {
                     ..row
                 })?;
             }
-            let devices = self.network.sites()[bus].devices.iter();
-            self.owed.extend(devices.map(|device| (session, device.id)).zip(setpoints.iter().copied()));
+            self.note_contents(bus, session, &committed)?;
             let outer = |&(port, vote): &(Port, u64)| {
                 Some((self.network.links(bus).get(port)?.0, Choice { candidate, vote }))
             };
             pending.extend(merged.iter().filter_map(outer));
         }
         Ok(())
+    }
+
+    /// Notes the setpoints in a bus's committed vote, and writes what that vote did without.
+    fn note_contents(&mut self, index: usize, session: Session, vote: &Vote) -> io::Result<()> {
+        let bus = self.network.sites()[index].bus;
+        if vote.is_provisional {
+            self.sink.assumed(AssumedRow { session, bus, device: None })?;
+        }
+        for (device, &setpoint) in self.network.devices_at(index).zip(vote.setpoints) {
+            let device = self.network.devices()[device].1.id;
+            if let Some(setpoint) = setpoint {
+                self.owed.insert((session, device), setpoint);
+            } else {
+                self.sink.assumed(AssumedRow { session, bus, device: Some(device) })?;
+                self.note_fallback(|all| all.left_out(device, session))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn note_fallback(&mut self, note: impl FnOnce(&mut Fallbacks) -> Option<FallbackRow>) -> io::Result<()> {
+        note(&mut self.fallbacks).map_or(Ok(()), |row| self.sink.fallback(row))
     }
 
     fn centre(&self, bus: usize) -> usize {

@@ -83,6 +83,35 @@ pub struct SetpointRow {
     pub setpoint: Power,
 }
 
+/// A row of `setpoints.csv` without a setpoint: a device that held one has gone to its fallback.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FallbackRow {
+    /// When, as the device saw it.
+    pub time_s: f64,
+    /// The device.
+    pub device: DeviceId,
+}
+
+/// Either kind of row in `setpoints.csv`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DeviceRow {
+    /// The device has a setpoint.
+    Setpoint(SetpointRow),
+    /// It has fallen back.
+    Fallback(FallbackRow),
+}
+
+/// A row of `assumed.csv`: something that a committed session did without.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AssumedRow {
+    /// The session.
+    pub session: Session,
+    /// The bus.
+    pub bus: BusId,
+    /// The device that it left out. Without one, the bus solved on its provisional forecast.
+    pub device: Option<DeviceId>,
+}
+
 /// A row of `charges.csv`: how full a battery was when a session began.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ChargeRow {
@@ -102,6 +131,12 @@ pub trait Sink {
     /// Takes a setpoint.
     fn setpoint(&mut self, row: SetpointRow) -> io::Result<()>;
 
+    /// Takes the moment at which a device fell back.
+    fn fallback(&mut self, row: FallbackRow) -> io::Result<()>;
+
+    /// Takes something that a session did without.
+    fn assumed(&mut self, row: AssumedRow) -> io::Result<()>;
+
     /// Takes a battery's reading.
     fn charge(&mut self, row: ChargeRow) -> io::Result<()>;
 
@@ -118,6 +153,10 @@ pub struct Record {
     pub events: Vec<EventRow>,
     /// The setpoints.
     pub setpoints: Vec<SetpointRow>,
+    /// The moments at which devices fell back.
+    pub fallbacks: Vec<FallbackRow>,
+    /// What sessions did without.
+    pub assumed: Vec<AssumedRow>,
     /// The batteries' readings.
     pub charges: Vec<ChargeRow>,
 }
@@ -130,6 +169,16 @@ impl Sink for Record {
 
     fn setpoint(&mut self, row: SetpointRow) -> io::Result<()> {
         self.setpoints.push(row);
+        Ok(())
+    }
+
+    fn fallback(&mut self, row: FallbackRow) -> io::Result<()> {
+        self.fallbacks.push(row);
+        Ok(())
+    }
+
+    fn assumed(&mut self, row: AssumedRow) -> io::Result<()> {
+        self.assumed.push(row);
         Ok(())
     }
 

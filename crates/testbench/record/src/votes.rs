@@ -8,7 +8,7 @@ use feederwide_model::{Port, Power};
 #[derive(Default)]
 pub(crate) struct OpenVotes {
     heads: Vec<Head>,
-    setpoints: Vec<Power>,
+    setpoints: Vec<Option<Power>>,
     merged: Vec<(Port, u64)>,
     /// By number. Only the centre's votes have one.
     gap_shares: Vec<(u64, f64)>,
@@ -17,14 +17,17 @@ pub(crate) struct OpenVotes {
 struct Head {
     number: u64,
     time_s: f64,
+    is_provisional: bool,
     /// Where its part of each list ends, and the next vote's begins.
     ends: [u32; 2],
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Vote<'a> {
     pub time_s: f64,
     pub gap_share: Option<f64>,
-    pub setpoints: &'a [Power],
+    pub setpoints: &'a [Option<Power>],
+    pub is_provisional: bool,
     pub merged: &'a [(Port, u64)],
 }
 
@@ -38,6 +41,7 @@ impl OpenVotes {
         self.heads.push(Head {
             number,
             time_s,
+            is_provisional: event.is_provisional,
             ends: [self.setpoints.len() as u32, self.merged.len() as u32],
         });
     }
@@ -51,6 +55,7 @@ impl OpenVotes {
             time_s: head.time_s,
             gap_share: self.gap_shares.iter().find(|(own, _)| *own == number).map(|&(_, share)| share),
             setpoints: &self.setpoints[part(0)],
+            is_provisional: head.is_provisional,
             merged: &self.merged[part(1)],
         })
     }

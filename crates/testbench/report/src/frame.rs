@@ -71,9 +71,9 @@ impl Frame {
 
 /// What the devices inject at the end of a session: their standing orders, as far as their ranges now allow.
 fn in_force(problem: &Problem, tree: &Tree, history: &History, session: Session) -> Vec<Power> {
-    let devices = tree.devices.clone().zip(problem.devices()).zip(problem.preferred_setpoints());
-    let injection = devices.map(|((index, (_, device, range)), preferred)| {
-        history.standing_order(index, session).map_or(preferred, |order| device.nearest(range, order))
+    let injection = tree.devices.clone().zip(problem.devices()).map(|(index, (_, device, range))| {
+        let order = history.standing_order(index, session);
+        order.map_or(device.fallback(range), |order| device.nearest(range, order))
     });
     injection.collect()
 }

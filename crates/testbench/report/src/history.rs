@@ -2,7 +2,8 @@
 
 use feederwide_grid::{Case, InputError, Tree};
 use feederwide_model::{Power, Session};
-use feederwide_record::{EventRow, Kind, read_events, read_setpoints};
+use feederwide_record::{DeviceRow, EventRow, Kind, read_assumed, read_events, read_setpoints};
+use std::collections::BTreeSet;
 use std::path::Path;
 
 /// The steps of a session at one bus, as the page names them. `vote` is the one that was committed.
@@ -16,6 +17,8 @@ pub struct History<'a> {
     crashes: Vec<(f64, usize)>,
     /// By session and device, the setpoint that reached it.
     told: Vec<Vec<Option<Power>>>,
+    /// The devices that each session left out, by index.
+    left_out: BTreeSet<(Session, usize)>,
 }
 
 impl<'a> History<'a> {
@@ -27,13 +30,19 @@ impl<'a> History<'a> {
             steps: vec![vec![[f64::INFINITY; STEPS.len()]; network.sites().len()]; sessions],
             crashes: Vec::new(),
             told: vec![vec![None; network.devices().len()]; sessions],
+            left_out: (read_assumed(folder)?.iter())
+                .filter_map(|row| Some((row.session, network.device_index(row.device?)?)))
+                .collect(),
         };
         read_events(folder, |row| {
             network.bus_index(row.bus).into_iter().for_each(|bus| history.note(bus, &row));
             Ok(())
         })?;
         read_setpoints(folder, |row| {
-            if let Some(device) = network.device_index(row.device).filter(|_| case.has_session(row.session)) {
+            if let DeviceRow::Setpoint(row) = row
+                && let Some(device) =
+                    network.device_index(row.device).filter(|_| case.has_session(row.session))
+            {
                 let told = &mut history.told[position(row.session)][device];
                 *told = told.or(row.time_s.map(|_| row.setpoint));
             }
@@ -74,9 +83,16 @@ impl<'a> History<'a> {
         &self.crashes
     }
 
-    /// The newest setpoint that a device had been told by the end of a session.
+    /// Whether a session left out the device with this index.
+    pub fn is_left_out(&self, device: usize, session: Session) -> bool {
+        self.left_out.contains(&(session, device))
+    }
+
+    /// The newest setpoint that a device had been told by the end of a session, unless it was left out since.
     pub fn standing_order(&self, device: usize, session: Session) -> Option<Power> {
-        self.told[..=position(session)].iter().rev().find_map(|told| told[device])
+        let newest_first = (1..=session.0).rev().map(Session);
+        let mut since_left_out = newest_first.take_while(|&session| !self.is_left_out(device, session));
+        since_left_out.find_map(|session| self.told[position(session)][device])
     }
 }
 

@@ -58,7 +58,8 @@ impl Entry {
             Happening::Report(event) => push(What::Report(*event)),
             Happening::Told(Order::Release) | Happening::SpedUp(..) | Happening::Observation(_) => Ok(()),
             Happening::Told(Order::Apply { session, setpoints }) => (site.devices.iter().zip(setpoints))
-                .try_for_each(|(device, setpoint)| push(What::Told { session, device: device.id, setpoint })),
+                .filter_map(|(device, setpoint)| Some((device.id, setpoint?)))
+                .try_for_each(|(device, setpoint)| push(What::Told { session, device, setpoint })),
             Happening::Metered(row) => push(What::Metered(row)),
             Happening::Down(Outage::Kill) => push(What::Crash),
             Happening::Up(Outage::Kill) => push(What::Restart),

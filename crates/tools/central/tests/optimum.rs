@@ -9,8 +9,16 @@ use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, P
 /// curtailing a further 15.
 fn one_line(line: Line, load_mw: f64, loss_price: f64) -> Option<Optimum> {
     let (id, kind) = (DeviceId(0), DeviceKind::Solar);
-    let solar =
-        Device { id, kind, s_max_mva: 2.0, q_per_p: Some(0.0), cost_p: -15.0, cost_pp: 0.0, cost_qq: 0.0 };
+    let solar = Device {
+        id,
+        kind,
+        s_max_mva: 2.0,
+        q_per_p: Some(0.0),
+        cost_p: -15.0,
+        cost_pp: 0.0,
+        cost_qq: 0.0,
+        fallback_mw: None,
+    };
     let source = BusSpec { bus: BusId(0), feed: None, v_min_pu: 1.0, v_max_pu: 1.0, devices: vec![] };
     let far = BusSpec {
         bus: BusId(1),

@@ -32,5 +32,5 @@ pub use assess::{Assessment, Excess};
 pub use case::{Case, Conditions, Margin, MarginTooWide};
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};
-pub use problem::Problem;
+pub use problem::{Problem, ReducedProblem};
 pub use table::{InputError, LARGEST_NUMBER};

@@ -12,12 +12,41 @@ pub struct Problem<'a> {
     network: &'a Network,
     tree: &'a Tree,
     conditions: &'a Conditions,
+    /// The tree's devices, each with the network's index of its bus.
+    devices: &'a [(usize, Device)],
+    ranges: &'a [DeviceRange],
+}
+
+/// A [`Problem`] in which some devices are fixed at their fallbacks.
+#[derive(Clone, Debug)]
+pub struct ReducedProblem<'a> {
+    whole: Problem<'a>,
+    devices: Vec<(usize, Device)>,
+    ranges: Vec<DeviceRange>,
+}
+
+impl ReducedProblem<'_> {
+    /// The problem, to be solved or assessed like any other.
+    pub fn problem(&self) -> Problem<'_> {
+        Problem { devices: &self.devices, ranges: &self.ranges, ..self.whole }
+    }
 }
 
 impl<'a> Problem<'a> {
     /// The problem that `conditions` pose to a tree of `network`.
     pub fn new(network: &'a Network, tree: &'a Tree, conditions: &'a Conditions) -> Self {
-        Self { network, tree, conditions }
+        let (devices, ranges) =
+            (&network.devices()[tree.devices.clone()], &conditions.ranges[tree.devices.clone()]);
+        Self { network, tree, conditions, devices, ranges }
+    }
+
+    /// The same problem with these devices left out, and so fixed at their fallbacks.
+    pub fn without(self, left_out: impl IntoIterator<Item = usize>) -> ReducedProblem<'a> {
+        let (mut devices, mut ranges) = (self.devices.to_vec(), self.ranges.to_vec());
+        for index in left_out {
+            (devices[index].1, ranges[index]) = devices[index].1.fixed_at_fallback(ranges[index]);
+        }
+        ReducedProblem { whole: self, devices, ranges }
     }
 
     /// The buses.
@@ -40,8 +69,7 @@ impl<'a> Problem<'a> {
 
     /// Each device, with its bus and its range in this session.
     pub fn devices(&self) -> impl ExactSizeIterator<Item = (usize, &'a Device, DeviceRange)> + use<'a> {
-        let (source, own) = (self.tree.buses.start, self.tree.devices.clone());
-        let pairs = self.network.devices()[own.clone()].iter().zip(&self.conditions.ranges[own]);
+        let (source, pairs) = (self.tree.buses.start, self.devices.iter().zip(self.ranges));
         pairs.map(move |((bus, device), range)| (bus - source, device, *range))
     }
 

@@ -2,7 +2,7 @@
 
 use feederwide_grid::generate::{Recipe, RecipeError, Shape, generate};
 use feederwide_grid::{BusSpec, Case, Conditions, Network};
-use feederwide_model::{BusId, Line, Power, Session};
+use feederwide_model::{BusId, DeviceKind, Line, Power, Session};
 
 fn small(shape: Shape) -> Case {
     generate(&Recipe { buses: 80, depth: 9, shape, sessions: 2, ..Recipe::default() }).unwrap()
@@ -99,6 +99,23 @@ fn a_setpoint_that_is_not_a_number_is_never_within_limits() {
     let mut setpoints = problem.preferred_setpoints();
     setpoints[0].q = f64::NAN;
     assert_eq!(problem.assess(&setpoints).device.amount, f64::INFINITY);
+}
+
+#[test]
+fn a_fallback_cap_survives_the_files_and_fixes_a_device_that_is_left_out() {
+    let folder = tempfile::tempdir().unwrap();
+    small(Shape::Feeders).with_solar_fallback(1e-4).write(folder.path()).unwrap();
+    let case = Case::read(folder.path()).unwrap();
+    let whole = case.problem(&case.network().trees()[0], Session(1));
+    let reduced = whole.without(0..whole.devices().len());
+    for ((_, device, range), (_, fixed, point)) in whole.devices().zip(reduced.problem().devices()) {
+        let expected = if device.kind == DeviceKind::Solar { 1e-4 } else { range.p_ref };
+        assert!(
+            (point.p_min - expected).abs() < 1e-12 && point.p_max == point.p_min,
+            "{device:?}: {point:?}"
+        );
+        assert_eq!(fixed.q_per_p, Some(device.q_per_p.unwrap_or(0.0)));
+    }
 }
 
 #[test]

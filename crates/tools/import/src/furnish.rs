@@ -195,6 +195,7 @@ fn adopt(id: DeviceId, unit: &Unit) -> Device {
         cost_p,
         cost_pp: wear / s_max_mva,
         cost_qq: 2.0 / s_max_mva,
+        fallback_mw: None,
     }
 }
 

@@ -94,6 +94,7 @@ fn device(dice: &mut impl Rng, id: usize, size: f64) -> Device {
         cost_p: one_of(dice, &[-15.0, 0.0, 60.0, 95.0]),
         cost_pp: one_of(dice, &[0.0, 10.0, 60.0]) / size,
         cost_qq: one_of(dice, &[0.0, 2.0, 2.0]) / size,
+        fallback_mw: None,
     }
 }
 

@@ -23,12 +23,12 @@ pub(crate) struct Dispatch;
 
 impl agreement::Payload for Dispatch {
     type Summary = Summary;
-    type Setpoints = Vec<Power>;
+    type Setpoints = Vec<Option<Power>>;
     type Obstacle = Obstacle;
 }
 
 type Message = agreement::Message<Summary, Obstacle>;
-pub(crate) type Record = agreement::Record<Summary, Vec<Power>, Obstacle>;
+pub(crate) type Record = agreement::Record<Summary, Vec<Option<Power>>, Obstacle>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
@@ -167,7 +167,7 @@ impl Voting {
         wake
     }
 
-    fn order(&mut self, order: agreement::Order<Vec<Power>>, now: Instant) -> Order {
+    fn order(&mut self, order: agreement::Order<Vec<Option<Power>>>, now: Instant) -> Order {
         match order {
             agreement::Order::Release => Order::Release,
             agreement::Order::Apply { session, setpoints } => {
@@ -242,7 +242,9 @@ fn assess(
         }),
     };
     match verdict {
-        Ok(summary) => Assessment::Sound { setpoints: own.setpoints.to_vec(), summary },
+        Ok(summary) => {
+            Assessment::Sound { setpoints: own.setpoints.iter().copied().map(Some).collect(), summary }
+        }
         Err(obstacle) => Assessment::Blocked(obstacle),
     }
 }

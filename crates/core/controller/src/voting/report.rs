@@ -5,16 +5,16 @@ use crate::{Applied, Cause, Event, EventKind, Phase};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, Reason, VoteId};
 use feederwide_certificate::Obstacle;
-use feederwide_model::{Instant, Power, Session, Site};
+use feederwide_model::{Instant, Power, Site};
 
 pub(super) fn event(
-    event: agreement::Event<Vec<Power>, Obstacle>,
+    event: agreement::Event<Vec<Option<Power>>, Obstacle>,
     site: &Site,
     gap_share: Option<f64>,
 ) -> Event {
     use agreement::Event::*;
     match event {
-        Forecast(session) => plain(EventKind::Forecast, session),
+        Forecast(session) => Event::new(EventKind::Forecast, session),
         Converged { session, vote, used, setpoints } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
@@ -23,7 +23,7 @@ pub(super) fn event(
                 gap_share,
                 setpoints,
                 merged,
-                ..plain(EventKind::Converged, session)
+                ..Event::new(EventKind::Converged, session)
             }
         }
         Decided(commit) => {
@@ -31,22 +31,23 @@ pub(super) fn event(
         }
         Released { commit, vote } => committed(EventKind::Release, commit, vote),
         Applied { commit, vote } => committed(EventKind::Apply, commit, Some(vote)),
-        Failed(failure) => {
-            Event { reason: Some(failure.reason.to_string()), ..plain(EventKind::Failed, failure.session) }
-        }
-        InDoubt { session, reason } => {
-            Event { reason: reason.map(|reason| reason.to_string()), ..plain(EventKind::InDoubt, session) }
-        }
+        Failed(failure) => Event {
+            reason: Some(failure.reason.to_string()),
+            ..Event::new(EventKind::Failed, failure.session)
+        },
+        InDoubt { session, reason } => Event {
+            reason: reason.map(|reason| reason.to_string()),
+            ..Event::new(EventKind::InDoubt, session)
+        },
     }
 }
 
-fn plain(kind: EventKind, session: Session) -> Event {
-    let (setpoints, merged) = (Vec::new(), Vec::new());
-    Event { kind, session, candidate: None, vote: None, reason: None, gap_share: None, setpoints, merged }
-}
-
 fn committed(kind: EventKind, commit: Commit, vote: Option<VoteId>) -> Event {
-    Event { candidate: Some(number(commit.candidate)), vote: vote.map(number), ..plain(kind, commit.session) }
+    Event {
+        candidate: Some(number(commit.candidate)),
+        vote: vote.map(number),
+        ..Event::new(kind, commit.session)
+    }
 }
 
 fn number(vote: VoteId) -> u64 {

@@ -15,6 +15,7 @@ pub fn chain<const BUSES: usize>(rating: Option<f64>) -> [Site; BUSES] {
             cost_p: 0.0,
             cost_pp: 50.0,
             cost_qq: 50.0,
+            fallback_mw: None,
         };
         Site {
             bus: BusId(bus),

@@ -15,6 +15,7 @@ fn sites() -> Vec<Site> {
         cost_p: 0.0,
         cost_pp: 1.0,
         cost_qq: 1.0,
+        fallback_mw: None,
     };
     let site = |bus, devices| Site {
         bus: BusId(bus),

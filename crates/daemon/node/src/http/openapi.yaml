@@ -165,6 +165,10 @@ components:
             session: { type: integer }
             age_s: { type: number }
             setpoints: { type: array, items: { $ref: "#/components/schemas/Setpoint" } }
+            left_out:
+              description: The devices without a setpoint. The session was solved and proved with each at its fallback.
+              type: array
+              items: { type: integer }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }
         cause: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
         corrupt_records: { type: integer }

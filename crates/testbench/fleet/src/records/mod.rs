@@ -116,7 +116,8 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
             Happening::Reported(bus, event) => push(*bus, What::Report(event.clone()))?,
             Happening::Told(Command { bus, devices, order: Order::Apply { session, setpoints }, .. }) => {
                 for (&device, &setpoint) in devices.iter().zip(setpoints) {
-                    push(*bus, What::Told { session: *session, device, setpoint })?;
+                    let told = setpoint.map(|setpoint| What::Told { session: *session, device, setpoint });
+                    told.map_or(Ok(()), |told| push(*bus, told))?;
                 }
             }
             &Happening::Metered { bus, session, device, soc } => {

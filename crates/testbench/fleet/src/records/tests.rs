@@ -18,6 +18,7 @@ pub fn event(kind: EventKind, session: Session, vote: Option<u64>) -> Event {
         reason: None,
         gap_share: None,
         setpoints: Vec::new(),
+        is_provisional: false,
         merged: Vec::new(),
     }
 }

@@ -4,6 +4,7 @@
 //! one session's votes, deadline and setpoints. A record cannot show what was on disk or on the wire, so the
 //! simulator checks that part of the fourth promise itself.
 
+mod left_out;
 mod session;
 mod switching;
 mod timeline;
@@ -11,7 +12,7 @@ mod verdict;
 
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};
 
-use crate::{ChargeRow, Record, files};
+use crate::{ChargeRow, DeviceRow, Record, files};
 use feederwide_central::Stalled;
 use feederwide_grid::{Case, InputError};
 use feederwide_model::{BusId, Charge, Session};
@@ -58,6 +59,8 @@ pub fn verify(case: &Case, record: &Record, allowances: &Allowances) -> Result<V
     let mut timeline = Timeline::new(case);
     record.events.iter().try_for_each(|row| timeline.add_event(row)).map_err(VerifyError::Foreign)?;
     record.setpoints.iter().try_for_each(|row| timeline.add_setpoint(row)).map_err(VerifyError::Foreign)?;
+    record.fallbacks.iter().try_for_each(|row| timeline.add_fallback(row)).map_err(VerifyError::Foreign)?;
+    record.assumed.iter().try_for_each(|row| timeline.add_assumed(row)).map_err(VerifyError::Foreign)?;
     judge(case, timeline, allowances)
 }
 
@@ -66,7 +69,12 @@ pub fn verify_folder(case: &Case, folder: &Path, allowances: &Allowances) -> Res
     let case = &as_posed(case, &files::read_charges(folder)?)?;
     let mut timeline = Timeline::new(case);
     files::read_events(folder, |row| timeline.add_event(&row))?;
-    files::read_setpoints(folder, |row| timeline.add_setpoint(&row))?;
+    files::read_setpoints(folder, |row| match row {
+        DeviceRow::Setpoint(row) => timeline.add_setpoint(&row),
+        DeviceRow::Fallback(row) => timeline.add_fallback(&row),
+    })?;
+    let assumed = files::read_assumed(folder)?;
+    assumed.iter().try_for_each(|row| timeline.add_assumed(row)).map_err(VerifyError::Foreign)?;
     judge(case, timeline, allowances)
 }
 
@@ -92,7 +100,7 @@ fn judge(case: &Case, timeline: Timeline, allowances: &Allowances) -> Result<Ver
     let histories = timeline.finish();
     for history in &histories {
         let (breaches, longest_changeover_s) = switching::check(history, allowances.clock_error_s);
-        verdict.breaches.extend(breaches);
+        verdict.breaches.extend(breaches.into_iter().chain(left_out::check(history, allowances)));
         verdict.longest_changeover_s = verdict.longest_changeover_s.max(longest_changeover_s);
     }
     let jobs: Vec<_> =

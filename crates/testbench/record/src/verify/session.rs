@@ -6,6 +6,7 @@ use super::timeline::{Episode, History, Mark};
 use super::{Allowances, Breach, Promise, SessionRow, VerifyError};
 use crate::Kind;
 use feederwide_central::Optimum;
+use feederwide_grid::Problem;
 use feederwide_model::{Power, Session, tolerance};
 
 const NEVER: f64 = f64::INFINITY;
@@ -22,18 +23,27 @@ pub fn judge(
     session: Session,
     allowances: &Allowances,
 ) -> Result<(SessionRow, Vec<Breach>), VerifyError> {
-    let (source, problem) = (history.bus_id(0), history.case.problem(history.tree, session));
-    let optimum =
-        feederwide_central::optimum(&problem).map_err(|why| VerifyError::Central(source, session, why))?;
-    let episode = &history.episodes[&session];
-    let mut trial = Trial { history, episode, session, allowances, breaches: Vec::new() };
+    let (source, episode) = (history.bus_id(0), &history.episodes[&session]);
+    let solve = |problem| {
+        feederwide_central::optimum(&problem).map_err(|why| VerifyError::Central(source, session, why))
+    };
+    let whole = history.case.problem(history.tree, session);
+    let posed = whole.without(episode.left_out.iter().copied());
+    let (problem, optimum) = (posed.problem(), solve(posed.problem())?);
+    // What a session did without must not take it out of the figures.
+    let is_exact = |optimum: &Option<Optimum>| optimum.as_ref().is_some_and(|optimum| optimum.is_exact);
+    let has_assumptions = !(episode.left_out.is_empty() && episode.provisional.is_empty());
+    let unassumed = if has_assumptions && !is_exact(&optimum) { solve(whole)? } else { None };
+    let mut trial = Trial { history, episode, problem, session, allowances, breaches: Vec::new() };
     let mut row = SessionRow {
         source,
         session,
-        feasible: optimum.is_some(),
-        exact: optimum.as_ref().is_some_and(|optimum| optimum.is_exact),
+        feasible: optimum.is_some() || unassumed.is_some(),
+        exact: is_exact(&optimum) || is_exact(&unassumed),
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
         in_doubt: trial.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
+        left_out: episode.left_out.len(),
+        provisional: episode.provisional.len(),
         certified_gap_percent: episode.certified_gap.map(|share| 100.0 * share),
         reason: episode.reason.as_ref().map(|(_, reason)| reason.clone()),
         ..SessionRow::default()
@@ -45,6 +55,8 @@ pub fn judge(
 struct Trial<'a> {
     history: &'a History<'a>,
     episode: &'a Episode,
+    /// As it was posed: without what the session did without.
+    problem: Problem<'a>,
     session: Session,
     allowances: &'a Allowances,
     breaches: Vec<Breach>,
@@ -134,7 +146,7 @@ impl Trial<'_> {
     fn check_setpoints(&mut self, optimum: Option<&Optimum>) -> Option<f64> {
         let setpoints =
             self.committed_setpoints().map_err(|detail| self.breach(Promise::Converged, detail)).ok()?;
-        let problem = self.history.case.problem(self.history.tree, self.session);
+        let problem = self.problem;
         let assessment = problem.assess(&setpoints);
         if !assessment.within_limits() {
             self.breach(Promise::Converged, format!("limits are broken: {assessment}"));
@@ -154,6 +166,11 @@ impl Trial<'_> {
                 return Err(format!("device {} has two different setpoints", devices[order.device].1.id));
             }
         }
+        for (at, (_, device, range)) in self.problem.devices().enumerate() {
+            if self.episode.left_out.contains(&at) {
+                setpoints[at] = Some(device.fallback(range));
+            }
+        }
         let lacking =
             |at: usize| format!("the record lacks the committed setpoint of device {}", devices[at].1.id);
         setpoints.into_iter().enumerate().map(|(at, setpoint)| setpoint.ok_or_else(|| lacking(at))).collect()
@@ -162,6 +179,7 @@ impl Trial<'_> {
     /// When the last bus applied, and the last device was told.
     fn completed_s(&self) -> f64 {
         let mut told = vec![NEVER; self.history.tree.devices.len()];
+        self.episode.left_out.iter().for_each(|&device| told[device] = f64::NEG_INFINITY);
         for order in &self.episode.orders {
             told[order.device] = told[order.device].min(order.time_s.unwrap_or(NEVER));
         }

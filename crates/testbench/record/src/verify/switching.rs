@@ -100,14 +100,12 @@ fn stray_order(history: &History, clock_error_s: f64) -> Option<Breach> {
     let slack_s = clock_error_s + ORDER_SLACK_S;
     history.episodes.iter().find_map(|(&session, episode)| {
         episode.orders.iter().find_map(|order| {
-            let (bus, device) = &history.case.network().devices()[history.tree.devices.start + order.device];
-            let (bus, time_s) = (bus - history.tree.buses.start, order.time_s?);
+            let ((device, bus), time_s) = (history.device(order.device), order.time_s?);
             let is_allowed =
                 [-slack_s, 0.0, slack_s].iter().any(|shift| applying(bus, time_s + shift) == Some(session));
             (!is_allowed).then(|| {
                 let detail = format!(
-                    "device {} was told a setpoint that its bus was not applying at {time_s:.3} s",
-                    device.id
+                    "device {device} was told a setpoint that its bus was not applying at {time_s:.3} s"
                 );
                 history.breach(Promise::Recovery, session, detail)
             })

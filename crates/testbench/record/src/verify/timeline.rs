@@ -1,10 +1,10 @@
 //! A record sorted into trees and sessions, compactly enough for a day of 12,000 buses.
 
 use super::{Breach, Promise};
-use crate::{EventRow, Kind, SetpointRow};
+use crate::{AssumedRow, EventRow, FallbackRow, Kind, SetpointRow};
 use feederwide_grid::{Case, Tree};
-use feederwide_model::{BusId, Power, Session};
-use std::collections::BTreeMap;
+use feederwide_model::{BusId, DeviceId, Power, Session};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An event. `bus` is the tree's own index.
 #[derive(Clone, Copy)]
@@ -30,6 +30,10 @@ pub struct Order {
 pub struct Episode {
     pub marks: Vec<Mark>,
     pub orders: Vec<Order>,
+    /// The devices that it left out, by the tree's own indices.
+    pub left_out: BTreeSet<usize>,
+    /// The buses that solved on their provisional forecasts, likewise.
+    pub provisional: BTreeSet<usize>,
     /// The earliest reason given for failing, with its time.
     pub reason: Option<(f64, String)>,
     pub certified_gap: Option<f64>,
@@ -44,12 +48,20 @@ pub struct History<'a> {
     pub moves: Vec<Mark>,
     /// Crashes and restarts.
     pub outages: Vec<Mark>,
+    /// When devices fell back, each with the tree's own index.
+    pub fallbacks: Vec<(f64, usize)>,
     pub end_s: f64,
 }
 
 impl History<'_> {
     pub fn bus_id(&self, bus: usize) -> BusId {
         self.case.sites()[self.tree.buses.start + bus].bus
+    }
+
+    /// A device's number, and the tree's own index of its bus.
+    pub fn device(&self, device: usize) -> (DeviceId, usize) {
+        let (bus, device) = &self.case.network().devices()[self.tree.devices.start + device];
+        (device.id, bus - self.tree.buses.start)
     }
 
     pub fn neighbours(&self, bus: usize) -> impl Iterator<Item = usize> {
@@ -76,6 +88,7 @@ impl<'a> Timeline<'a> {
             episodes: case.sessions().map(|session| (session, Episode::default())).collect(),
             moves: Vec::new(),
             outages: Vec::new(),
+            fallbacks: Vec::new(),
             end_s: f64::NEG_INFINITY,
         };
         Self { case, histories: case.network().trees().iter().map(start).collect() }
@@ -83,11 +96,7 @@ impl<'a> Timeline<'a> {
 
     pub fn add_event(&mut self, row: &EventRow) -> Result<(), String> {
         let &EventRow { time_s, bus, kind, session, candidate, vote, .. } = row;
-        let network = self.case.network();
-        let index =
-            network.bus_index(bus).ok_or_else(|| format!("bus is `{bus}`, which is not in the case"))?;
-        let history = &mut self.histories[network.tree_of(index)];
-        let bus = index - history.tree.buses.start;
+        let (history, bus) = self.find_bus(bus)?;
         let mark = Mark { time_s, bus, kind, session: session.unwrap_or_default(), candidate, vote };
         history.end_s = history.end_s.max(time_s);
         if matches!(kind, Kind::Crash | Kind::Restart) {
@@ -109,14 +118,50 @@ impl<'a> Timeline<'a> {
     }
 
     pub fn add_setpoint(&mut self, row: &SetpointRow) -> Result<(), String> {
-        let (network, id) = (self.case.network(), row.device);
+        let (history, device) = self.find_device(row.device)?;
+        let order = Order { time_s: row.time_s, device, setpoint: row.setpoint };
+        history.episodes.entry(row.session).or_default().orders.push(order);
+        Ok(())
+    }
+
+    pub fn add_fallback(&mut self, row: &FallbackRow) -> Result<(), String> {
+        let (history, device) = self.find_device(row.device)?;
+        history.fallbacks.push((row.time_s, device));
+        Ok(())
+    }
+
+    pub fn add_assumed(&mut self, &AssumedRow { session, bus, device }: &AssumedRow) -> Result<(), String> {
+        let Some(id) = device else {
+            let (history, bus) = self.find_bus(bus)?;
+            history.episodes.entry(session).or_default().provisional.insert(bus);
+            return Ok(());
+        };
+        let (history, device) = self.find_device(id)?;
+        if history.bus_id(history.device(device).1) != bus {
+            return Err(format!("device {id} is not at bus {bus}"));
+        }
+        history.episodes.entry(session).or_default().left_out.insert(device);
+        Ok(())
+    }
+
+    /// The history of a bus's tree, and the bus's index in that tree.
+    fn find_bus(&mut self, id: BusId) -> Result<(&mut History<'a>, usize), String> {
+        let network = self.case.network();
+        let index =
+            network.bus_index(id).ok_or_else(|| format!("bus is `{id}`, which is not in the case"))?;
+        let history = &mut self.histories[network.tree_of(index)];
+        let bus = index - history.tree.buses.start;
+        Ok((history, bus))
+    }
+
+    /// The history of a device's tree, and the device's index in that tree.
+    fn find_device(&mut self, id: DeviceId) -> Result<(&mut History<'a>, usize), String> {
+        let network = self.case.network();
         let index =
             network.device_index(id).ok_or_else(|| format!("device is `{id}`, which is not in the case"))?;
         let history = &mut self.histories[network.tree_of(network.devices()[index].0)];
-        let order =
-            Order { time_s: row.time_s, device: index - history.tree.devices.start, setpoint: row.setpoint };
-        history.episodes.entry(row.session).or_default().orders.push(order);
-        Ok(())
+        let device = index - history.tree.devices.start;
+        Ok((history, device))
     }
 
     pub fn finish(mut self) -> Vec<History<'a>> {

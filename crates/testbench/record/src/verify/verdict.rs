@@ -68,6 +68,12 @@ pub struct SessionRow {
     pub late: bool,
     /// The buses that reported it as in doubt.
     pub in_doubt: usize,
+    /// The devices that it left out.
+    #[serde(default)]
+    pub left_out: usize,
+    /// The buses that solved it on their provisional forecasts.
+    #[serde(default)]
+    pub provisional: usize,
     /// The first reason given for its failure.
     pub reason: Option<String>,
 }

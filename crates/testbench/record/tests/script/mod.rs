@@ -13,11 +13,14 @@ const CANDIDATE: u64 = 2;
 
 pub struct Script {
     pub case: Case,
+    /// The index of a device that session 2 leaves out.
+    pub left_out: Option<usize>,
 }
 
 impl Script {
     pub fn new() -> Self {
-        Self { case: generate(&Recipe { buses: 60, depth: 6, sessions: 3, ..Recipe::default() }).unwrap() }
+        let case = generate(&Recipe { buses: 60, depth: 6, sessions: 3, ..Recipe::default() }).unwrap();
+        Self { case: case.with_solar_fallback(0.0), left_out: None }
     }
 
     /// Sessions 300 s apart. In the first two, every bus votes after 1, 2 and 3 s; the source commits the second
@@ -25,8 +28,12 @@ impl Script {
     pub fn entries(&self) -> Vec<Entry> {
         let mut entries = Vec::new();
         for session in self.case.sessions() {
-            let problem = self.case.problem(&self.case.network().trees()[0], session);
-            let optimum = feederwide_central::optimum(&problem).unwrap().unwrap().setpoints;
+            let left_out = self.left_out.filter(|_| session == Session(2));
+            let posed = self.case.problem(&self.case.network().trees()[0], session).without(left_out);
+            let optimum = feederwide_central::optimum(&posed.problem()).unwrap().unwrap().setpoints;
+            let optimum: Vec<_> = (optimum.into_iter().enumerate())
+                .map(|(device, setpoint)| Some(setpoint).filter(|_| Some(device) != left_out))
+                .collect();
             for (bus, site) in self.case.sites().iter().enumerate() {
                 let own = self.at_bus(session, bus, &optimum[self.case.network().devices_at(bus)]);
                 let start_s = 300.0 * f64::from(session.0 - 1);
@@ -41,18 +48,9 @@ impl Script {
         entries
     }
 
-    fn at_bus(&self, session: Session, bus: usize, setpoints: &[Power]) -> Vec<(f64, What)> {
+    fn at_bus(&self, session: Session, bus: usize, setpoints: &[Option<Power>]) -> Vec<(f64, What)> {
         let site = &self.case.sites()[bus];
-        let event = |kind| Event {
-            kind,
-            session,
-            candidate: None,
-            vote: None,
-            reason: None,
-            gap_share: None,
-            setpoints: Vec::new(),
-            merged: Vec::new(),
-        };
+        let event = |kind| Event::new(kind, session);
         let mut seen = vec![(0.0, What::Report(event(EventKind::Forecast)))];
         if session == Session(3) {
             seen.push((
@@ -62,8 +60,8 @@ impl Script {
             return seen;
         }
         for vote in 1..=3 {
-            let setpoints =
-                if vote == CANDIDATE { setpoints.to_vec() } else { vec![Power::default(); setpoints.len()] };
+            let voted = |&setpoint| if vote == CANDIDATE { setpoint } else { Some(Power::default()) };
+            let setpoints = setpoints.iter().map(voted).collect();
             let merged = site.child_ports().map(|port| (port, vote)).collect();
             seen.push((
                 vote as f64,
@@ -74,10 +72,10 @@ impl Script {
             |kind| What::Report(Event { candidate: Some(CANDIDATE), vote: Some(CANDIDATE), ..event(kind) });
         seen.extend((bus == 0).then(|| (10.0, commit(EventKind::Decide))));
         seen.extend([(11.0, commit(EventKind::Release)), (12.0, commit(EventKind::Apply))]);
-        let told = site.devices.iter().zip(setpoints);
-        seen.extend(
-            told.map(|(device, &setpoint)| (12.0, What::Told { session, device: device.id, setpoint })),
-        );
+        for (device, setpoint) in site.devices.iter().map(|device| device.id).zip(setpoints) {
+            seen.push((11.0, What::Released(device)));
+            seen.extend(setpoint.map(|setpoint| (12.0, What::Told { session, device, setpoint })));
+        }
         seen
     }
 

@@ -53,7 +53,7 @@ fn confirming_a_release_that_never_reached_the_devices_breaks_the_second() {
             if let Action::Command { order: order @ Order::Release, .. } = action {
                 *order = Order::Apply {
                     session: feederwide_model::Session(1),
-                    setpoints: vec![Default::default(); site.devices.len()],
+                    setpoints: vec![Some(Default::default()); site.devices.len()],
                 };
             }
         }

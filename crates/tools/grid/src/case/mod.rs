@@ -14,12 +14,24 @@ use std::collections::BTreeMap;
 type Layout<const N: usize> = (&'static str, [&'static str; N]);
 
 const BUSES: Layout<7> = ("buses.csv", ["bus", "parent", "r_pu", "x_pu", "i_max_pu", "v_min_pu", "v_max_pu"]);
-const DEVICES: Layout<10> = (
+const DEVICES: Layout<11> = (
     "devices.csv",
-    ["device", "bus", "kind", "s_max_kva", "q_per_p", "cost_p", "cost_pp", "cost_qq", "capacity_kwh", "soc"],
+    [
+        "device",
+        "bus",
+        "kind",
+        "s_max_kva",
+        "q_per_p",
+        "cost_p",
+        "cost_pp",
+        "cost_qq",
+        "fallback_kw",
+        "capacity_kwh",
+        "soc",
+    ],
 );
 /// The columns of [`DEVICES`] from this one on are optional.
-const CHARGE_COLUMN: usize = 8;
+const FIRST_OPTIONAL_COLUMN: usize = 8;
 const SESSIONS: Layout<3> = ("sessions.csv", ["session", "energy_price", "loss_price"]);
 const FORECAST: Layout<7> =
     ("forecast.csv", ["session", "bus", "device", "p_kw", "q_kvar", "p_min_kw", "p_max_kw"]);

@@ -1,6 +1,6 @@
 //! Reading a case strictly. The first fault found is reported with its file, row and value.
 
-use super::{BUSES, CHARGE_COLUMN, Case, Conditions, DEVICES, FORECAST, SESSIONS};
+use super::{BUSES, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, SESSIONS};
 use crate::table::{Cell, InputError, Table};
 use crate::{BusSpec, Network, NetworkError};
 use feederwide_model::{BusId, Charge, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, Power};
@@ -86,9 +86,9 @@ fn read_feed(parent: Cell, line @ [r, x, i_max]: [Cell; 3]) -> Result<Option<(Bu
 
 /// Adds the devices to their buses, and returns the charges of those that have one.
 fn read_devices(path: &Path, buses: &mut Buses) -> Result<Vec<(DeviceId, Charge)>, InputError> {
-    let mut table = Table::open_with_optional(path, DEVICES.1, &DEVICES.1[CHARGE_COLUMN..])?;
+    let mut table = Table::open_with_optional(path, DEVICES.1, &DEVICES.1[FIRST_OPTIONAL_COLUMN..])?;
     let (mut rows, mut charges) = (HashMap::new(), Vec::new());
-    while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, capacity, soc]) =
+    while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, fallback, capacity, soc]) =
         table.next_row()?
     {
         let device = Device {
@@ -104,6 +104,7 @@ fn read_devices(path: &Path, buses: &mut Buses) -> Result<Vec<(DeviceId, Charge)
             cost_p: cost_p.number()?,
             cost_pp: cost_pp.non_negative()?,
             cost_qq: cost_qq.non_negative()?,
+            fallback_mw: fallback.optional(Cell::number)?.map(|kw| kw / KW_PER_MW),
         };
         if let Some(earlier) = rows.insert(device.id, id.row()) {
             return Err(repeated(id, earlier));

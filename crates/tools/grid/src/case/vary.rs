@@ -36,6 +36,16 @@ impl Case {
         Ok(Self { network: Network::new(specs).expect("limits do not change a network's shape"), ..self })
     }
 
+    /// The same case, in which each solar device injects at most `cap_mw` while it has no setpoint.
+    pub fn with_solar_fallback(self, cap_mw: f64) -> Self {
+        let mut specs = self.network.specs();
+        let devices = specs.iter_mut().flat_map(|spec| &mut spec.devices);
+        for device in devices.filter(|device| device.kind == DeviceKind::Solar) {
+            device.fallback_mw = Some(cap_mw.min(device.s_max_mva));
+        }
+        Self { network: Network::new(specs).expect("caps do not change a network's shape"), ..self }
+    }
+
     /// What might really happen, if each load and each solar forecast is off by `error` as a standard deviation.
     ///
     /// Independent errors would cancel along a feeder, so half of the variance is shared: by all the loads of a

@@ -1,6 +1,6 @@
 //! Writing a case.
 
-use super::{BUSES, CHARGE_COLUMN, Case, DEVICES, FORECAST, SESSIONS};
+use super::{BUSES, Case, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, SESSIONS};
 use feederwide_model::{DeviceKind, KW_PER_MW, Power};
 use std::fmt;
 use std::fs::{self, File};
@@ -12,7 +12,7 @@ impl Case {
     pub fn write(&self, folder: &Path) -> io::Result<()> {
         fs::create_dir_all(folder)?;
         write_file(folder, BUSES, |out| self.write_buses(out))?;
-        let columns = if self.holds_energy() { &DEVICES.1 } else { &DEVICES.1[..CHARGE_COLUMN] };
+        let columns = &DEVICES.1[..FIRST_OPTIONAL_COLUMN + self.optional_device_columns()];
         write_file(folder, (DEVICES.0, columns), |out| self.write_devices(out))?;
         write_file(folder, SESSIONS, |out| self.write_sessions(out))?;
         write_file(folder, FORECAST, |out| self.write_forecast(out))
@@ -32,7 +32,14 @@ impl Case {
         Ok(())
     }
 
+    /// How many of the optional columns of `devices.csv` are needed to reach the last one that has a value.
+    fn optional_device_columns(&self) -> usize {
+        let has_fallbacks = self.network.devices().iter().any(|(_, device)| device.fallback_mw.is_some());
+        if self.holds_energy() { DEVICES.1.len() - FIRST_OPTIONAL_COLUMN } else { has_fallbacks.into() }
+    }
+
     fn write_devices(&self, out: &mut impl Write) -> io::Result<()> {
+        let optional_columns = self.optional_device_columns();
         for (index, (bus, device)) in self.network.devices().iter().enumerate() {
             let kind = match device.kind {
                 DeviceKind::Solar => "solar",
@@ -43,11 +50,14 @@ impl Case {
                 (self.sites()[*bus].bus, kilo(device.s_max_mva), Number(device.q_per_p));
             let [cost_p, cost_pp, cost_qq] = [device.cost_p, device.cost_pp, device.cost_qq].map(number);
             write!(out, "{},{bus},{kind},{s_max},{q_per_p},{cost_p},{cost_pp},{cost_qq}", device.id)?;
-            match self.charge(index) {
-                Some(charge) => writeln!(out, ",{},{}", kilo(charge.capacity_mwh), number(charge.soc))?,
-                None if self.holds_energy() => writeln!(out, ",,")?,
-                None => writeln!(out)?,
-            }
+            let charge = self.charge(index);
+            let optional = [
+                device.fallback_mw.map(|cap| cap * KW_PER_MW),
+                charge.map(|charge| charge.capacity_mwh * KW_PER_MW),
+                charge.map(|charge| charge.soc),
+            ];
+            optional[..optional_columns].iter().try_for_each(|&value| write!(out, ",{}", Number(value)))?;
+            writeln!(out)?;
         }
         Ok(())
     }

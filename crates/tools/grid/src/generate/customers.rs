@@ -44,5 +44,6 @@ pub fn draw_device(id: DeviceId, typical_mw: f64, dice: &mut Dice) -> Device {
         cost_p: offer * dice.between(0.7, 1.3),
         cost_pp: wear / s_max_mva,
         cost_qq: 2.0 / s_max_mva,
+        fallback_mw: None,
     }
 }

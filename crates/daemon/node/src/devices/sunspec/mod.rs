@@ -67,7 +67,7 @@ impl Driver {
         for (index, device) in command.devices.iter().enumerate() {
             let goal = match &command.order {
                 Order::Release => Goal::Release,
-                Order::Apply { setpoints, .. } => Goal::Hold(setpoints[index]),
+                Order::Apply { setpoints, .. } => setpoints[index].map_or(Goal::Release, Goal::Hold),
             };
             self.supervisors[device].send_replace(Some(Assignment {
                 bus: command.bus,

@@ -1,0 +1,81 @@
+//! Sessions that leave a device out: what the recorder writes, and what `verify` makes of it.
+
+#[expect(dead_code, reason = "the other tests use the rest")]
+mod script;
+
+use feederwide_model::Session;
+use feederwide_record::{
+    Allowances, AssumedRow, FallbackRow, Files, Record, Recorder, SetpointRow, Verdict, verify, verify_folder,
+};
+use script::Script;
+
+/// Session 2 leaves out the device that prefers to inject most. Its cap is 0.
+fn script() -> Script {
+    let script = Script::new();
+    let ranges = &script.case.conditions(Session(2)).ranges;
+    let largest = (0..ranges.len()).max_by(|&a, &b| ranges[a].p_ref.total_cmp(&ranges[b].p_ref));
+    Script { left_out: largest, ..script }
+}
+
+fn with_faults() -> Allowances {
+    Allowances { faults: true, ..Allowances::default() }
+}
+
+fn verdict_with(allowances: Allowances, plant: impl FnOnce(&mut Record)) -> Verdict {
+    let script = script();
+    let mut record = script.record(script.entries());
+    plant(&mut record);
+    verify(&script.case, &record, &allowances).unwrap()
+}
+
+#[track_caller]
+fn assert_found(allowances: Allowances, words: &str, plant: impl FnOnce(&mut Record)) {
+    let breaches = verdict_with(allowances, plant).breaches;
+    assert!(breaches.iter().any(|breach| breach.detail.contains(words)), "{breaches:#?}");
+}
+
+#[test]
+fn the_files_name_the_device_and_when_it_fell_back_and_the_optimum_is_without_it() {
+    let (script, folder) = (script(), tempfile::tempdir().unwrap());
+    let mut recorder = Recorder::new(script.case.network(), Files::create(folder.path()).unwrap());
+    script.entries().into_iter().for_each(|entry| recorder.push(entry).unwrap());
+    recorder.finish().unwrap();
+
+    let (bus, device) = script.case.network().devices()[script.left_out.unwrap()];
+    let (record, bus, device) =
+        (Record::read(folder.path()).unwrap(), script.case.sites()[bus].bus, device.id);
+    assert_eq!(record.assumed, [AssumedRow { session: Session(2), bus, device: Some(device) }]);
+    assert_eq!(record.fallbacks, [FallbackRow { time_s: 311.0, device }]);
+
+    let verdict = verify_folder(&script.case, folder.path(), &with_faults()).unwrap();
+    assert_eq!(verdict.breaches, []);
+    let row = &verdict.sessions[1];
+    assert_eq!((row.left_out, row.seconds), (1, Some(12.0)));
+    assert!(row.gap_percent.unwrap().abs() < 1e-3, "{row:?}");
+}
+
+#[test]
+fn it_must_have_fallen_back_before_its_bus_applies() {
+    assert_found(with_faults(), "still held an older setpoint", |record| record.fallbacks[0].time_s = 312.5);
+    assert_found(with_faults(), "still held an older setpoint", |record| record.fallbacks.clear());
+}
+
+#[test]
+fn it_must_get_no_setpoint() {
+    assert_found(with_faults(), "yet has a setpoint", |record| {
+        record
+            .setpoints
+            .push(SetpointRow { device: record.fallbacks[0].device, ..*record.setpoints.last().unwrap() })
+    });
+}
+
+#[test]
+fn the_record_must_say_that_it_was_left_out() {
+    assert_found(with_faults(), "lacks the committed setpoint", |record| record.assumed.clear());
+}
+
+#[test]
+fn only_a_fault_excuses_it() {
+    assert_found(Allowances::default(), "was left out, although nothing had failed", |_| {});
+    assert_found(Allowances::default(), "fell back at 311.000 s, although nothing had failed", |_| {});
+}
