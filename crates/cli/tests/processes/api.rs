@@ -1,8 +1,9 @@
 //! One node and its HTTP API, with curl as the client.
 
 use crate::support::{Bench, Host, curl, wait_until};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
+use std::time::Duration;
 
 const CSV_HEADING: &str = "?session=1&energy_price=80&loss_price=50";
 
@@ -172,4 +173,24 @@ fn a_session_commits_under_a_flood_of_datagrams_and_idle_clients() {
     });
     assert!(host.get("/v1/status")["datagrams"]["stray"].as_u64().unwrap() > 0);
     assert_eq!((&idle[0]).read(&mut [0]).unwrap(), 0, "a client that says nothing is hung up on");
+}
+
+#[test]
+fn clients_that_keep_their_connections_alive_do_not_keep_a_forecast_out() {
+    let (bench, host) = one_host(1);
+    let _node = bench.start_node(&host);
+    let mut strangers: Vec<_> = (0..140).map(|_| TcpStream::connect(&host.address).unwrap()).collect();
+    let url = format!("http://{}/v1/forecasts", host.address);
+    let post = [&url, "--oauth2-bearer", &host.token, "--json", host.forecast(1)];
+    std::thread::scope(|threads| {
+        // Half of the time for which the node lets a connection stay open.
+        let post = threads.spawn(|| curl(&[&post[..], &["--max-time", "30"]].concat()));
+        while !post.is_finished() {
+            for stranger in &mut strangers {
+                let _ = stranger.write_all(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n");
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        assert_eq!(post.join().unwrap().0, 200);
+    });
 }

@@ -1,5 +1,6 @@
 //! The HTTP API: forecasts in, status out. `openapi.yaml` describes it, and `docs/http-api.md` explains it.
 
+mod connections;
 mod metrics;
 mod server;
 
@@ -17,6 +18,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use connections::Authenticated;
 use feederwide_controller::ForecastError;
 use feederwide_model::{BusId, Site};
 use serde_json::{Value, json};
@@ -55,9 +57,11 @@ pub(crate) fn routes(bundle: &Bundle, engine: Handle) -> Router {
 async fn guard_writes(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
     let credential = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
     let token = credential.and_then(|value| value.strip_prefix(b"Bearer "));
-    let is_allowed = matches!(*request.method(), Method::GET | Method::HEAD)
-        || token.is_some_and(|token| token.ct_eq(api.token.as_bytes()).into());
-    if is_allowed {
+    let has_token = token.is_some_and(|token| token.ct_eq(api.token.as_bytes()).into());
+    if has_token && let Some(connection) = request.extensions().get::<Authenticated>() {
+        connection.set();
+    }
+    if has_token || matches!(*request.method(), Method::GET | Method::HEAD) {
         return next.run(request).await;
     }
     let problem = Problem::new(StatusCode::UNAUTHORIZED, "a write needs `Authorization: Bearer TOKEN`");

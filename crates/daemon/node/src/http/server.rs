@@ -1,8 +1,12 @@
 //! The listener: TLS, and the limits that keep a flood of clients from costing more than a fixed amount.
 
+use super::connections::{Authenticated, Connection, Connections};
 use crate::{Bundle, BundleError, TlsConfig};
 use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
@@ -11,12 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-/// Further clients wait in the kernel's queue.
-const CONNECTIONS_MAX: usize = 128;
 /// The time for a TLS handshake, and for a request's head.
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const CONNECTION_TIME: Duration = Duration::from_secs(60);
@@ -43,32 +44,38 @@ pub(crate) fn tls_acceptor(bundle: &Bundle, tls: &TlsConfig) -> Result<TlsAccept
 
 /// Serves clients for ever. Their mistakes are not logged, so that they cannot fill a log.
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router) {
-    let seats = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(seat) = Arc::clone(&seats).acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
+    let mut connections = Connections::default();
+    loop {
+        let Ok((stream, client)) = listener.accept().await else {
             sleep(Duration::from_millis(10)).await;
             continue;
         };
-        let conversation = timeout(CONNECTION_TIME, greet(stream, tls.clone(), routes.clone()));
-        tokio::spawn(async move {
-            let _ = conversation.await;
-            drop(seat);
-        });
+        let authenticated = Authenticated::default();
+        let conversation = greet(stream, tls.clone(), routes.clone(), authenticated.clone());
+        let task = tokio::spawn(async { timeout(CONNECTION_TIME, conversation).await.unwrap_or_default() });
+        connections.admit(Connection { client: client.ip(), authenticated, task });
+        // Lets this client be heard before a burst of later ones can displace it.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router) {
-    let Some(tls) = tls else { return converse(stream, routes).await };
+async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router, authenticated: Authenticated) {
+    let Some(tls) = tls else { return converse(stream, routes, authenticated).await };
     if let Ok(Ok(stream)) = timeout(GREETING_TIME, tls.accept(stream)).await {
-        converse(stream, routes).await;
+        converse(stream, routes, authenticated).await;
     }
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, authenticated: Authenticated) {
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        request.extensions_mut().insert(authenticated.clone());
+        routes.call(request)
+    });
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(GREETING_TIME)
         .max_buf_size(BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(routes))
+        .serve_connection(TokioIo::new(stream), service)
         .await;
 }

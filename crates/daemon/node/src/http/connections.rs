@@ -1,0 +1,83 @@
+//! The open connections, and which of them to close when there is no room for another.
+//!
+//! If new clients had to wait for a free place, a stranger could keep a forecast out just by holding every place.
+//! So every client is accepted at once, and one that has not shown the token makes room for it.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::task::JoinHandle;
+
+const CONNECTIONS_MAX: usize = 128;
+
+/// Whether a connection has shown the token. Each of its requests carries this as an extension.
+#[derive(Clone, Default)]
+pub(super) struct Authenticated(Arc<AtomicBool>);
+
+impl Authenticated {
+    pub fn set(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    fn get(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+pub(super) struct Connection {
+    pub client: IpAddr,
+    pub authenticated: Authenticated,
+    pub task: JoinHandle<()>,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub(super) struct Connections(Vec<Connection>);
+
+impl Connections {
+    pub fn admit(&mut self, connection: Connection) {
+        self.0.retain(|open| !open.task.is_finished());
+        if self.0.len() >= CONNECTIONS_MAX
+            && let Some(index) = self.least_deserving()
+        {
+            self.0.remove(index).task.abort();
+        }
+        self.0.push(connection);
+    }
+
+    /// Of the connections without the token, the oldest from the address that has the most. A flood from one address
+    /// thus displaces only itself, and spares a distant client whose request is still on its way.
+    fn least_deserving(&self) -> Option<usize> {
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        self.0.iter().for_each(|open| *counts.entry(open.client).or_default() += 1);
+        let rank = |open: &Connection| (open.authenticated.get(), Reverse(counts[&open.client]));
+        (0..self.0.len()).min_by_key(|&index| rank(&self.0[index]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn from(address: u8) -> Connection {
+        let (client, task) = ([10, 0, 0, address].into(), tokio::spawn(std::future::pending()));
+        Connection { client, authenticated: Authenticated::default(), task }
+    }
+
+    #[tokio::test]
+    async fn a_flood_displaces_neither_another_address_nor_a_client_with_the_token() {
+        let (slow, with_token, stranger) = (from(1), from(2), from(2));
+        with_token.authenticated.set();
+        let tasks = [&slow, &with_token, &stranger].map(|connection| connection.task.abort_handle());
+        let mut connections = Connections::default();
+        let flood = (0..1000).map(|_| from(2));
+        [slow, with_token, stranger].into_iter().chain(flood).for_each(|next| connections.admit(next));
+        while !tasks[2].is_finished() {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(tasks.map(|task| task.is_finished()), [false, false, true]);
+        assert_eq!(connections.0.len(), CONNECTIONS_MAX);
+    }
+}
