@@ -4,11 +4,12 @@
 
 use arbitrary::Arbitrary;
 use feederwide_fuzz::KEY;
-use feederwide_link::{Address, Key, LANES, Link, Received, addressee};
+use feederwide_link::{Address, Identity, Key, LANES, Link, Received, addressee};
 use feederwide_model::{BusId, Instant};
 use std::time::Duration;
 
-const THEIR_INCARNATION: [u8; 16] = [9; 16];
+/// One byte of epoch, and the name.
+const THEIR_INCARNATION: [u8; 17] = [9; 17];
 /// To bus 1, from bus 2.
 const INBOUND: [u8; 2] = [1, 2];
 
@@ -26,23 +27,25 @@ fn sealed(kind: u8, body: &[u8], context: &[u8]) -> Vec<u8> {
 }
 
 fn hello(body: &[u8]) -> Vec<u8> {
-    sealed(0x10, body, b"\x05hello")
+    sealed(0x20, body, b"\x05hello")
 }
 
 /// Answers the link's first hello, and returns the context of the key for data.
 fn shake_hands(link: &mut Link, now: Instant) -> Vec<u8> {
     let first = link.poll(now).expect("a link begins with a hello").datagram;
-    // After the incarnation come one byte of attempt and four of stamp; at the end, two absent options and the tag.
-    let (incarnation, challenge) = (&first[3..19], &first[24..first.len() - 10]);
-    let answer = [&THEIR_INCARNATION[..], &[1], &[0; 4], &[0], &[1], challenge, &[0; 4], &[1], incarnation].concat();
-    assert_eq!(link.receive(&hello(&answer), now), Some(Received::NewIncarnation));
+    // After the incarnation come a byte each of host and attempt, and four of stamp. At the end are two absent options,
+    // a flag and the tag.
+    let (incarnation, challenge) = (&first[4..21], &first[27..first.len() - 11]);
+    let head = [&[0][..], &THEIR_INCARNATION, &[0, 1], &[0; 4], &[0]].concat();
+    let answer = [&head[..], &[1], challenge, &[0; 4], &[1], incarnation, &[0]].concat();
+    assert!(matches!(link.receive(&hello(&answer), now), Some(Received::NewIncarnation(_))));
     [&b"\x04data"[..], &INBOUND, &THEIR_INCARNATION, incarnation].concat()
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let mut now = Instant::default();
     let address = Address { from: BusId(1), to: BusId(2) };
-    let mut link = Link::new(address, Key(KEY).into(), Some(2_000_000), [0; 16], now);
+    let mut link = Link::new(address, Key(KEY).into(), Some(2_000_000), Identity::default(), now);
     let context = shake_hands(&mut link, now);
     for step in steps {
         match step {
@@ -53,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 assert_eq!((link.wake(), link.status(now).counters.received), before);
             }
             Step::Hello(body) => drop(link.receive(&hello(body), now)),
-            Step::Data(body) => drop(link.receive(&sealed(0x11, body, &context), now)),
+            Step::Data(body) => drop(link.receive(&sealed(0x21, body, &context), now)),
             Step::Offer { lane, latency_budget_ms } => {
                 link.offer(
                     usize::from(lane) % LANES,
@@ -69,7 +72,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
         }
         assert!(link.wake() > now, "the link would spin");
         assert!(
-            link.crossing().is_some_and(|crossing| crossing.mean_s >= 0.0 && crossing.variance_s2 >= 0.0)
+            link.one_way_delay().is_some_and(|delay| delay.mean_s >= 0.0 && delay.variance_s2 >= 0.0)
         );
     }
 });

@@ -3,7 +3,7 @@
 use crate::KEY;
 use feederwide_controller::{Action, Config, Controller, Key, Method, Order, Slot};
 use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Forecast, Instant, Line, Port, Power, Session, Site,
+    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Forecast, HostId, Instant, Line, Port, Power, Session, Site,
     tolerance,
 };
 use std::collections::VecDeque;
@@ -47,7 +47,7 @@ pub fn config(bus: usize) -> Config {
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
     let keys = vec![Key(KEY).into(); neighbours.len()];
     let site = Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, devices: vec![battery] };
-    Config { site, method: Method::Curvature, keys, link_rate_bit_s: None }
+    Config { site, method: Method::Curvature, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
 }
 
 /// Polls with an instant disk and instant devices, checking every order. Returns the actions.
@@ -93,7 +93,7 @@ fn record() -> Recording {
     let mut now = Instant::default();
     let mut buses: [_; BUSES] =
         std::array::from_fn(|bus| Controller::boot(config(bus), Vec::new(), [0; 16], now));
-    let (mut recording, mut incarnations) = (Recording::default(), [[[0; 16]; BUSES]; BUSES]);
+    let (mut recording, mut incarnations) = (Recording::default(), [[[0; 17]; BUSES]; BUSES]);
     for session in 0..=2 {
         for bus in buses.iter_mut().filter(|_| session > 0) {
             bus.on_forecast(now, forecast(session)).expect("the forecast is sound");
@@ -125,15 +125,15 @@ impl Recording {
     fn deliver(
         &mut self,
         buses: &mut [Controller],
-        incarnations: &mut [[[u8; 16]; BUSES]; BUSES],
+        incarnations: &mut [[[u8; 17]; BUSES]; BUSES],
         datagram: Vec<u8>,
         at: Instant,
     ) -> usize {
         let (to, from) = (usize::from(datagram[1]), usize::from(datagram[2]));
         let (controller, port) = (buses[to].clone(), usize::from(to > 0 && from > to));
         buses[to].on_datagram(at, port, &datagram);
-        if datagram[0] == 0x10 {
-            incarnations[from][to].copy_from_slice(&datagram[3..19]);
+        if datagram[0] == 0x20 {
+            incarnations[from][to].copy_from_slice(&datagram[4..21]);
         } else {
             let context = [b"\x04data", &datagram[1..3], &incarnations[from][to], &incarnations[to][from]].concat();
             assert_eq!(crate::sealed(&datagram[..datagram.len() - 8], &context), datagram);

@@ -1,6 +1,6 @@
 //! What a controller asks of its host.
 
-use feederwide_model::{Port, Power, Session};
+use feederwide_model::{HostId, Port, Power, Session};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ pub enum Action {
     Transmit {
         /// The link to send on.
         port: Port,
+        /// The host of the neighbour to send to; `None` for every host that may run it. Only hellos have `None`.
+        host: Option<HostId>,
         /// The UDP payload.
         datagram: Vec<u8>,
         /// How many to send; at least one.

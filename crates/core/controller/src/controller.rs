@@ -7,8 +7,8 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::voting::Voting;
 use crate::{Action, ForecastError, LinkKeys, Method, Phase, Slot, Status, Ticket, forecast};
 use feederwide_agreement::Intake;
-use feederwide_link::{Address, Link, Received, Train};
-use feederwide_model::{Forecast, Instant, Port, Session, Site};
+use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Train};
+use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
 use std::time::Duration;
 
@@ -26,6 +26,10 @@ pub struct Config {
     pub keys: Vec<LinkKeys>,
     /// What each of its links can carry in each direction, if that is limited.
     pub link_rate_bit_s: Option<u64>,
+    /// The rank of this incarnation. It must exceed that of the bus's former ones, or the neighbours will refuse it.
+    pub epoch: Epoch,
+    /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
+    pub host: HostId,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -44,15 +48,19 @@ pub struct Controller {
     saved_session: Session,
     corrupt_records: u32,
     solves: u64,
+    has_stood_down: bool,
 }
 
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, keys, link_rate_bit_s } = config;
+        let Config { site, method, keys, link_rate_bit_s, epoch, host } = config;
+        let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
-            .map(|(&to, keys)| Link::new(Address { to, from: site.bus }, keys, link_rate_bit_s, entropy, now))
+            .map(|(&to, keys)| {
+                Link::new(Address { to, from: site.bus }, keys, link_rate_bit_s, identity, now)
+            })
             .collect();
 
         let records = Records::new(&site);
@@ -79,6 +87,7 @@ impl Controller {
             saved_session: session.unwrap_or_default(),
             corrupt_records,
             solves: 0,
+            has_stood_down: false,
         }
     }
 
@@ -110,14 +119,14 @@ impl Controller {
         }
     }
 
-    /// Takes any bytes that claim to come over `port`.
-    pub fn on_datagram(&mut self, now: Instant, port: Port, datagram: &[u8]) {
+    /// Takes any bytes that claim to come over `port`. Returns the neighbour's new incarnation, if they made it accept one.
+    pub fn on_datagram(&mut self, now: Instant, port: Port, datagram: &[u8]) -> Option<Neighbour> {
         let link = &mut self.links[port];
         let is_readable = match link.receive(datagram, now) {
             None => true,
-            Some(Received::NewIncarnation) => {
+            Some(Received::NewIncarnation(neighbour)) => {
                 self.voting.on_new_incarnation(port);
-                true
+                return Some(neighbour);
             }
             Some(Received::Update(update)) if update.lane == ITERATE_LANE => {
                 IterateMessage::decode(update.bytes)
@@ -129,6 +138,47 @@ impl Controller {
         if !is_readable {
             link.count_malformed();
         }
+        if link.rival().is_some() {
+            self.stand_down(now);
+        }
+        None
+    }
+
+    /// Ends this incarnation's part for good: it will not iterate, vote, answer, report or give orders any more.
+    ///
+    /// It does so by itself when a neighbour has accepted a [`rival`](Self::rival). It still saves forecasts for the
+    /// host's next incarnation, and keeps asking its neighbours about rivals.
+    pub fn stand_down(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.has_stood_down, true) {
+            self.links.iter_mut().for_each(|link| link.stand_down(now));
+        }
+    }
+
+    /// What has displaced this incarnation, if anything has: the highest epoch that a neighbour has accepted in its
+    /// place, which is silent only if all of those neighbours say so.
+    pub fn rival(&self) -> Option<Rival> {
+        self.links.iter().filter_map(Link::rival).reduce(Rival::merge)
+    }
+
+    /// Whether a neighbour that accepts this incarnation has heard from another live one.
+    pub fn is_contested(&self) -> bool {
+        self.links.iter().any(Link::is_contested)
+    }
+
+    /// Asks the neighbour on `port`, until it answers, to confirm that it accepts this incarnation.
+    pub fn probe(&mut self, now: Instant, port: Port) {
+        self.links[port].probe(now);
+    }
+
+    /// When the newest [`probe`](Self::probe) that the neighbour on `port` has answered was sent. No higher incarnation
+    /// of this bus had caught up by then, since that takes every neighbour.
+    pub fn confirmed_at(&self, port: Port) -> Option<Instant> {
+        self.links[port].confirmed_at()
+    }
+
+    /// Whether every neighbour has accepted this incarnation and answered it.
+    pub fn is_caught_up(&self) -> bool {
+        self.voting.agreement.is_caught_up()
     }
 
     /// A save is durable.
@@ -164,6 +214,9 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        if self.has_stood_down {
+            return [self.checkpoint_if_due(now, out), self.transmit(now, out)].into_iter().flatten().min();
+        }
         let wakes = [
             self.iterate_if_due(now),
             self.checkpoint_if_due(now, out),
@@ -205,8 +258,8 @@ impl Controller {
     fn transmit(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.tell(&mut self.links, now);
         for (port, link) in self.links.iter_mut().enumerate() {
-            while let Some(Train { datagram, copies, gap }) = link.poll(now) {
-                out.push(Action::Transmit { port, datagram, copies, gap });
+            while let Some(Train { datagram, copies, gap, host }) = link.poll(now) {
+                out.push(Action::Transmit { port, host, datagram, copies, gap });
             }
         }
         self.links.iter().map(Link::wake).min()
@@ -216,6 +269,7 @@ impl Controller {
     pub fn status(&self, now: Instant) -> Status {
         let agreed = self.voting.agreement.status(now);
         let phase = match agreed.phase.into() {
+            _ if self.has_stood_down => Phase::Displaced,
             Phase::Idle if !self.iteration.has_caught_up() => Phase::Joining,
             phase => phase,
         };
@@ -227,7 +281,7 @@ impl Controller {
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
             lead_s: agreed.lead.as_secs_f64(),
             residual: self.iteration.solved_forecast().map(|_| self.iteration.solver().residual()),
-            applied: self.voting.applied(now),
+            applied: self.voting.applied(now).filter(|_| !self.has_stood_down),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             corrupt_records: self.corrupt_records,

@@ -30,7 +30,8 @@ mod voting;
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
 pub use feederwide_link::{
-    Address, BadKey, Counters, Key, LinkKeys, LinkStatus, WIRE_VERSION, addressee, version_of,
+    Address, BadKey, Counters, Key, LinkKeys, LinkStatus, Neighbour, Rival, WIRE_VERSION, addressee,
+    version_of,
 };
 pub use feederwide_solver::Method;
 pub use forecast::ForecastError;

@@ -70,6 +70,8 @@ pub enum Phase {
     Failed,
     /// Past the deadline without knowing the outcome.
     InDoubt,
+    /// Another copy of this bus's controller has taken its place, and this one does nothing more.
+    Displaced,
 }
 
 /// The kinds of reason for which a session fails.

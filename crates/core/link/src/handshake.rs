@@ -1,22 +1,32 @@
 //! Finds the neighbour's present incarnation, and fences off its former ones, without trusting any disk.
 //!
-//! Each end has a random name for its incarnation, and a challenge. It accepts a new incarnation of its neighbour only from a
-//! hello that echoes its *current* challenge, and then changes the challenge. So an incarnation that is accepted was
-//! running after the previous one had been accepted: incarnations are accepted in order, and a replayed hello can never
-//! bring an old one back.
+//! Each end has a challenge. It accepts a new incarnation of its neighbour only from a hello that echoes its *current*
+//! challenge, and then changes the challenge. So a replayed hello is never accepted.
 //!
 //! ```text
-//! restarted end                        its neighbour
-//!   hello(incarnation b, challenge 1)       ->
-//!                                    <-  hello(incarnation a, challenge 7, echo 1)      b accepts a
-//!   hello(incarnation b, echo 7, accepted a) ->                                         a accepts b
-//!                                    <-  data, under a key for (a, b)
+//! restarted end                                its neighbour
+//!   join(incarnation b, challenge 1)        ->
+//!                                           <-  join(incarnation a, challenge 7, echo 1)      b accepts a
+//!   join(incarnation b, echo 7, accepted a) ->                                                a accepts b
+//!                                           <-  data, under a key for (a, b)
+//! ```
+//!
+//! Two incarnations of a bus can be alive at once, as when a frozen machine is replaced and then wakes up. All
+//! neighbours must prefer the same one, so incarnations are ordered by their epochs, and an end never accepts one that
+//! is lower than the one it has. It tells the lower one so, which is then *displaced* and stands down for good:
+//!
+//! ```text
+//! former end                                   its neighbour, which has accepted b
+//!   join(incarnation z)                     ->
+//!                                           <-  answer(accepted b)                            z stands down
+//!   ask                                     ->
+//!                                           <-  answer(accepted b, silent)                    z's host may start anew
 //! ```
 
 use crate::keys::{Key, Tag};
 use crate::timing::Stamp;
-use crate::wire::{Hello, Incarnation};
-use feederwide_model::Instant;
+use crate::wire::{Address, Hello, Incarnation, Purpose, put};
+use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
 /// The least time between two hellos. On a link that is up it is a retry's, which bounds what replays can provoke.
@@ -24,47 +34,123 @@ const SPACING: Duration = Duration::from_millis(20);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
 
+/// How often an end that has stood down asks about its rival, and how often it asks whether it has one.
+const ASK_AFTER_RIVAL: Duration = Duration::from_secs(1);
+const ASK_FOR_RIVAL: Duration = Duration::from_secs(8);
+
+/// The neighbour may have two copies too. For this long, one that hears the rival overrules one that does not.
+const RIVAL_MEMORY: Duration = Duration::from_secs(3);
+
+/// Which incarnation of its bus a link end belongs to. All the links of one controller are given the same.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Identity {
+    /// Its rank among the incarnations of the bus.
+    pub epoch: Epoch,
+    /// The host that it runs on, which neighbours send their datagrams to.
+    pub host: HostId,
+    /// Random bytes that have never been used before.
+    pub entropy: [u8; 16],
+}
+
+/// A higher incarnation of this end's own bus, which the neighbour has accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rival {
+    /// The epoch that a new incarnation must exceed to be accepted.
+    pub epoch: Epoch,
+    /// Whether it has stopped answering the neighbour.
+    pub is_silent: bool,
+}
+
+impl Rival {
+    /// What two reports say together: the higher epoch, and silence only if both say so.
+    pub fn merge(self, other: Self) -> Self {
+        Self { epoch: self.epoch.max(other.epoch), is_silent: self.is_silent && other.is_silent }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Handshake {
     /// The seed of this incarnation's challenges.
     secret: Key,
     incarnation: Incarnation,
+    host: HostId,
     /// How many incarnations of the neighbour have been accepted.
     accepted_count: u64,
     accepted: Option<Incarnation>,
     /// Whether the accepted incarnation has accepted this one.
     mutual: bool,
-    echo: Option<(u64, Stamp)>,
+    has_stood_down: bool,
+    rival: Option<Rival>,
+    /// Until when the rival is taken to be alive, whatever the answers say.
+    rival_alive_until: Instant,
     attempt: u32,
     retry: Duration,
-    due: Option<Instant>,
-    quiet_until: Instant,
+    /// This end's own hello: a join, or an ask once it has stood down.
+    own: Outgoing,
+    /// Its answer to an incarnation that it will not accept.
+    answer: Outgoing,
     /// The tags of the last few hellos, to drop their other copies unverified.
     recent: [Tag; 4],
+}
+
+/// A hello that is to be sent.
+#[derive(Clone, Copy, Debug, Default)]
+struct Outgoing {
+    due: Option<Instant>,
+    sent_at: Instant,
+    quiet_until: Instant,
+    echo: Option<(u64, Stamp)>,
+    /// The host of the hello that it replies to, if it does.
+    to: Option<HostId>,
+}
+
+impl Outgoing {
+    fn reply_to(&mut self, host: HostId, now: Instant) {
+        (self.due, self.to) = (Some(now.max(self.quiet_until)), Some(host));
+    }
+}
+
+/// What a hello has changed.
+pub(crate) enum Heard {
+    Accepted(Accepted),
+    /// An incarnation of the neighbour that cannot be accepted has shown that it is alive.
+    Contender,
 }
 
 /// A new incarnation of the neighbour, with a first measurement of the link each way.
 pub(crate) struct Accepted {
     pub incarnation: Incarnation,
+    pub host: HostId,
     pub lag_in: Stamp,
     pub lag_out: Stamp,
 }
 
 impl Handshake {
-    /// `secret` must be new for each incarnation and link.
-    pub fn new(secret: Key, now: Instant) -> Self {
-        let name = blake3::keyed_hash(&secret.0, b"life");
+    pub fn new(address: Address, identity: Identity, now: Instant) -> Self {
+        let derive = |context, bus| {
+            let mut seed = Vec::new();
+            put(&mut seed, &(identity.entropy, address.from, bus));
+            blake3::derive_key(context, &seed)
+        };
+        // The name breaks ties between equal epochs, so it must be the same on all of the bus's links.
+        let name = derive("feederwide 2 incarnation name", address.from);
         Self {
-            secret,
-            incarnation: std::array::from_fn(|index| name.as_bytes()[index]),
+            secret: Key(derive("feederwide 2 link challenges", address.to)),
+            incarnation: Incarnation {
+                epoch: identity.epoch,
+                name: std::array::from_fn(|index| name[index]),
+            },
+            host: identity.host,
             accepted_count: 0,
             accepted: None,
             mutual: false,
-            echo: None,
+            has_stood_down: false,
+            rival: None,
+            rival_alive_until: now,
             attempt: 0,
             retry: FIRST_RETRY,
-            due: Some(now),
-            quiet_until: now,
+            own: Outgoing { due: Some(now), ..Outgoing::default() },
+            answer: Outgoing::default(),
             recent: [0; 4],
         }
     }
@@ -73,8 +159,17 @@ impl Handshake {
         self.incarnation
     }
 
+    /// Whether data may be sent.
     pub fn is_mutual(&self) -> bool {
-        self.mutual
+        self.mutual && !self.has_stood_down
+    }
+
+    pub fn has_stood_down(&self) -> bool {
+        self.has_stood_down
+    }
+
+    pub fn rival(&self) -> Option<Rival> {
+        self.rival
     }
 
     pub fn is_copy(&self, tag: Tag) -> bool {
@@ -82,45 +177,109 @@ impl Handshake {
     }
 
     /// Takes an authentic hello, which may still be a replay.
-    pub fn hear(&mut self, hello: &Hello, tag: Tag, now: Instant) -> Option<Accepted> {
+    pub fn hear(&mut self, hello: &Hello, tag: Tag, now: Instant) -> Option<Heard> {
         self.recent.rotate_right(1);
         self.recent[0] = tag;
         let lag_in = Stamp::at(now).lag_behind(hello.stamp);
-        self.echo = Some((hello.challenge, lag_in));
+        let echo = Some((hello.challenge, lag_in));
+        // Only a hello that echoes the current challenge is known not to be a replay from before the last acceptance.
+        let lag_out = hello.echo.filter(|echo| echo.0 == self.challenge()).map(|echo| echo.1);
+        if lag_out.is_some() {
+            self.learn_of_rival(hello, now);
+        }
 
-        let answer =
-            hello.echo.filter(|echo| self.accepted != Some(hello.incarnation) && echo.0 == self.challenge());
-        if answer.is_some() {
+        let is_lower = Some(hello.incarnation) < self.accepted;
+        if hello.purpose == Purpose::Answer {
+            self.own.echo = echo.filter(|_| self.has_stood_down).or(self.own.echo);
+            return None;
+        }
+        if hello.purpose == Purpose::Ask || is_lower || self.has_stood_down {
+            self.answer.echo = echo;
+            self.answer.reply_to(hello.host, now);
+            return lag_out.map(|_| Heard::Contender);
+        }
+
+        self.own.echo = echo;
+        let lag_out = lag_out.filter(|_| self.accepted != Some(hello.incarnation));
+        if lag_out.is_some() {
             (self.accepted, self.mutual, self.retry) = (Some(hello.incarnation), false, FIRST_RETRY);
             self.accepted_count += 1;
         }
         if self.accepted == Some(hello.incarnation) && hello.accepted == Some(self.incarnation) {
             self.confirm();
         } else {
-            self.due = Some(now.max(self.quiet_until));
+            self.own.reply_to(hello.host, now);
         }
-        answer.map(|(_, lag_out)| Accepted { incarnation: hello.incarnation, lag_in, lag_out })
+        let (incarnation, host) = (hello.incarnation, hello.host);
+        lag_out.map(|lag_out| Heard::Accepted(Accepted { incarnation, host, lag_in, lag_out }))
+    }
+
+    fn learn_of_rival(&mut self, hello: &Hello, now: Instant) {
+        let higher = hello.accepted.filter(|accepted| *accepted > self.incarnation);
+        // A neighbour that has restarted has forgotten the rival, but its word on silence still counts.
+        let epochs = [higher.map(|higher| higher.epoch), self.rival.map(|rival| rival.epoch)];
+        let Some(epoch) = epochs.into_iter().flatten().max() else { return };
+        if !hello.is_accepted_silent {
+            self.rival_alive_until = now + RIVAL_MEMORY;
+        }
+        self.rival = Some(Rival { epoch, is_silent: now >= self.rival_alive_until });
+        self.stand_down(now);
+    }
+
+    /// Ends this incarnation's part in the link. From now on it only asks and answers.
+    pub fn stand_down(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.has_stood_down, true) {
+            (self.own.due, self.own.to) = (Some(now + ASK_AFTER_RIVAL), None);
+        }
     }
 
     /// The accepted incarnation has shown that it accepts this one.
     pub fn confirm(&mut self) {
         if !self.mutual {
-            (self.mutual, self.due) = (true, None);
+            (self.mutual, self.own.due) = (true, None);
         }
     }
 
-    /// When the next hello is to be sent.
-    pub fn due(&self) -> Option<Instant> {
-        self.due
+    /// When the next hello is to be sent. `in_doubt_from` is when the neighbour's silence will need an explanation:
+    /// it may have accepted another incarnation of this bus, or have moved to another host.
+    pub fn due(&self, in_doubt_from: Option<Instant>) -> Option<Instant> {
+        let inquiry = in_doubt_from.map(|from| from.max(self.own.sent_at + LONGEST_RETRY));
+        [self.own.due, self.answer.due, inquiry].into_iter().flatten().min()
     }
 
-    pub fn next_hello(&mut self, now: Instant) -> Hello {
+    /// The hello that is due, and the host that it is for if it is a reply.
+    pub fn next_hello(&mut self, is_accepted_silent: bool, now: Instant) -> (Hello, Option<HostId>) {
+        let (purpose, outgoing) = if self.answer.due.is_some_and(|due| due <= now) {
+            (self.answer.due, self.answer.quiet_until) = (None, now + FIRST_RETRY);
+            (Purpose::Answer, &mut self.answer)
+        } else if self.has_stood_down {
+            self.own.due = Some(now + if self.rival.is_some() { ASK_AFTER_RIVAL } else { ASK_FOR_RIVAL });
+            (Purpose::Ask, &mut self.own)
+        } else {
+            self.own.quiet_until = now + if self.mutual { FIRST_RETRY } else { SPACING };
+            self.own.due = (!self.mutual).then(|| now + self.retry);
+            self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
+            (Purpose::Join, &mut self.own)
+        };
+        outgoing.sent_at = now;
+        let (echo, to) = (outgoing.echo, outgoing.to.take());
         self.attempt = self.attempt.wrapping_add(1);
-        self.quiet_until = now + if self.mutual { FIRST_RETRY } else { SPACING };
-        self.due = (!self.mutual).then(|| now + self.retry);
-        self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
-        let Self { incarnation, attempt, echo, accepted, .. } = *self;
-        Hello { incarnation, attempt, stamp: Stamp::at(now), challenge: self.challenge(), echo, accepted }
+        let Self { incarnation, host, attempt, accepted, .. } = *self;
+        let (stamp, challenge) = (Stamp::at(now), self.challenge());
+        (
+            Hello {
+                purpose,
+                incarnation,
+                host,
+                attempt,
+                stamp,
+                challenge,
+                echo,
+                accepted,
+                is_accepted_silent,
+            },
+            to,
+        )
     }
 
     fn challenge(&self) -> u64 {

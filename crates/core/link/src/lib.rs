@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `wire`, `keys`, `replay` | the layout of a datagram, its tag, and taking it only once |
 //! | `handshake` | which incarnation of the neighbour is the present one |
+//! | `probe` | whether the neighbour still accepts this one |
 //! | `lane` | versions, acknowledgements and retries |
 //! | `timing`, `pacing` | how long datagrams take, and so how many copies to send |
 //! | `pairing`, `link` | all of that joined, for two incarnations and then for good |
@@ -18,14 +19,16 @@ mod lane;
 mod link;
 mod pacing;
 mod pairing;
+mod probe;
 mod replay;
 mod status;
 mod timing;
 mod wire;
 
+pub use handshake::{Identity, Rival};
 pub use keys::{BadKey, Key, LinkKeys};
 pub use lane::{LANES, Lane};
-pub use link::{Link, Received, SILENCE, Train, Update};
+pub use link::{Link, Neighbour, Received, SILENCE, Train, Update};
 pub use status::{Counters, LinkStatus};
 pub use timing::OneWayDelay;
 pub use wire::{Address, MAX_VALUE_BYTES, WIRE_VERSION, addressee, version_of};

@@ -1,13 +1,14 @@
 //! One end of a link.
 
-use crate::handshake::Handshake;
-use crate::keys::{Key, LinkKeys};
+use crate::handshake::{Handshake, Heard, Identity, Rival};
+use crate::keys::LinkKeys;
 use crate::lane::{LANES, Lane, Outbox};
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::{PairKeys, Pairing};
-use crate::wire::{Address, Body, Data, Envelope, HEADER_BYTES, Hello, MAX_VALUE_BYTES, Value, put};
+use crate::probe::Probes;
+use crate::wire::{Address, Body, Data, Envelope, HEADER_BYTES, Hello, MAX_VALUE_BYTES, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
-use feederwide_model::Instant;
+use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
 /// A link with nothing to say sends a datagram this often.
@@ -18,6 +19,12 @@ const HEARTBEAT_COPIES: u16 = 3;
 
 /// A neighbour that has not been heard for this long counts as down.
 pub const SILENCE: Duration = Duration::from_secs(20);
+
+/// An end that has waited this long for any reply sends hellos as well as data, to find out why.
+const INQUIRE_AFTER: Duration = Duration::from_secs(3);
+
+/// An incarnation that echoes no probe for this long is reported as silent to those that it has displaced.
+const UNRESPONSIVE: Duration = Duration::from_secs(8);
 
 /// An end that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(500);
@@ -44,6 +51,9 @@ pub struct Link {
     counters: Counters,
     pairing: Option<Pairing>,
     outboxes: [Outbox; LANES],
+    probes: Probes,
+    /// Whether the neighbour has said that it hears another live incarnation of this bus.
+    is_contested: bool,
     handshake: Handshake,
     keys: LinkKeys,
 }
@@ -57,6 +67,17 @@ pub struct Train {
     pub copies: u16,
     /// The time from one to the next.
     pub gap: Duration,
+    /// The host to send them to; `None` for every host that may run the neighbour.
+    pub host: Option<HostId>,
+}
+
+/// An incarnation of the neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Neighbour {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// The host that it runs on.
+    pub host: HostId,
 }
 
 /// What a datagram brought.
@@ -64,7 +85,7 @@ pub struct Train {
 pub enum Received<'a> {
     /// The neighbour has a new incarnation, or its first. Nothing more will be taken from former ones, and every lane's
     /// value is sent to it afresh.
-    NewIncarnation,
+    NewIncarnation(Neighbour),
     /// A lane has a newer value.
     Update(Update<'a>),
 }
@@ -81,16 +102,14 @@ pub struct Update<'a> {
 }
 
 impl Link {
-    /// The end that sends to `address`. `entropy` must be new for each incarnation; a bus's links may share it.
+    /// The end that sends to `address`.
     pub fn new(
         address: Address,
         keys: LinkKeys,
         rate_bit_s: Option<u64>,
-        entropy: [u8; 16],
+        identity: Identity,
         now: Instant,
     ) -> Self {
-        let mut seed = Vec::new();
-        put(&mut seed, &(entropy, address));
         Self {
             address,
             rate: Rate(rate_bit_s),
@@ -100,7 +119,9 @@ impl Link {
             counters: Counters::default(),
             pairing: None,
             outboxes: Default::default(),
-            handshake: Handshake::new(Key(blake3::derive_key("feederwide 1 link life", &seed)), now),
+            probes: Probes::default(),
+            is_contested: false,
+            handshake: Handshake::new(address, identity, now),
             keys,
         }
     }
@@ -123,6 +144,18 @@ impl Link {
     pub fn offer(&mut self, lane: Lane, bytes: &[u8], latency_budget: Duration, now: Instant) {
         assert!(bytes.len() <= MAX_VALUE_BYTES, "a value of {} bytes does not fit a datagram", bytes.len());
         self.outboxes[lane].offer(bytes, latency_budget, now);
+        self.schedule();
+    }
+
+    /// Asks the neighbour to confirm that it accepts this incarnation, which will move [`confirmed_at`](Self::confirmed_at).
+    pub fn probe(&mut self, now: Instant) {
+        self.probes.ask(now);
+        self.schedule();
+    }
+
+    /// Stops sending and taking data for good. The end goes on only to exchange news of rivals.
+    pub fn stand_down(&mut self, now: Instant) {
+        self.handshake.stand_down(now);
         self.schedule();
     }
 
@@ -153,10 +186,10 @@ impl Link {
             (Body::Hello(_), _) => {
                 (!self.handshake.is_copy(tag)).then(|| self.hello_keys().verify(signed, tag))
             }
-            (Body::Data(data), Some(pairing)) => {
+            (Body::Data(data), Some(pairing)) if !self.handshake.has_stood_down() => {
                 pairing.window.is_new(data.sequence).then(|| pairing.keys.inbound.verify(signed, tag))
             }
-            (Body::Data(_), None) => Some(false),
+            (Body::Data(_), _) => Some(false),
         };
         match authentic {
             None => self.counters.duplicate += 1,
@@ -171,16 +204,24 @@ impl Link {
     }
 
     fn take_hello(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Received<'static>> {
-        let accepted = self.handshake.hear(hello, tag, now)?;
+        let Heard::Accepted(accepted) = self.handshake.hear(hello, tag, now)? else {
+            // The probe warns the accepted incarnation of the contender, and shows whether it is still there.
+            self.pairing.iter_mut().for_each(|pairing| pairing.is_contested = true);
+            self.probes.ask(now);
+            return None;
+        };
         let keys =
             PairKeys::new(&self.keys, self.address, self.handshake.incarnation(), accepted.incarnation);
         self.pairing = Some(Pairing::new(keys, &accepted, now));
         self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
-        Some(Received::NewIncarnation)
+        self.probes.start_over(now);
+        Some(Received::NewIncarnation(Neighbour { epoch: accepted.incarnation.epoch, host: accepted.host }))
     }
 
     fn take_data<'a>(&mut self, data: &Data<'a>, now: Instant) -> Option<Received<'a>> {
         self.handshake.confirm();
+        self.is_contested |= data.contested;
+        data.echo.into_iter().for_each(|echo| self.probes.hear_echo(echo, now));
         for (outbox, ack) in self.outboxes.iter_mut().zip(data.acks) {
             ack.into_iter().for_each(|version| outbox.acknowledge(version));
         }
@@ -205,10 +246,20 @@ impl Link {
 
     fn schedule(&mut self) {
         let data_due = self.pairing.as_ref().filter(|_| self.handshake.is_mutual()).map(|pairing| {
-            self.outboxes.iter().filter_map(|outbox| outbox.due).fold(pairing.bare_due, Instant::min)
+            let values_due = self.outboxes.iter().filter_map(|outbox| outbox.due);
+            values_due.chain(self.probes.due).fold(pairing.bare_due, Instant::min)
         });
-        let due = data_due.into_iter().chain(self.handshake.due()).min();
+        let due = data_due.into_iter().chain(self.hello_due()).min();
         self.wake = due.expect("a link always has a hello or a heartbeat ahead").max(self.free_at);
+    }
+
+    fn hello_due(&self) -> Option<Instant> {
+        let in_doubt_from = self.heard_at().filter(|_| self.handshake.is_mutual()).map(|heard_at| {
+            let unanswered =
+                self.outboxes.iter().filter_map(Outbox::unanswered_since).chain(self.probes.asked_at);
+            unanswered.map(|since| since.max(heard_at) + INQUIRE_AFTER).fold(heard_at + SILENCE, Instant::min)
+        });
+        self.handshake.due(in_doubt_from)
     }
 
     /// The next train, if one is due and the last has left.
@@ -217,25 +268,36 @@ impl Link {
             return None;
         }
         self.notice_stall(now);
-        let hello_is_due = self.handshake.due().is_some_and(|due| due <= now);
-        let (datagram, copies) = if hello_is_due { self.next_hello(now) } else { self.next_data(now)? };
+        let hello_is_due = self.hello_due().is_some_and(|due| due <= now);
+        let (datagram, copies, host) = if hello_is_due {
+            let (datagram, host) = self.next_hello(now);
+            (datagram, self.rate.hello_copies(), host)
+        } else {
+            let (datagram, copies) = self.next_data(now)?;
+            (datagram, copies, self.pairing.as_ref().map(|pairing| pairing.host))
+        };
         let gap = self.rate.gap(datagram.len());
         let copies = copies.min(pacing::most_copies(gap));
         self.free_at = now + self.rate.occupancy(gap, copies);
         self.counters.sent += u64::from(copies);
         self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
         self.schedule();
-        Some(Train { datagram, copies, gap })
+        Some(Train { datagram, copies, gap, host })
     }
 
-    fn next_hello(&mut self, now: Instant) -> (Vec<u8>, u16) {
-        let mut datagram = self.handshake.next_hello(now).encode(self.address);
+    fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
+        let is_silent = self.heard_at().is_some_and(|heard_at| now - heard_at >= SILENCE)
+            || self.probes.asked_at.is_some_and(|asked_at| now - asked_at >= UNRESPONSIVE);
+        let (hello, host) = self.handshake.next_hello(is_silent, now);
+        let mut datagram = hello.encode(self.address);
         self.hello_keys().seal(&mut datagram);
-        (datagram, self.rate.hello_copies())
+        (datagram, host)
     }
 
     fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
         let pairing = self.pairing.as_mut()?;
+        let probe = self.probes.take_due(now, |tries| pacing::retry_wait(&pairing.timing, true, tries));
+        pairing.owes_urgent_ack |= probe;
         let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
             let latency_budget =
                 if pairing.owes_urgent_ack { latency_budget.min(ACK_LATENCY_BUDGET) } else { latency_budget };
@@ -249,7 +311,7 @@ impl Link {
         let Some((_, lane)) = waiting.min() else {
             let copies =
                 if pairing.owes_ack() { copies(pairing, 0, Duration::MAX) } else { HEARTBEAT_COPIES };
-            return Some((pairing.compose(self.address, None, copies, false, now), copies));
+            return Some((pairing.compose(self.address, None, copies, (false, probe), now), copies));
         };
 
         let outbox = &mut self.outboxes[lane];
@@ -264,12 +326,27 @@ impl Link {
         outbox.due = Some(now + pacing::retry_wait(&pairing.timing, urgent, outbox.tries));
         let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
         let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.bytes };
-        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies))
+        Some((pairing.compose(self.address, Some(value), copies, (urgent, probe), now), copies))
     }
 
     /// Since when the neighbour has acknowledged nothing new on a lane, if it is behind at all.
     pub fn unanswered_since(&self, lane: Lane) -> Option<Instant> {
         self.outboxes[lane].unanswered_since()
+    }
+
+    /// The latest time at which the neighbour is known to have accepted no higher incarnation of this bus.
+    pub fn confirmed_at(&self) -> Option<Instant> {
+        self.probes.confirmed_at
+    }
+
+    /// The incarnation that has displaced this one at the neighbour, if any has. The end has then stood down.
+    pub fn rival(&self) -> Option<Rival> {
+        self.handshake.rival()
+    }
+
+    /// Whether the neighbour accepts this incarnation, but has heard from another live one.
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
     }
 
     /// When the neighbour was last heard, if ever.

@@ -8,12 +8,16 @@ use crate::replay::ReplayWindow;
 use crate::timing::{Stamp, Timing};
 use crate::wire::{Address, Data, Incarnation, Value, put};
 use crate::{Update, link::HEARTBEAT};
-use feederwide_model::Instant;
+use feederwide_model::{HostId, Instant};
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Pairing {
     pub keys: PairKeys,
+    /// Where the neighbour's incarnation runs.
+    pub host: HostId,
+    /// Whether another live incarnation of the neighbour has been heard.
+    pub is_contested: bool,
     pub window: ReplayWindow,
     pub timing: Timing,
     pub heard_at: Instant,
@@ -21,6 +25,8 @@ pub(crate) struct Pairing {
     pub bare_due: Instant,
     /// Whether that one acknowledges urgent news.
     pub owes_urgent_ack: bool,
+    /// The stamp of a probe that is yet to be echoed.
+    owed_echo: Option<Stamp>,
     inboxes: [Inbox; LANES],
     sequence: u64,
 }
@@ -57,6 +63,9 @@ impl Pairing {
     pub fn new(keys: PairKeys, accepted: &Accepted, now: Instant) -> Self {
         Self {
             keys,
+            host: accepted.host,
+            is_contested: false,
+            owed_echo: None,
             window: ReplayWindow::new(),
             timing: Timing::new(accepted.lag_in, accepted.lag_out, now),
             heard_at: now,
@@ -81,6 +90,9 @@ impl Pairing {
             self.timing.hear(report, data.sequence);
         }
         let excess = self.timing.observe(data.stamp, data.copies, now);
+        if data.probe {
+            (self.owed_echo, self.bare_due, self.owes_urgent_ack) = (Some(data.stamp), now, true);
+        }
 
         let value = data.value?;
         self.bare_due = self.bare_due.min(now + pacing::ack_wait(&self.timing, data.urgent));
@@ -106,7 +118,7 @@ impl Pairing {
         address: Address,
         value: Option<Value>,
         copies: u16,
-        urgent: bool,
+        (urgent, probe): (bool, bool),
         now: Instant,
     ) -> Vec<u8> {
         self.sequence += 1;
@@ -116,6 +128,9 @@ impl Pairing {
             stamp: Stamp::at(now),
             copies: copies.try_into().unwrap_or(u8::MAX),
             urgent,
+            probe,
+            contested: self.is_contested,
+            echo: self.owed_echo.take(),
             acks: self.inboxes.each_mut().map(Inbox::take_ack),
             report: self.timing.report(now),
             value,

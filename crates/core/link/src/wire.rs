@@ -3,7 +3,7 @@
 use crate::keys::Tag;
 use crate::lane::{LANES, Lane, Version};
 use crate::timing::{Report, Stamp};
-use feederwide_model::BusId;
+use feederwide_model::{BusId, Epoch, HostId};
 use serde::{Deserialize, Serialize};
 
 /// The longest value a lane can carry. With every header at its longest, a datagram stays under 1,200 bytes.
@@ -13,17 +13,20 @@ pub const MAX_VALUE_BYTES: usize = 1024;
 pub(crate) const HEADER_BYTES: usize = 28;
 
 /// The version of the format that this build speaks.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 /// The first byte holds the format's version in its high half and the kind of datagram in its low half.
 const HELLO: u8 = WIRE_VERSION << 4;
 const DATA: u8 = HELLO + 1;
 
 /// The flags of a data datagram. Their low bits say which lanes are acknowledged.
+const CONTESTED: u8 = 1 << 2;
+const HAS_ECHO: u8 = 1 << 3;
+const PROBE: u8 = 1 << 4;
 const HAS_REPORT: u8 = 1 << 5;
 const HAS_VALUE: u8 = 1 << 6;
 const URGENT: u8 = 1 << 7;
-const _: () = assert!(1 << LANES <= HAS_REPORT);
+const _: () = assert!(1 << LANES <= CONTESTED);
 
 /// The two ends of the link that a datagram claims to travel on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,8 +53,13 @@ pub fn version_of(datagram: &[u8]) -> Option<u8> {
     datagram.first().map(|kind| kind >> 4)
 }
 
-/// A number that is used for one incarnation of one end of a link, and never again.
-pub(crate) type Incarnation = [u8; 16];
+/// One run of a bus's controller. Incarnations are ordered by epoch, and then by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Incarnation {
+    pub epoch: Epoch,
+    /// A random number that is never used again.
+    pub name: [u8; 16],
+}
 
 /// A datagram taken apart, but not yet authenticated.
 pub(crate) struct Envelope<'a> {
@@ -71,7 +79,10 @@ pub(crate) enum Body<'a> {
 /// A step of the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hello {
+    pub purpose: Purpose,
     pub incarnation: Incarnation,
+    /// Where the sender runs, and so where a reply must go.
+    pub host: HostId,
     /// Counts the hellos of this incarnation, so that a repeat is not taken for a copy.
     pub attempt: u32,
     pub stamp: Stamp,
@@ -81,6 +92,19 @@ pub(crate) struct Hello {
     pub echo: Option<(u64, Stamp)>,
     /// The incarnation of the receiver that the sender has accepted.
     pub accepted: Option<Incarnation>,
+    /// Whether that one has stopped answering, or none has turned up for long.
+    pub is_accepted_silent: bool,
+}
+
+/// What a hello is for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// The sender wants to be accepted.
+    Join,
+    /// The sender has stood down, and wants to know how its rival is doing.
+    Ask,
+    /// The reply to an ask, or to a join that cannot be accepted. It is never replied to.
+    Answer,
 }
 
 /// What two incarnations send each other after the handshake.
@@ -92,7 +116,13 @@ pub(crate) struct Data<'a> {
     pub copies: u8,
     /// Sent with as many copies as help, and to be acknowledged at once.
     pub urgent: bool,
+    /// The stamp is to be echoed at once.
+    pub probe: bool,
+    /// The sender has heard from another live incarnation of the receiver.
+    pub contested: bool,
     pub acks: [Option<Version>; LANES],
+    /// The stamp of a probe.
+    pub echo: Option<Stamp>,
     pub report: Option<Report>,
     pub value: Option<Value<'a>>,
 }
@@ -124,7 +154,7 @@ impl<'a> Envelope<'a> {
 impl Hello {
     /// The datagram, less its tag.
     pub fn encode(&self, address: Address) -> Vec<u8> {
-        let mut out = Vec::with_capacity(96);
+        let mut out = Vec::with_capacity(112);
         put(&mut out, &(HELLO, address, self));
         out
     }
@@ -141,6 +171,9 @@ impl<'a> Data<'a> {
         for version in self.acks.iter().flatten() {
             put(&mut out, version);
         }
+        if let Some(echo) = &self.echo {
+            put(&mut out, echo);
+        }
         if let Some(report) = &self.report {
             put(&mut out, report);
         }
@@ -154,7 +187,10 @@ impl<'a> Data<'a> {
     fn flags(&self) -> u8 {
         let flag = |bit: u8, set: bool| if set { bit } else { 0 };
         let acks: u8 = (0..LANES).map(|lane| flag(1 << lane, self.acks[lane].is_some())).sum();
-        acks | flag(HAS_REPORT, self.report.is_some())
+        acks | flag(CONTESTED, self.contested)
+            | flag(HAS_ECHO, self.echo.is_some())
+            | flag(PROBE, self.probe)
+            | flag(HAS_REPORT, self.report.is_some())
             | flag(HAS_VALUE, self.value.is_some())
             | flag(URGENT, self.urgent)
     }
@@ -165,13 +201,15 @@ impl<'a> Data<'a> {
         for lane in (0..LANES).filter(|lane| flags & 1 << lane != 0) {
             acks[lane] = Some(take(&mut rest)?);
         }
+        let echo = if flags & HAS_ECHO != 0 { Some(take(&mut rest)?) } else { None };
         let report = if flags & HAS_REPORT != 0 { Some(take(&mut rest)?) } else { None };
         let value = match flags & HAS_VALUE {
             0 if rest.is_empty() => None,
             0 => return None,
             _ => Some(Value::decode(rest)?),
         };
-        Some(Self { sequence, stamp, copies, urgent: flags & URGENT != 0, acks, report, value })
+        let [urgent, probe, contested] = [URGENT, PROBE, CONTESTED].map(|bit| flags & bit != 0);
+        Some(Self { sequence, stamp, copies, urgent, probe, contested, acks, echo, report, value })
     }
 }
 
@@ -203,14 +241,25 @@ mod tests {
         let mut acks = [None; LANES];
         acks[1] = Some(9);
         let value = Some(Value { lane: 1, version: 200, waited_ms: 3, bytes });
-        Data { sequence: 5, stamp: Stamp(0x0403_0201), copies: 40, urgent: true, acks, report: None, value }
+        Data {
+            sequence: 5,
+            stamp: Stamp(0x0403_0201),
+            copies: 40,
+            urgent: true,
+            probe: false,
+            contested: false,
+            acks,
+            echo: None,
+            report: None,
+            value,
+        }
     }
 
     /// The example in `docs/wire-format.md`. If this changes, so must the version.
     #[test]
     fn a_data_datagram_has_the_documented_bytes() {
         let mut datagram = data(b"hi").encode(ADDRESS);
-        assert_eq!(hex::encode(&datagram), "11ac0207050102030428c20901c801036869");
+        assert_eq!(hex::encode(&datagram), "21ac0207050102030428c20901c801036869");
         datagram.extend([0; 8]);
         assert_eq!(addressee(&datagram), Some(ADDRESS));
         assert_eq!(Envelope::open(&datagram).unwrap().body, Body::Data(data(b"hi")));
@@ -222,6 +271,7 @@ mod tests {
         let longest = Data {
             sequence: u64::MAX,
             acks: [Some(Version::MAX); LANES],
+            echo: Some(Stamp(0)),
             report: Some(Report { least_lag: Stamp(0), jitter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
             value: Some(Value { lane: 0, version: Version::MAX, waited_ms: u32::MAX, bytes: &bytes }),
             ..data(&[])

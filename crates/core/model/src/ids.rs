@@ -30,6 +30,15 @@ identifier! {
     /// A forecast session. They count from 1; 0 stands for "before the first".
     Session(u32)
 }
+identifier! {
+    /// The rank of an incarnation, that is of one run of a bus's controller. Of two that are alive at once, the
+    /// neighbours accept the one with the higher epoch.
+    Epoch(u64)
+}
+identifier! {
+    /// One of the hosts that may run a bus's controller. Only the hosts know what address a number stands for.
+    HostId(u32)
+}
 
 /// One of a bus's links, as an index into [`Site::neighbours`](crate::Site::neighbours).
 pub type Port = usize;

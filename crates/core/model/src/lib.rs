@@ -26,7 +26,7 @@ pub use charge::Charge;
 pub use datagram::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
 pub use estimate::Estimate;
 pub use forecast::{DeviceRange, Forecast, Power};
-pub use ids::{BusId, DeviceId, Port, Session};
+pub use ids::{BusId, DeviceId, Epoch, HostId, Port, Session};
 pub use site::{Device, DeviceKind, Line, Site};
 pub use time::Instant;
 

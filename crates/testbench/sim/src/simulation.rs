@@ -150,6 +150,8 @@ fn host(case: &Case, options: &Options, bus: usize) -> Host {
         method: options.method,
         keys: links.iter().map(key).collect(),
         link_rate_bit_s: options.links.rate_bit_s(),
+        epoch: Default::default(),
+        host: Default::default(),
     };
     let is_witnessed = options.faults != Faults::None;
     let place = Place { host: bus as u32, links: options.links, bug: options.bug, is_witnessed };

@@ -2,7 +2,8 @@
 
 use feederwide_controller::{Action, Config, Controller, Event, EventKind, Key, Method, Phase, Slot, Ticket};
 use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Forecast, Instant, Line, Port, Power, Session, Site,
+    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Forecast, HostId, Instant, Line, Port, Power,
+    Session, Site,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -68,7 +69,14 @@ pub fn port(bus: usize, other: usize) -> Port {
 pub fn boot(bus: usize, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
     let site = site(bus);
     let keys = site.neighbours.iter().map(|other| Key([other.0.max(site.bus.0) as u8; 32]).into()).collect();
-    let config = Config { site, method: Method::Curvature, keys, link_rate_bit_s: None };
+    let config = Config {
+        site,
+        method: Method::Curvature,
+        keys,
+        link_rate_bit_s: None,
+        epoch: Epoch(entropy as u64),
+        host: HostId(0),
+    };
     Controller::boot(config, disk.clone().into_iter().collect(), entropy.to_le_bytes(), now)
 }
 

@@ -4,3 +4,4 @@ mod delivery;
 mod hostile;
 mod pacing;
 mod pair;
+mod rivals;

@@ -1,8 +1,8 @@
 //! The harness: two ends with unrelated clocks, and a tap on the wire between them.
 
 use feederwide_channel::{Channel, Profile};
-use feederwide_link::{Address, Key, Lane, Link, LinkKeys, Received};
-use feederwide_model::{BusId, Instant, Train};
+use feederwide_link::{Address, Identity, Key, Lane, Link, LinkKeys, Received};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Train};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -31,13 +31,15 @@ pub struct End {
     pub incarnations_seen: usize,
     /// Every datagram that it has sent, in all its incarnations.
     pub tap: Vec<Vec<u8>>,
+    /// The host that each of those was for.
+    pub hosts: Vec<Option<HostId>>,
 }
 
 pub struct Pair {
     pub now: Instant,
     pub ends: [End; 2],
     profile: Profile,
-    boots: u128,
+    boots: u64,
     /// Keyed by arrival, then by the receiving end and the datagram's place in the sender's tap.
     in_flight: BTreeMap<(Instant, usize, usize), Vec<u8>>,
 }
@@ -55,12 +57,19 @@ impl Pair {
             let clock_ahead = millis(end as u64 * ((1 << 32) - 100_000));
             let Address { from, to } = address(end);
             End {
-                link: Link::new(address(end), KEY.into(), profile.rate_bit_s(), [0; 16], now + clock_ahead),
+                link: Link::new(
+                    address(end),
+                    KEY.into(),
+                    profile.rate_bit_s(),
+                    Identity::default(),
+                    now + clock_ahead,
+                ),
                 channel: Channel::new(profile, 1, from, to),
                 clock_ahead,
                 deliveries: Vec::new(),
                 incarnations_seen: 0,
                 tap: Vec::new(),
+                hosts: Vec::new(),
             }
         });
         let mut pair = Self { now, ends, profile, boots: 0, in_flight: BTreeMap::new() };
@@ -74,8 +83,15 @@ impl Pair {
 
     pub fn restart(&mut self, end: usize, keys: LinkKeys) {
         self.boots += 1;
-        let rate = self.profile.rate_bit_s();
-        self.ends[end].link = Link::new(address(end), keys, rate, self.boots.to_le_bytes(), self.clock(end));
+        self.restart_as(end, keys, Epoch(self.boots));
+    }
+
+    /// Returns the end that it replaces. The new one runs on the host that has its epoch's number.
+    pub fn restart_as(&mut self, end: usize, keys: LinkKeys, epoch: Epoch) -> Link {
+        let entropy = u128::from(self.now.as_micros() << 16 | epoch.0).to_le_bytes();
+        let identity = Identity { epoch, host: HostId(epoch.0 as u32), entropy };
+        let link = Link::new(address(end), keys, self.profile.rate_bit_s(), identity, self.clock(end));
+        std::mem::replace(&mut self.ends[end].link, link)
     }
 
     pub fn offer(&mut self, end: usize, lane: Lane, bytes: &[u8], latency_budget: Duration) {
@@ -87,7 +103,7 @@ impl Pair {
         let (at, now) = (self.now, self.clock(end));
         let end = &mut self.ends[end];
         match end.link.receive(datagram, now) {
-            Some(Received::NewIncarnation) => end.incarnations_seen += 1,
+            Some(Received::NewIncarnation(_)) => end.incarnations_seen += 1,
             Some(Received::Update(news)) => {
                 end.deliveries.push(Delivery { at, bytes: news.bytes.to_vec(), age: news.age });
             }
@@ -125,6 +141,7 @@ impl Pair {
             end.channel.send_each(self.now, Train { payload_bytes, copies, gap }, |at| {
                 self.in_flight.insert((at, 1 - from, end.tap.len()), train.datagram.clone());
             });
+            end.hosts.push(train.host);
             end.tap.push(train.datagram);
         }
     }

@@ -3,7 +3,7 @@
 use crate::devices::DeviceStatuses;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
 use feederwide_controller::{Action, Config, Controller};
-use feederwide_model::{BusId, DeviceId, Instant};
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 pub(super) struct HostedBus {
@@ -25,6 +25,7 @@ pub(super) struct Hosted {
 
 impl Hosted {
     pub fn boot(bundle: &Bundle, mut saved: Saved) -> Result<Self, NodeError> {
+        let epoch = Epoch(clock::unix_micros() / 1000);
         let mut hosted_buses = Vec::with_capacity(bundle.part.sites.len());
         for site in &bundle.part.sites {
             let config = Config {
@@ -32,6 +33,8 @@ impl Hosted {
                 method: bundle.config.solver,
                 keys: bundle.keys.of(site)?,
                 link_rate_bit_s: bundle.config.links.rate_bit_s,
+                epoch,
+                host: HostId::default(),
             };
             let mut entropy = [0; 16];
             getrandom::fill(&mut entropy).map_err(NodeError::while_trying("to draw random bytes"))?;

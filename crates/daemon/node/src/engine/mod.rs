@@ -123,7 +123,7 @@ impl Engine {
     fn carry_out(&mut self, place: usize, action: Action) {
         let hosted_bus = self.hosted.hosted_bus(place);
         match action {
-            Action::Transmit { port, datagram, copies, gap } => {
+            Action::Transmit { port, datagram, copies, gap, .. } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 self.wire.transmit(clock::now(), End { controller: place, port }, datagram.into(), train);
             }

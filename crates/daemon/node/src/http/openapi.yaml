@@ -207,7 +207,7 @@ components:
             duplicate: { type: integer }
             malformed: { type: integer }
             unauthentic: { type: integer }
-    Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt] }
+    Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt, displaced] }
     Cause: { type: string, enum: [silent, no_forecast, limit, unproved, inexact, forgotten, superseded, out_of_time] }
     DeviceState: { type: string, enum: [following, released, unconfirmed, lapsed] }
     EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt] }

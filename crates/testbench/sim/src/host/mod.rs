@@ -17,7 +17,7 @@ use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
 use feederwide_controller::{Action, Config, Controller, EventKind, Status};
-use feederwide_model::{Forecast, Instant, Port, Session, Train};
+use feederwide_model::{Epoch, Forecast, Instant, Port, Session, Train};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
 use rand::Rng;
@@ -127,6 +127,7 @@ impl Host {
         if let Some(Bug::Boot(tamper)) = self.place.bug {
             tamper(&mut saved);
         }
+        self.config.epoch = Epoch((now.as_micros() / 1000).max(self.config.epoch.0 + 1));
         let controller =
             Controller::boot(self.config.clone(), saved, self.random.random(), self.clock.read(now));
         if let Some(witness) = &mut self.witness {
@@ -276,7 +277,7 @@ impl Host {
 
     fn perform(&mut self, now: Instant, action: Action, agenda: &mut Agenda) {
         match action {
-            Action::Transmit { port, datagram, copies, gap } => {
+            Action::Transmit { port, datagram, copies, gap, .. } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 agenda.work.datagrams += u64::from(copies);
                 self.transmit(now, port, datagram, train, agenda);
