@@ -21,6 +21,6 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 pub fn write_page(case: &Case, record: &Path, title: &str) -> Result<()> {
-    let page = feederwide_report::write(case, record, title)?;
+    let page = feederwide_record::report::write(case, record, title)?;
     Ok(writeln!(io::stdout(), "To see it, open {} in a browser.", page.display())?)
 }

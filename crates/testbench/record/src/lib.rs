@@ -1,4 +1,4 @@
-//! The record of a run, and the check of every promise against it.
+//! The record of a run, the check of every promise against it, and its [`report`] as a web page.
 //!
 //! ```text
 //! simulator ---------------- Entry ---> Recorder ---> Files  (events.csv, setpoints.csv) ---> verify_folder
@@ -11,6 +11,7 @@ mod entry;
 mod fallbacks;
 mod files;
 mod recorder;
+pub mod report;
 mod rows;
 mod verify;
 mod votes;

@@ -14,9 +14,9 @@ mod history;
 mod layout;
 mod page;
 
+use crate::{Allowances, SessionRow, VerifyError, verify_folder};
 use feederwide_grid::{Case, Network, Tree};
 use feederwide_model::{Site, tolerance};
-use feederwide_record::{Allowances, SessionRow, VerifyError, verify_folder};
 use frame::{Frame, Picture};
 use history::History;
 use rayon::prelude::*;

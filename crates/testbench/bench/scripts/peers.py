@@ -1,4 +1,4 @@
-"""Compares Feederwide with distopf's ENApp. Run it through bench/peers.
+"""Compares Feederwide with distopf's ENApp. Run it through ./peers.
 
 Both minimise the losses of one generated feeder at the evening peak by the reactive power of its inverters, once
 with voltage limits too wide to matter and once with a lower limit that binds. distopf has no current limits on

@@ -1,4 +1,4 @@
-"""Imports the networks that pandapower, SimBench and MATPOWER ship. Run it through bench/real-cases.
+"""Imports the networks that pandapower, SimBench and MATPOWER ship. Run it through ./real-cases.
 
 Each radial network becomes two cases of six sessions: a noon with much added solar, and an evening peak with
 few devices. Its loads are scaled to the most that the evening can serve, so that limits bind.

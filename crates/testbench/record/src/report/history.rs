@@ -1,8 +1,8 @@
 //! A record boiled down to when each bus took each step, and what each device was told.
 
+use crate::{DeviceRow, EventRow, Kind, read_assumed, read_events, read_setpoints};
 use feederwide_grid::{Case, InputError, Tree};
 use feederwide_model::{Power, Session};
-use feederwide_record::{DeviceRow, EventRow, Kind, read_assumed, read_events, read_setpoints};
 use std::collections::BTreeSet;
 use std::path::Path;
 

@@ -3,7 +3,7 @@
 //! A frame is columns of whole numbers, each stored as its difference from the bus before. Buses are in
 //! depth-first order, so that bus is nearly always a neighbour, the differences are small, and gzip does well.
 
-use crate::history::{History, STEPS};
+use super::history::{History, STEPS};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use feederwide_grid::statistics::upper_median;
 use feederwide_grid::{Case, Problem, Tree};
