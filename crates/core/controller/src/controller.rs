@@ -7,7 +7,7 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::voting::Voting;
 use crate::{Action, ForecastError, LinkKeys, Method, Phase, Slot, Status, Ticket, forecast};
 use feederwide_agreement::Intake;
-use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Train};
+use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
 use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
 use std::time::Duration;
@@ -258,7 +258,7 @@ impl Controller {
     fn transmit(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.tell(&mut self.links, now);
         for (port, link) in self.links.iter_mut().enumerate() {
-            while let Some(Train { datagram, copies, gap, host }) = link.poll(now) {
+            while let Some(Transmission { datagram, copies, gap, host }) = link.poll(now) {
                 out.push(Action::Transmit { port, host, datagram, copies, gap });
             }
         }

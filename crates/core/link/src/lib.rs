@@ -28,7 +28,7 @@ mod wire;
 pub use handshake::{Identity, Rival};
 pub use keys::{BadKey, Key, LinkKeys};
 pub use lane::{LANES, Lane};
-pub use link::{Link, Neighbour, Received, SILENCE, Train, Update};
+pub use link::{Link, Neighbour, Received, SILENCE, Transmission, Update};
 pub use status::{Counters, LinkStatus};
 pub use timing::OneWayDelay;
 pub use wire::{Address, MAX_VALUE_BYTES, WIRE_VERSION, addressee, version_of};

@@ -60,7 +60,7 @@ pub struct Link {
 
 /// Identical datagrams, to be sent one now and then one every `gap`.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Train {
+pub struct Transmission {
     /// The UDP payload.
     pub datagram: Vec<u8>,
     /// At least one.
@@ -263,7 +263,7 @@ impl Link {
     }
 
     /// The next train, if one is due and the last has left.
-    pub fn poll(&mut self, now: Instant) -> Option<Train> {
+    pub fn poll(&mut self, now: Instant) -> Option<Transmission> {
         if now < self.wake {
             return None;
         }
@@ -282,7 +282,7 @@ impl Link {
         self.counters.sent += u64::from(copies);
         self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
         self.schedule();
-        Some(Train { datagram, copies, gap, host })
+        Some(Transmission { datagram, copies, gap, host })
     }
 
     fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {

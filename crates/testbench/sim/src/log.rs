@@ -13,11 +13,11 @@ pub(crate) struct Entry {
     pub at: Instant,
     /// The bus's index in the case.
     pub bus: usize,
-    pub what: Happening,
+    pub what: HostEvent,
 }
 
 #[derive(Debug)]
-pub(crate) enum Happening {
+pub(crate) enum HostEvent {
     /// The controller reported this.
     Report(Box<Event>),
     /// The devices were given this order.
@@ -55,16 +55,16 @@ impl Entry {
         let (time_s, site) = (self.at.as_secs_f64(), &case.sites()[self.bus]);
         let mut push = |what| recorder.push(feederwide_record::Entry { time_s, bus: site.bus, what });
         match self.what {
-            Happening::Report(event) => push(What::Report(*event)),
-            Happening::Told(Order::Release) | Happening::SpedUp(..) | Happening::Observation(_) => Ok(()),
-            Happening::Told(Order::Apply { session, setpoints }) => (site.devices.iter().zip(setpoints))
+            HostEvent::Report(event) => push(What::Report(*event)),
+            HostEvent::Told(Order::Release) | HostEvent::SpedUp(..) | HostEvent::Observation(_) => Ok(()),
+            HostEvent::Told(Order::Apply { session, setpoints }) => (site.devices.iter().zip(setpoints))
                 .filter_map(|(device, setpoint)| Some((device.id, setpoint?)))
                 .try_for_each(|(device, setpoint)| push(What::Told { session, device, setpoint })),
-            Happening::Metered(row) => push(What::Metered(row)),
-            Happening::Down(Outage::Kill) => push(What::Crash),
-            Happening::Up(Outage::Kill) => push(What::Restart),
-            Happening::Down(Outage::Pause) => push(What::Pause),
-            Happening::Up(Outage::Pause) => push(What::Resume),
+            HostEvent::Metered(row) => push(What::Metered(row)),
+            HostEvent::Down(Outage::Kill) => push(What::Crash),
+            HostEvent::Up(Outage::Kill) => push(What::Restart),
+            HostEvent::Down(Outage::Pause) => push(What::Pause),
+            HostEvent::Up(Outage::Pause) => push(What::Resume),
         }
     }
 }

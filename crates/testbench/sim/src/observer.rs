@@ -1,7 +1,7 @@
 //! All that listens to a run's log, and the plainest way to make a run.
 
 use crate::log::Entry;
-use crate::outcome::Tally;
+use crate::outcome::OutcomeCounter;
 use crate::simulation::{News, simulate};
 use crate::watch::Watch;
 use crate::{Error, Options, Summary};
@@ -23,13 +23,13 @@ pub fn run<S: Sink>(case: &Case, options: &Options, sink: S) -> Result<(S, Summa
 pub(crate) struct Observer<'a, S> {
     case: &'a Case,
     recorder: Recorder<S>,
-    tally: Tally<'a>,
+    tally: OutcomeCounter<'a>,
     watch: Watch<'a>,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
     pub fn new(case: &'a Case, options: &Options, sink: S) -> Self {
-        let (recorder, tally) = (Recorder::new(case.network(), sink), Tally::new(case, options));
+        let (recorder, tally) = (Recorder::new(case.network(), sink), OutcomeCounter::new(case, options));
         Self { case, recorder, tally, watch: Watch::new(case) }
     }
 

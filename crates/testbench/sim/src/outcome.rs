@@ -1,7 +1,7 @@
 //! How each session ended in each tree, tallied from the log as it goes by.
 
 use crate::Options;
-use crate::log::{Entry, Happening};
+use crate::log::{Entry, HostEvent};
 use feederwide_controller::{Event, EventKind};
 use feederwide_grid::Case;
 use feederwide_model::tolerance::DEADLINE;
@@ -57,7 +57,7 @@ pub struct Outcome {
     pub reason: Option<String>,
 }
 
-pub(crate) struct Tally<'a> {
+pub(crate) struct OutcomeCounter<'a> {
     case: &'a Case,
     hop_floor: Duration,
     period: Duration,
@@ -84,7 +84,7 @@ struct Bus {
     released_at: Option<Instant>,
 }
 
-impl<'a> Tally<'a> {
+impl<'a> OutcomeCounter<'a> {
     pub fn new(case: &'a Case, options: &Options) -> Self {
         let (hop_floor, period) = (options.links.floor(), options.period);
         Self {
@@ -98,8 +98,8 @@ impl<'a> Tally<'a> {
 
     pub fn count(&mut self, entry: &Entry) {
         match entry.what {
-            Happening::Report(ref event) => self.count_report(entry.at, entry.bus, event),
-            Happening::SpedUp(session, time_scale) => {
+            HostEvent::Report(ref event) => self.count_report(entry.at, entry.bus, event),
+            HostEvent::SpedUp(session, time_scale) => {
                 let row = self.rows.entry((session, self.case.network().tree_of(entry.bus))).or_default();
                 row.outcome.time_scale = row.outcome.time_scale.max(Some(time_scale));
             }

@@ -1,6 +1,6 @@
 //! A run that leaves a record, written by a thread of its own while the simulation goes on.
 
-use crate::log::Happening;
+use crate::log::HostEvent;
 use crate::observer::Observer;
 use crate::simulation::{News, simulate};
 use crate::{Error, Faults, Options, Summary};
@@ -60,8 +60,8 @@ fn write(
             News::Log(until, log) => {
                 for entry in log {
                     match &entry.what {
-                        Happening::Told(Order::Release) => plant.release(entry.at.as_secs_f64(), entry.bus),
-                        Happening::Told(Order::Apply { session, setpoints }) => {
+                        HostEvent::Told(Order::Release) => plant.release(entry.at.as_secs_f64(), entry.bus),
+                        HostEvent::Told(Order::Apply { session, setpoints }) => {
                             plant.apply(entry.at.as_secs_f64(), entry.bus, *session, setpoints);
                         }
                         _ => {}

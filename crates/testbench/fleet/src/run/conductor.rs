@@ -3,8 +3,8 @@
 use super::agenda::{Agenda, Step};
 use super::meters::Meters;
 use super::nodes::Nodes;
+use super::progress::ProgressTracker;
 use super::tail::Tail;
-use super::tally::Tally;
 use anyhow::{Result, ensure};
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -34,7 +34,7 @@ pub(super) struct Conductor<'a> {
     /// One for each node, and then the plant's.
     pub tails: Vec<Tail>,
     pub agenda: Agenda,
-    pub tally: Tally<'a>,
+    pub tracker: ProgressTracker<'a>,
     pub meters: Meters<'a>,
     pub deliveries: JoinSet<Result<()>>,
     /// The newest session that is due, and when it is too late to deliver its forecast.
@@ -157,7 +157,7 @@ impl Conductor<'_> {
         for (index, tail) in self.tails.iter_mut().enumerate() {
             for entry in tail.news()? {
                 self.meters.take(&entry);
-                if let Some(completed) = self.tally.take(&entry) {
+                if let Some(completed) = self.tracker.take(&entry) {
                     (self.say)(&completed.to_string());
                 }
                 match (&entry.what, self.nodes.processes().get_mut(index)) {
@@ -174,7 +174,7 @@ impl Conductor<'_> {
     }
 
     fn report(&self) {
-        let progress = self.current.and_then(|(session, _)| self.tally.of(session));
+        let progress = self.current.and_then(|(session, _)| self.tracker.of(session));
         if let Some(progress) = progress.filter(|progress| !progress.is_over()) {
             (self.say)(&progress.to_string());
         }
@@ -182,11 +182,11 @@ impl Conductor<'_> {
 
     /// Whether the outcome of the newest session has reached every live bus, and no older one is still open.
     fn is_over(&self) -> bool {
-        let Some(progress) = self.current.and_then(|(session, _)| self.tally.of(session)) else {
+        let Some(progress) = self.current.and_then(|(session, _)| self.tracker.of(session)) else {
             return false;
         };
         let mut buses = self.division.host_of().iter().enumerate();
         buses.all(|(bus, &node)| progress.has_reached(bus) || !self.nodes.is_running(node))
-            && !self.tally.awaits_a_deadline(unix_micros())
+            && !self.tracker.awaits_a_deadline(unix_micros())
     }
 }

@@ -6,12 +6,12 @@ mod damage;
 mod meters;
 mod nodes;
 mod process;
+mod progress;
 mod tail;
-mod tally;
 mod usage;
 
 pub use nodes::can_inflict;
-pub use tally::SessionOutcome;
+pub use progress::SessionOutcome;
 pub use usage::Usage;
 
 use crate::fitting::RECORD_DIR;
@@ -29,13 +29,13 @@ use feederwide_testnode::EmulationConfig;
 use feederwide_testnode::logbook::{self, Logbook};
 use meters::Meters;
 use nodes::Nodes;
+use progress::ProgressTracker;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tail::Tail;
-use tally::Tally;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The folder, inside a run's output, that holds the nodes' bundles, disks and logbooks while it runs.
@@ -135,7 +135,7 @@ impl<'a> Run<'a> {
             _ = terminations.recv() => anyhow::bail!("terminated"),
         }
         let (elapsed, usage) = (began.elapsed(), usage::measure(conductor.nodes.processes()).await);
-        Ok(Summary { sessions: conductor.tally.outcomes(), excursions: Vec::new(), usage, elapsed })
+        Ok(Summary { sessions: conductor.tracker.outcomes(), excursions: Vec::new(), usage, elapsed })
     }
 
     fn assemble<'b>(
@@ -160,7 +160,7 @@ impl<'a> Run<'a> {
             nodes: Nodes::new(division, &bundles, self.options.program.clone(), faults, seed),
             tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
             agenda: Agenda::new(division.case().sessions(), period, strikes),
-            tally: Tally::new(division.case().network()),
+            tracker: ProgressTracker::new(division.case().network()),
             meters: Meters::new(division.case(), Logbook::open(dir, "meters", Vec::new())?),
             deliveries: tokio::task::JoinSet::new(),
             current: None,

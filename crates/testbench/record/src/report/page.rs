@@ -2,7 +2,8 @@
 
 use serde::Serialize;
 
-const STYLES: [&str; 2] = [include_str!("../../page/uplot/uPlot.min.css"), include_str!("../../page/style.css")];
+const STYLES: [&str; 2] =
+    [include_str!("../../page/uplot/uPlot.min.css"), include_str!("../../page/style.css")];
 
 const SCRIPTS: [&str; 9] = [
     concat!("/*\n", include_str!("../../page/uplot/LICENSE"), "*/"),

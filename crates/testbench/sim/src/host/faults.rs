@@ -5,7 +5,7 @@
 
 use super::{Detour, HANDLING, Host};
 use crate::engine::{Agenda, Input};
-use crate::log::{Happening, Outage};
+use crate::log::{HostEvent, Outage};
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, Strike, Trigger};
 use feederwide_model::tolerance::DEADLINE;
@@ -186,7 +186,7 @@ impl Host {
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         self.impair_wires();
         if before.outage() != self.faults.now.outage() {
-            let changes = [before.outage().map(Happening::Up), self.faults.now.outage().map(Happening::Down)];
+            let changes = [before.outage().map(HostEvent::Up), self.faults.now.outage().map(HostEvent::Down)];
             changes.into_iter().flatten().for_each(|change| self.log(now, change, agenda));
         }
     }

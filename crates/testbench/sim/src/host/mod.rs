@@ -11,7 +11,7 @@ pub(crate) use witness::IterateDigest;
 
 use crate::Bug;
 use crate::engine::{Agenda, Event, Input};
-use crate::log::{Entry, Happening};
+use crate::log::{Entry, HostEvent};
 use clock::Clock;
 use disk::Disk;
 use faults::Faults;
@@ -146,7 +146,7 @@ impl Host {
         for (nth, charge) in self.meter.read(now.as_secs_f64(), &forecast) {
             forecast.ranges[nth] = charge.narrow(forecast.ranges[nth]);
             let (session, device) = (forecast.session, self.config.site.devices[nth].id);
-            self.log(now, Happening::Metered(ChargeRow { session, device, soc: charge.soc }), agenda);
+            self.log(now, HostEvent::Metered(ChargeRow { session, device, soc: charge.soc }), agenda);
         }
         forecast
     }
@@ -181,7 +181,7 @@ impl Host {
         observations
             .into_iter()
             .flatten()
-            .for_each(|seen| self.log(now, Happening::Observation(seen), agenda));
+            .for_each(|seen| self.log(now, HostEvent::Observation(seen), agenda));
     }
 
     fn run_controller(&mut self, now: Instant, agenda: &mut Agenda) {
@@ -260,7 +260,7 @@ impl Host {
         let (session, time_scale) = (controller.iterate().0, controller.time_scale());
         if time_scale > 1 && (session, time_scale) > self.sped_up {
             self.sped_up = (session, time_scale);
-            self.log(now, Happening::SpedUp(session, time_scale), agenda);
+            self.log(now, HostEvent::SpedUp(session, time_scale), agenda);
         }
         for action in actions.drain(..) {
             // A report can set off the controller's death, which leaves the other actions undone.
@@ -285,14 +285,14 @@ impl Host {
             Action::Save { ticket, slot, record } => self.disk.save(ticket, slot, record),
             Action::Command { ticket, order } => {
                 self.meter.order(now.as_secs_f64(), order.setpoints());
-                self.log(now, Happening::Told(order), agenda);
+                self.log(now, HostEvent::Told(order), agenda);
                 let confirmed = Input::Confirmed { incarnation: self.incarnation, ticket };
                 self.schedule(now + self.slowed(DEVICE_ROUND_TRIP), confirmed, agenda);
             }
             Action::Report(event) => {
                 let (kind, session) = (event.kind, event.session);
                 agenda.work.votes += u64::from(kind == EventKind::Converged);
-                self.log(now, Happening::Report(Box::new(event)), agenda);
+                self.log(now, HostEvent::Report(Box::new(event)), agenda);
                 self.set_off_faults(kind, session, now, agenda);
             }
         }
@@ -342,7 +342,7 @@ impl Host {
         agenda.post(Event { at, host, cause: (self.place.host, self.events_caused), input });
     }
 
-    fn log(&self, at: Instant, what: Happening, agenda: &mut Agenda) {
+    fn log(&self, at: Instant, what: HostEvent, agenda: &mut Agenda) {
         agenda.log.push(Entry { at, bus: self.bus(), what });
     }
 }

@@ -1,7 +1,7 @@
 //! The first three promises, judged by the orders that devices really got and not by what buses report.
 
 use super::Offence;
-use crate::log::{Happening, Outage};
+use crate::log::{HostEvent, Outage};
 use feederwide_controller::{EventKind, Order};
 use feederwide_grid::Network;
 use feederwide_model::Session;
@@ -28,17 +28,17 @@ impl<'a> Devices<'a> {
         Self { network, certified, buses: vec![Bus::default(); network.sites().len()] }
     }
 
-    pub fn see(&mut self, bus: usize, happening: &Happening) -> Result<(), Offence> {
+    pub fn see(&mut self, bus: usize, happening: &HostEvent) -> Result<(), Offence> {
         let tree = self.network.tree_of(bus);
         match happening {
-            Happening::Report(event)
+            HostEvent::Report(event)
                 if event.kind == EventKind::Converged && bus == self.network.trees()[tree].centre =>
             {
                 self.certified[tree].insert(event.session);
             }
-            Happening::Down(Outage::Kill) => self.buses[bus].has_died = true,
-            Happening::Told(Order::Release) => return self.release(tree, bus),
-            Happening::Told(Order::Apply { session, .. }) => return self.apply(tree, bus, *session),
+            HostEvent::Down(Outage::Kill) => self.buses[bus].has_died = true,
+            HostEvent::Told(Order::Release) => return self.release(tree, bus),
+            HostEvent::Told(Order::Apply { session, .. }) => return self.apply(tree, bus, *session),
             _ => {}
         }
         Ok(())

@@ -3,7 +3,7 @@
 mod devices;
 mod iterates;
 
-use crate::log::{Entry, Happening};
+use crate::log::{Entry, HostEvent};
 use devices::Devices;
 use feederwide_grid::Case;
 use feederwide_model::Session;
@@ -31,7 +31,7 @@ impl<'a> Watch<'a> {
 
     pub fn see(&mut self, entry: &Entry) {
         let checked = match &entry.what {
-            Happening::Observation(observation) => self.iterates.see(entry.bus, observation),
+            HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
             other => self.devices.see(entry.bus, other),
         };
         if let Err((promise, session, deed)) = checked

@@ -54,12 +54,12 @@ pub(super) struct Progress {
     reason: Option<String>,
 }
 
-pub(super) struct Tally<'a> {
+pub(super) struct ProgressTracker<'a> {
     network: &'a Network,
     sessions: BTreeMap<Session, Progress>,
 }
 
-impl<'a> Tally<'a> {
+impl<'a> ProgressTracker<'a> {
     pub fn new(network: &'a Network) -> Self {
         Self { network, sessions: BTreeMap::new() }
     }
