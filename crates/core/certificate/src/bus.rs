@@ -49,6 +49,7 @@ impl<'a> Bus<'a> {
 
     /// Describes this bus and its subtrees as the parent sees them through `line`.
     pub fn as_subtree(&self, line: &Line) -> Result<Contents, Obstacle> {
+        assert!(self.upstream.is_none(), "a subtree does not contain the source");
         let (primal, current) = self.primal.across(line, &self.own.estimate)?;
         Ok(Contents::Downstream(
             primal,
@@ -63,6 +64,7 @@ impl<'a> Bus<'a> {
     ) -> Result<(primal::Upstream, dual::Upstream), Obstacle> {
         let own = &self.own;
         let (Some(line), Some((primal, dual))) = (&own.site.line, &self.upstream) else {
+            assert!(own.site.line.is_none(), "only the source has nothing upstream");
             return Ok((
                 primal::Upstream::source(own, &self.primal, outflow)?,
                 dual::Upstream::source(own, &self.dual),
@@ -73,7 +75,7 @@ impl<'a> Bus<'a> {
     }
 }
 
-/// Estimate so large that `f64` could not cancel them again are refused, as are NaNs.
+/// Numbers so large that `f64` could not cancel them again are refused, as are NaNs.
 fn is_usable(estimate: &Estimate) -> bool {
     let Estimate { v, inflow, price_p, price_q, price_v, size_mva, price_resolution, .. } = *estimate;
     let multipliers = [price_v, estimate.voltage_multiplier, estimate.current_multiplier];
@@ -84,5 +86,6 @@ fn is_usable(estimate: &Estimate) -> bool {
 fn covers_every_port(site: &Site, heard: &[(Port, Summary)], towards: Option<Port>) -> bool {
     let mut ports: Vec<Port> = heard.iter().map(|(port, _)| *port).chain(towards).collect();
     ports.sort_unstable();
-    ports.into_iter().eq(0..site.neighbours.len())
+    site.parent_port().is_none_or(|parent| ports.contains(&parent))
+        && ports.into_iter().eq(0..site.neighbours.len())
 }

@@ -7,8 +7,8 @@
 //! - the *primal* half encloses the exact AC power flow, and so gives the limits and an upper bound on the cost;
 //! - the *dual* half is a lower bound on the optimum of the relaxation.
 //!
-//! Both hold whatever the solver believes: poor [`Estimate`] can delay a certificate, and cannot forge one.
-//! `docs/certificate.md` has the mathematics in one piece.
+//! Both hold whatever the solver's [`Estimate`] is: a poor one can delay a certificate, and cannot forge one.
+//! `docs/certificate.md` says what is proved, and leads to the derivation of each half.
 
 mod bus;
 mod dual;
@@ -40,7 +40,7 @@ pub struct Frozen<'a> {
     pub forecast: &'a Forecast,
     /// One setpoint for each of its devices.
     pub setpoints: &'a [Power],
-    /// Its solver's estimates when the setpoints were frozen.
+    /// Its solver's estimate when the setpoints were frozen.
     pub estimate: Estimate,
 }
 
@@ -83,7 +83,7 @@ pub fn bound_cost(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate
     bound_cost_and_diagnose(own, heard).map(|(certificate, _)| certificate)
 }
 
-/// Proves the limits and bounds the cost. Also tells whether invented losses would explain a gap.
+/// Proves the limits and bounds the cost. Also tells whether fictitious losses would explain a gap.
 fn bound_cost_and_diagnose(own: &Frozen, heard: &[(Port, Summary)]) -> Result<(Certificate, bool), Obstacle> {
     let (primal, dual) = Bus::gather(own, heard, None)?.with_upstream(Some(Disc::ORIGIN))?;
     let (cost, bound, load) = (primal.cost(), dual.bound(), primal.fixed_load());

@@ -26,7 +26,7 @@ pub enum Obstacle {
     /// The cost is not proved to be close enough to the optimum.
     #[error("the cost is not proved to be within 1% of the optimum")]
     CostGap,
-    /// The relaxation owes its low cost to losses that the physics does not have.
+    /// The relaxation owes its low cost to fictitious losses, which the physics does not have.
     #[error("the relaxation is inexact")]
     Inexact,
 }

@@ -1,6 +1,7 @@
 //! Geometry in the plane of real and reactive power, or of their prices.
 
 use feederwide_model::{Line, Power};
+use std::fmt;
 
 /// A vector `(real, reactive)`.
 pub type Vec2 = nalgebra::Vector2<f64>;
@@ -28,7 +29,7 @@ fn turned(a: Vec2) -> Vec2 {
     Vec2::new(-a.y, a.x)
 }
 
-/// The least and the greatest factor by which the matrix with these rows singular_values a vector.
+/// The least and the greatest factor by which the matrix with these rows multiplies a vector's length.
 pub fn singular_values(a: Vec2, b: Vec2) -> (f64, f64) {
     let turning = Vec2::new(a.x + b.y, a.y - b.x).norm() / 2.0;
     let mirroring = Vec2::new(a.x - b.y, a.y + b.x).norm() / 2.0;
@@ -114,6 +115,17 @@ impl Disc {
     }
 }
 
+/// A vector as text, to four decimal places.
+pub fn shown(vector: Vec2) -> String {
+    format!("({:.4}, {:.4})", vector.x + 0.0, vector.y + 0.0)
+}
+
+impl fmt::Display for Disc {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "within {:.4} of {}", self.radius, shown(self.centre))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -149,7 +161,7 @@ mod tests {
         }
 
         #[test]
-        fn stretches_bound_a_matrix(a in points(), b in points(), point in points()) {
+        fn singular_values_bound_a_matrix(a in points(), b in points(), point in points()) {
             let (least, most) = singular_values(a, b);
             let stretch = Vec2::new(a.dot(&point), b.dot(&point)).norm() / point.norm();
             prop_assert!((least - 1e-12..=most + 1e-12).contains(&stretch));

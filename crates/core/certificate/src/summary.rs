@@ -50,7 +50,11 @@ impl Summary {
     pub(crate) fn of(contents: &Contents) -> Option<Self> {
         let mut bytes = Vec::with_capacity(Self::MAX_BYTES);
         contents.write(&mut Writer(&mut bytes));
-        Self::decode(&mut bytes.as_slice())
+        assert!(bytes.len() <= Self::MAX_BYTES, "a summary outgrew its wire form");
+        let mut unread = bytes.as_slice();
+        let summary = Self::decode(&mut unread)?;
+        assert!(unread.is_empty(), "a summary is read as it was written");
+        Some(summary)
     }
 
     pub(crate) fn contents(&self) -> Contents {
@@ -92,6 +96,16 @@ impl Contents {
 impl fmt::Debug for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.contents().fmt(f)
+    }
+}
+
+/// What the summary says, in the notation of `docs/certificate.md`.
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.contents() {
+            Contents::Downstream(primal, dual) => write!(f, "{primal}{dual}"),
+            Contents::Upstream(primal, dual) => write!(f, "{primal}{dual}"),
+        }
     }
 }
 

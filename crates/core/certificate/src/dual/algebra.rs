@@ -30,14 +30,14 @@ impl Affine {
         Self { value: self.at(map.value), slope: map.matrix.transpose() * self.slope }
     }
 
-    /// A disc on which this function is not negative: the largest about `focus`, up to the radius `most`. If that
-    /// is smaller than `least`, the nearest one of that radius.
-    pub fn disc_where_positive(&self, focus: Vec2, least: f64, most: f64) -> Disc {
+    /// A disc on which this function is not negative: the largest about `focus`, up to the radius `max_radius`. If that
+    /// is smaller than `min_radius`, the nearest one of that radius.
+    pub fn disc_where_positive(&self, focus: Vec2, min_radius: f64, max_radius: f64) -> Disc {
         let (value, steepness) = (self.at(focus), self.slope.norm());
-        if value >= most * steepness {
-            Disc { centre: focus, radius: most }
+        if value >= max_radius * steepness {
+            Disc { centre: focus, radius: max_radius }
         } else if steepness > 0.0 && value.is_finite() {
-            let (slack, radius) = (value / steepness, least.max(value / steepness));
+            let (slack, radius) = (value / steepness, min_radius.max(value / steepness));
             Disc { centre: focus + self.slope / steepness * (radius - slack), radius }
         } else {
             Disc::EMPTY

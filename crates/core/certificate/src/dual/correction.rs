@@ -1,7 +1,7 @@
-//! Estimate that are right for the physics, bent towards those of an inexact relaxation.
+//! Corrects an estimate that is right for the physics and wrong for an inexact relaxation (section 7).
 //!
-//! The solver never invents losses, so it may believe prices at which losing power would earn money. On an unrated
-//! line the relaxation would then burn power until that stopped, and no bound exists at such prices.
+//! The solver keeps to the physics, so it may settle on prices at which losing power would earn money. On an unrated
+//! line the relaxation could then add fictitious losses without end, and no lower bound exists at such prices.
 
 use super::line::estimated_cost_of_l;
 use crate::Frozen;
@@ -14,10 +14,10 @@ const CUT_MARGIN: f64 = 0.01;
 /// A price that makes real losses profitable is raised this many times as far as makes them free.
 const LIFT: f64 = 1.25;
 
-/// Better estimates for the bound, if the bus's own would make losses in its unrated line profitable.
+/// A better estimate for the bound, if the bus's own would make losses in its unrated line profitable.
 ///
 /// Where the cause is the bus's own voltage limit, its multiplier is cut back. Where it lies elsewhere, the bus
-/// counts on the lines above it to steer the price to a harmless one.
+/// counts on the lines upstream to move the price to one that is dual feasible.
 pub fn corrected(own: &Frozen) -> Option<Estimate> {
     let Frozen { forecast, mut estimate, .. } = *own;
     let z = impedance(&own.site.line.filter(|line| line.i_max_pu.is_none())?);

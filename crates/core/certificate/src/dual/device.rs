@@ -1,4 +1,4 @@
-//! A device's term of the Lagrangian, `min cost(s) - price·s`, bounded below by a quadratic in the price.
+//! A device's term of the Lagrangian, `min cost(s) - price·s`, bounded below by a quadratic in the price (section 2).
 //!
 //! Its range says `(p - low) (p - high) <= 0` and its circle `p² + q² - s_max² <= 0`. Adding any positive
 //! multiples of those to the cost, and then letting `p` and `q` go anywhere, can only lower the minimum, and
@@ -9,7 +9,7 @@ use super::algebra::{Affine, Quadratic};
 use crate::plane::{Vec2, outer};
 use feederwide_model::{Device, DeviceRange};
 
-/// Halvings in the search for a circle's multiplier. Any multiplier is valid, and the loss is of second order.
+/// Bisection steps in the search for a circle's multiplier. Any multiplier is valid, and the loss is of second order.
 const BISECTIONS: usize = 24;
 
 /// A quantity `y` between two limits, at a cost of `linear * y + square * y²`.
@@ -39,8 +39,8 @@ impl BoxQuadratic {
     pub fn bound(&self, price: Affine, estimated: f64, smoothing: f64) -> Quadratic {
         let (gain, width) = (estimated - self.linear, self.high - self.low);
         let (y, multiplier, concavity) = if width > 0.0 {
-            let pressure = (gain - 2.0 * self.square * self.response(estimated)).abs();
-            let multiplier = pressure.max(smoothing - self.square * width) / width;
+            let limit_multiplier = (gain - 2.0 * self.square * self.response(estimated)).abs();
+            let multiplier = limit_multiplier.max(smoothing - self.square * width) / width;
             let square = self.square + multiplier;
             ((gain + multiplier * (self.low + self.high)) / (2.0 * square), multiplier, 0.25 / square)
         } else {
@@ -137,7 +137,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
         #[test]
-        fn the_floor_is_below_the_term_and_touches_it_at_the_estimated_price(
+        fn the_bound_is_below_the_term_and_touches_it_at_the_estimated_price(
             (device, range) in devices(),
             estimated in [-150.0..150.0, -20.0..20.0].prop_map(Vec2::from),
             mismatch in [-10.0..10.0, -10.0..10.0].prop_map(Vec2::from),

@@ -1,31 +1,35 @@
-//! A subtree's share of the bound, as a function of the prices at its top.
+//! A subtree's share of the bound, as a function of the price at its top (sections 3, 5 and 6).
+//!
+//! A bus starts from its own load and devices ([`Downstream::own`]), adds each subtree that hangs from it
+//! ([`Downstream::join`]), and restates the sum in terms of its parent's price ([`Downstream::across`]).
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::line::{LineTerms, TangentShift};
 use super::{DualLine, MIN_SMOOTHING, Totals, device, estimated_price, smoothing};
 use crate::Frozen;
-use crate::plane::{Disc, Mat2, Vec2, vector};
+use crate::plane::{Disc, Mat2, Vec2, shown, vector};
 use crate::wire::{ROUNDING, Reader, Writer, nearest_vector};
 use feederwide_model::DeviceKind;
+use std::fmt;
 
-/// To steer its price, a line touches its cone at a flow that is off by up to this share of the subtree's size.
+/// To restore dual feasibility, a line moves its tangent point by at most this share of the subtree's size.
 const MAX_RESTORATION_SHARE: f64 = 0.25;
 
-/// A line's safe prices are a disc with a radius of at least this share of the price of its losses, even if that
-/// leaves out the estimated price. The lines above then steer the price into it.
+/// The half-plane of prices that are feasible for one line is replaced by a disc. Its radius is at least this share
+/// of the price of losses, even if it then leaves out the estimated price: lines upstream can move the price into it.
 const MIN_RADIUS_SHARE: f64 = 0.1;
 
 /// A larger disc than this is of no use, and its centre could wander so far that rounding would cost dearly.
 const MAX_RADIUS_SHARE: f64 = 10.0;
 
-/// For every price `prices.centre + d` in the disc, and every point of the relaxation,
+/// For every price `prices.centre + d` in the disc, and every feasible point of the relaxation,
 ///
 /// ```text
-/// the subtree's cost + price·(flow into it) >= floor(d) + price_v(d) * (v at its top - 1)
+/// the subtree's cost + price·(flow into it) >= bound(d) + price_v(d) * (v at its top - 1)
 /// ```
 #[derive(Clone, Copy, Debug)]
 pub struct Downstream {
-    /// Prices at which no `kappa` in the subtree is negative.
+    /// Prices that are dual feasible: at each of them, no `kappa` in the subtree is too small.
     pub(super) prices: Disc,
     pub(super) bound: Quadratic,
     pub(super) price_v: Affine,
@@ -33,7 +37,7 @@ pub struct Downstream {
 }
 
 impl Downstream {
-    /// The bus alone.
+    /// The bus alone (section 3). The source's price is known, and its voltage has no multiplier.
     pub fn own(own: &Frozen) -> Self {
         let Frozen { site, forecast, estimate, .. } = own;
         let energy_price = Vec2::new(forecast.energy_price, 0.0);
@@ -54,12 +58,12 @@ impl Downstream {
         Self { prices: any_price(estimated), bound, price_v: Affine::constant(mu), totals }
     }
 
-    /// Has any gap in the cost blamed on an inexact relaxation.
+    /// If the cost is not proved, the reason given will be that the relaxation is inexact.
     pub fn suspect_fictitious_losses(&mut self) {
         self.totals.fictitious_gain = f64::INFINITY;
     }
 
-    /// Adds a subtree that hangs from the bus `own`, as read from the wire.
+    /// Adds a subtree that hangs from the bus `own`, as read from the wire (section 5).
     pub fn join(&mut self, other: &Self, own: &Frozen) {
         let mut other = other.allowing_for_rounding(own.site.v_min_pu, own.site.v_max_pu);
         if own.site.line.is_none() {
@@ -75,52 +79,53 @@ impl Downstream {
         self.totals = self.totals.plus(other.totals);
     }
 
-    /// The same subtree as its parent sees it through `line`.
+    /// The same subtree and its `line`, as a function of the parent's price (section 6).
     pub fn across(&self, line: &DualLine, own: &Frozen) -> Self {
         let estimated = estimated_price(&own.estimate);
-        let line = line.restoring_feasibility(
-            estimated,
-            self.prices,
-            MAX_RESTORATION_SHARE * own.estimate.size_mva.abs(),
-        );
-        let scale = (estimated + Vec2::x() * own.forecast.loss_price).norm();
-        let (least, most) = (MIN_RADIUS_SHARE * scale, MAX_RADIUS_SHARE * (1.0 + scale));
+        let max_step = MAX_RESTORATION_SHARE * own.estimate.size_mva.abs();
+        let line = line.restoring_feasibility(estimated, self.prices, max_step);
+        let totals = self.totals.plus(line.totals);
+
+        // The line's terms, and the part of the disc that its `kappa` allows, both in this bus's offset `d`.
         let eliminate = |shift| line.eliminate(AffineMap::shift(self.prices.centre), self.price_v, shift);
-        let feasible = |terms: &LineTerms, d| {
-            terms
-                .slack
-                .disc_where_positive(d, least, most)
-                .inside_both(Disc { centre: Vec2::zeros(), ..self.prices })
+        let price_of_losses = (estimated + Vec2::x() * own.forecast.loss_price).norm();
+        let min_radius = MIN_RADIUS_SHARE * price_of_losses;
+        let max_radius = MAX_RADIUS_SHARE * (1.0 + price_of_losses);
+        let feasible = |terms: &LineTerms, focus| {
+            let for_line = terms.slack.disc_where_positive(focus, min_radius, max_radius);
+            for_line.inside_both(Disc { centre: Vec2::zeros(), ..self.prices })
         };
 
-        // Giving way takes some of the room round the estimated price, so it is done only where there is plenty.
-        let (mut terms, estimated) = (eliminate(TangentShift::NONE), estimated - self.prices.centre);
-        let parent_price = terms.price.at(estimated);
-        if feasible(&terms, estimated).margin_at(estimated) > least {
-            let flow = self.bound.gradient() - self.price_v.slope * (1.0 - own.estimate.v);
-            terms = eliminate(line.shift(flow, own));
+        // A tangent shift makes the disc smaller, so it is used only where the estimated price is well inside.
+        let (mut terms, estimated_d) = (eliminate(TangentShift::NONE), estimated - self.prices.centre);
+        let likely_parent_price = terms.price.at(estimated_d);
+        if feasible(&terms, estimated_d).margin_at(estimated_d) > min_radius {
+            let wanted_flow = self.bound.gradient() - self.price_v.slope * (1.0 - own.estimate.v);
+            terms = eliminate(line.shift(wanted_flow, own));
         }
 
-        let totals = self.totals.plus(line.totals);
-        let Some(back) = terms.price.inverse() else { return Self::infeasible(totals) };
-        let likely = back.at(parent_price);
-        let feasible = feasible(&terms, likely).inside_image(terms.price.matrix, likely);
-        let centre = nearest_vector(terms.price.value + feasible.centre);
-        let radius = Disc { centre: terms.price.value + feasible.centre, ..feasible }.margin_at(centre);
-        let back = AffineMap { value: back.matrix * (centre - terms.price.value), ..back };
-        let (bound, price_v) = ((self.bound + terms.bound).after(&back), terms.price_v.after(&back));
-        if radius >= 0.0 {
-            Self { prices: Disc { centre, radius }, bound, price_v, totals }
-        } else {
-            Self::infeasible(totals)
-        }
+        // The parent's price is an affine function of `d`, which maps the disc to an ellipse. A disc inside that is
+        // kept, and its centre is moved to a point that the wire carries exactly.
+        let Some(d_of_parent_price) = terms.price.inverse() else { return Self::infeasible(totals) };
+        let likely_d = d_of_parent_price.at(likely_parent_price);
+        let image = feasible(&terms, likely_d).inside_image(terms.price.matrix, likely_d);
+        let image = Disc { centre: terms.price.value + image.centre, ..image };
+        let centre = nearest_vector(image.centre);
+        let prices = Disc { centre, radius: image.margin_at(centre) };
+
+        // Substitute `d` as a function of the parent's offset from that centre.
+        let matrix = d_of_parent_price.matrix;
+        let d = AffineMap { value: matrix * (centre - terms.price.value), matrix };
+        let (bound, price_v) = ((self.bound + terms.bound).after(&d), terms.price_v.after(&d));
+        if prices.radius >= 0.0 { Self { prices, bound, price_v, totals } } else { Self::infeasible(totals) }
     }
 
-    /// A subtree for which only the copper plate's bound holds.
+    /// A subtree with no feasible price. Only the copper plate's bound is left.
     fn infeasible(totals: Totals) -> Self {
         Self { prices: Disc::EMPTY, bound: Affine::default().into(), price_v: Affine::default(), totals }
     }
 
+    /// The right-hand side of the inequality.
     fn bound_at(&self, price: Vec2, v: f64) -> f64 {
         let d = price - self.prices.centre;
         if self.prices.contains(price) {
@@ -130,20 +135,22 @@ impl Downstream {
         }
     }
 
-    /// The same functions, on a disc within the present one.
+    /// The same functions on a disc inside the present one, with `d` measured from the new centre.
     fn over(&self, prices: Disc) -> Self {
         let shift = AffineMap::shift(prices.centre - self.prices.centre);
         Self { prices, bound: self.bound.after(&shift), price_v: self.price_v.after(&shift), ..*self }
     }
 
-    /// The sender cannot pay for rounding `price_v`, since only the receiver knows the limits of its `v`.
+    /// Lowers the bound by the most that rounding `price_v` can have added to the right-hand side (section 10). The
+    /// sender cannot do that, since only the receiver knows the limits of its `v`.
     fn allowing_for_rounding(&self, v_min_pu: f64, v_max_pu: f64) -> Self {
-        let lever = (v_min_pu.powi(2) - 1.0).abs().max((v_max_pu.powi(2) - 1.0).abs());
-        let most_price_v = self.price_v.value.abs() + self.price_v.slope.norm() * self.prices.radius;
-        let value = self.bound.value - ROUNDING * most_price_v * lever;
+        let max_v_offset = (v_min_pu.powi(2) - 1.0).abs().max((v_max_pu.powi(2) - 1.0).abs());
+        let max_price_v = self.price_v.value.abs() + self.price_v.slope.norm() * self.prices.radius;
+        let value = self.bound.value - ROUNDING * max_price_v * max_v_offset;
         Self { bound: Quadratic { value, ..self.bound }, ..*self }
     }
 
+    /// Rounds so that the bound can only fall, at every price in the disc (section 10).
     pub fn write(&self, out: &mut Writer) {
         out.vector(self.prices.centre);
         out.down(self.prices.radius);
@@ -159,9 +166,9 @@ impl Downstream {
 
     pub fn read(input: &mut Reader) -> Option<Self> {
         let prices = Disc { centre: input.vector()?, radius: input.finite()? };
-        let (slope, value, across, diagonal) =
+        let (slope, value, off_diagonal, diagonal) =
             (input.vector()?, input.finite()?, input.finite()?, input.vector()?);
-        let concavity = Mat2::new(diagonal.x, across, across, diagonal.y);
+        let concavity = Mat2::new(diagonal.x, off_diagonal, off_diagonal, diagonal.y);
         let price_v = Affine { value: input.finite()?, slope: input.vector()? };
         Some(Self {
             prices,
@@ -182,6 +189,17 @@ fn bus_bound(own: &Frozen, price: Vec2, smoothing: f64) -> Quadratic {
         }
     }
     bound
+}
+
+impl fmt::Display for Downstream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Quadratic { value, slope, concavity } = self.bound;
+        let [first, second] = [0, 1].map(|column| shown(concavity.column(column).into()));
+        writeln!(f, "feasible prices  {}", self.prices)?;
+        writeln!(f, "B(d)             {value:.4} + {}·d - d·(K d),  K = ({first}, {second})", shown(slope))?;
+        writeln!(f, "m(d)             {:.4} + {}·d", self.price_v.value, shown(self.price_v.slope))?;
+        writeln!(f, "copper plate     {:.4}", self.totals.copper_plate)
+    }
 }
 
 #[cfg(test)]

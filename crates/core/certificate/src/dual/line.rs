@@ -1,4 +1,4 @@
-//! A line's part in the price equations and in the bound.
+//! One line's inequality, and the equations that tie the prices at its two ends together (section 4).
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::device::BoxQuadratic;
@@ -13,27 +13,27 @@ const NEARLY_FREE: f64 = 4.0;
 /// A rating is too far off to be of use when it is more than this many times the size of the subtree.
 const USEFUL_RATING: f64 = 4.0;
 
-/// A price is restoring_feasibility this many [`price_resolution`](feederwide_model::Estimate) inside the safe ones.
+/// Restoration aims this many [`price_resolution`](feederwide_model::Estimate) inside the feasible prices.
 const RESTORATION_MARGIN: f64 = 0.25;
 
-/// Steering is worked out to first order, so it aims this much farther than seems necessary.
+/// Restoration is worked out to first order, so it aims this much farther than seems necessary.
 const OVERSHOOT: f64 = 1.1;
 
-/// The share of its estimated `kappa` that a line which gives way must be sure of.
+/// The share of its estimated `kappa` that a line with a [`TangentShift`] requires the true one to reach.
 const MIN_KAPPA_SHARE: f64 = 0.1;
 
-/// How a line's `l` is kept from running away in the Lagrangian.
+/// Which of a line's constraints its inequality rests on.
 #[derive(Clone, Copy, Debug)]
 enum LineConstraint {
-    /// By the tangent plane at `current = S / v`, and the multiplier `nu` of `l <= l_max`. `nu` is 0 if the line is
+    /// The cone's tangent plane at `S / v = g`, and `l <= l_max` with the multiplier `nu`, which is 0 if the line is
     /// unrated. This needs `kappa >= 0`.
-    Tangent { current: Vec2, nu: f64, l_max: f64 },
-    /// By `0 <= l <= l_max` alone, like a device. This holds at any price, and suits losses that are free or
+    Tangent { g: Vec2, nu: f64, l_max: f64 },
+    /// Only `0 <= l <= l_max`, as if `l` were a device. This holds at any price, and suits losses that are free or
     /// profitable.
     Rating { l_max: f64, estimated_cost: f64, smoothing: f64 },
 }
 
-/// A line, with the choices that its bus has made from its estimates.
+/// A line, with the choices that its bus has made from its estimate.
 #[derive(Clone, Copy, Debug)]
 pub struct DualLine {
     z: Vec2,
@@ -44,17 +44,17 @@ pub struct DualLine {
     pub(super) totals: Totals,
 }
 
-/// Lets a line's tangent point follow the flow that its subtree wants at the true prices, so that the line takes up
-/// part of any error in them. That is worth most where linear costs make the subtree's own response sharp.
+/// Lets a line's tangent point follow the flow that its subtree would draw at the true price. The line then absorbs
+/// part of any error in the estimated price, which matters most where linear costs make the subtree's response steep.
 ///
-/// Touching the cone at `g + shift / (2 kappa)` adds `shift·(S - g v) - |shift|² v / (4 kappa)` to the Lagrangian.
-/// With `kappa >= min_kappa` and `v <= v_max²`, the best `shift` is `2 stiffness (S - g v)`.
+/// With `kappa >= min_kappa` and `v <= v_max²`, the cone leaves `gain |S - g v|²` to spare. That is at least
+/// `h·(S - g v) - |h|² / (4 gain)` for any vector `h`, and nothing is lost if `h = 2 gain (S - g v)`.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct TangentShift {
     min_kappa: f64,
     /// `min_kappa / v_max²`.
     gain: f64,
-    /// `S - g v`.
+    /// The expected `S - g v`, as a function of the price.
     mismatch: AffineMap,
 }
 
@@ -68,15 +68,15 @@ pub(super) struct LineTerms {
     pub price: AffineMap,
     /// The cost of raising the near end's `v`.
     pub price_v: Affine,
-    /// What `kappa` has to spare, which must not be negative.
+    /// `kappa - min_kappa`, which must not be negative.
     pub slack: Affine,
     /// The line's term of the bound.
     pub bound: Quadratic,
 }
 
 impl DualLine {
-    /// `current` is where to touch the cone: the line's likely `S / v`.
-    pub fn new(own: &Frozen, line: &Line, current: Vec2) -> Self {
+    /// `g` is where to touch the cone: the line's likely `S / v`.
+    pub fn new(own: &Frozen, line: &Line, g: Vec2) -> Self {
         let Frozen { forecast, estimate, .. } = own;
         let (z, loss_price) = (impedance(line), forecast.loss_price);
         let l_max = line.i_max_pu.map(|i_max| i_max * i_max);
@@ -90,14 +90,14 @@ impl DualLine {
             {
                 LineConstraint::Rating { l_max, estimated_cost, smoothing }
             }
-            _ => LineConstraint::Tangent { current, nu, l_max: l_max.unwrap_or(0.0) },
+            _ => LineConstraint::Tangent { g, nu, l_max: l_max.unwrap_or(0.0) },
         };
         let (l_max, plate_cost) =
             (l_max.unwrap_or(f64::INFINITY), (forecast.energy_price + loss_price) * z.x);
         let totals = Totals {
             copper_plate: if plate_cost < 0.0 { plate_cost * l_max } else { 0.0 },
             fictitious_gain: if kappa < -smoothing {
-                -kappa * (l_max - current.norm_squared()).max(0.0)
+                -kappa * (l_max - g.norm_squared()).max(0.0)
             } else {
                 0.0
             },
@@ -106,33 +106,34 @@ impl DualLine {
         Self { z, loss_price, constraint, estimated_kappa: kappa, restoration_margin, totals }
     }
 
-    /// Moves the far bus's price from `price` into the `feasible` ones. It is `2 kappa g` above the parent's.
+    /// Changes this line's choices so that the far bus's `price` moves into the `feasible` disc (section 7).
     ///
-    /// Lowering `nu` comes first. Then `g` moves, by at most `most`: a `step` costs the bound only `kappa |step|²`.
-    pub(super) fn restoring_feasibility(mut self, price: Vec2, feasible: Disc, most: f64) -> Self {
+    /// The far price exceeds the parent's by about `2 kappa g`. Lowering `nu`, which lowers `kappa`, comes first.
+    /// Then `g` moves by a step of at most `max_step`, which costs the bound only `kappa |step|²`.
+    pub(super) fn restoring_feasibility(mut self, price: Vec2, feasible: Disc, max_step: f64) -> Self {
         let inner = (feasible.radius - self.restoration_margin).max(feasible.radius / 2.0);
         let to_centre = feasible.centre - price;
-        let LineConstraint::Tangent { current, nu, .. } = &mut self.constraint else { return self };
+        let LineConstraint::Tangent { g, nu, .. } = &mut self.constraint else { return self };
         if self.estimated_kappa > 0.0 && (0.0..to_centre.norm()).contains(&inner) {
             let mut shortfall = OVERSHOOT * (to_centre - to_centre.cap_magnitude(inner));
-            let useful = -shortfall.dot(current) / (2.0 * current.norm_squared());
+            let useful = -shortfall.dot(g) / (2.0 * g.norm_squared());
             let cut = useful.max(0.0).min(*nu).min(self.estimated_kappa / OVERSHOOT);
             *nu -= cut;
             self.estimated_kappa -= cut;
-            shortfall += 2.0 * cut * *current;
-            *current += (shortfall / (2.0 * self.estimated_kappa)).cap_magnitude(most);
+            shortfall += 2.0 * cut * *g;
+            *g += (shortfall / (2.0 * self.estimated_kappa)).cap_magnitude(max_step);
         }
         self
     }
 
-    /// How this line gives way to a subtree that wants `flow`.
+    /// The shift that suits a subtree which would draw `flow`.
     pub(super) fn shift(&self, flow: AffineMap, own: &Frozen) -> TangentShift {
-        let LineConstraint::Tangent { current, .. } = self.constraint else { return TangentShift::NONE };
+        let LineConstraint::Tangent { g, .. } = self.constraint else { return TangentShift::NONE };
         let min_kappa = MIN_KAPPA_SHARE * self.estimated_kappa.max(0.0);
         TangentShift {
             min_kappa,
             gain: min_kappa / own.site.v_max_pu.powi(2),
-            mismatch: flow - current * own.estimate.v,
+            mismatch: flow - g * own.estimate.v,
         }
     }
 
@@ -141,18 +142,19 @@ impl DualLine {
         let z = self.z;
         let cost_of_l = price.dot(&z) + price_v * z.norm_squared() + self.loss_price * z.x;
         match self.constraint {
-            LineConstraint::Tangent { current, nu, l_max } => {
-                let (l, h) = (current.norm_squared(), shift.mismatch * (2.0 * shift.gain));
-                let kappa = (cost_of_l + nu + h.dot(&(-z - z.norm_squared() * current)))
-                    * (1.0 + 2.0 * current.dot(&z) + l * z.norm_squared()).recip();
-                let per_v = kappa * -l + h.dot(&-current);
-                let price_v = price_v + per_v;
+            LineConstraint::Tangent { g, nu, l_max } => {
+                assert!(nu >= 0.0 && shift.min_kappa >= 0.0, "the multiplier of an inequality is negative");
+                let (g_squared, h) = (g.norm_squared(), shift.mismatch * (2.0 * shift.gain));
+                let kappa = (cost_of_l + nu + h.dot(&(-z - z.norm_squared() * g)))
+                    * (1.0 + 2.0 * g.dot(&z) + g_squared * z.norm_squared()).recip();
+                let price_v_change = kappa * -g_squared + h.dot(&-g);
+                let price_v = price_v + price_v_change;
                 LineTerms {
-                    price: price + price_v.along(2.0 * z) + kappa.along(-2.0 * current) + h * -1.0,
+                    price: price + price_v.along(2.0 * z) + kappa.along(-2.0 * g) + h * -1.0,
                     price_v,
                     slack: kappa + -shift.min_kappa,
                     bound: Quadratic::isotropic(shift.gain).after(&shift.mismatch)
-                        + (per_v + -nu * l_max).into(),
+                        + (price_v_change + -nu * l_max).into(),
                 }
             }
             LineConstraint::Rating { l_max, estimated_cost, smoothing } => {
@@ -185,19 +187,19 @@ mod tests {
 
         /// The flow is taken where the tangent plane touches the cone, which is where a mistake would show.
         #[test]
-        fn a_line_costs_no_less_than_its_floor(
-            (z, current, mismatch) in (vectors(0.01, 0.1), vectors(-1.0, 1.0), vectors(-1.0, 1.0)),
+        fn a_line_costs_no_less_than_its_bound(
+            (z, g, mismatch) in (vectors(0.01, 0.1), vectors(-1.0, 1.0), vectors(-1.0, 1.0)),
             (price, price_v, min_kappa) in (vectors(0.0, 100.0), -100.0..100.0f64, 0.0..15.0f64),
-            (v, invented) in (0.8..1.2f64, prop_oneof![Just(0.0), 0.0..1.0f64]),
+            (v, fictitious) in (0.8..1.2f64, prop_oneof![Just(0.0), 0.0..1.0f64]),
         ) {
-            let (constraint, loss_price) = (LineConstraint::Tangent { current, nu: 0.0, l_max: 0.0 }, 50.0);
+            let (constraint, loss_price) = (LineConstraint::Tangent { g, nu: 0.0, l_max: 0.0 }, 50.0);
             let totals = Totals { copper_plate: 0.0, fictitious_gain: 0.0 };
             let line = DualLine { z, loss_price, constraint, estimated_kappa: 0.0, restoration_margin: 0.0, totals };
             let shift = TangentShift { min_kappa, gain: min_kappa / v, mismatch: AffineMap::shift(mismatch) };
             let terms = line.eliminate(AffineMap::shift(price), Affine::constant(price_v), shift);
 
-            let flow = current * v + mismatch * min_kappa / (min_kappa + terms.slack.value);
-            let l = flow.norm_squared() / v + invented;
+            let flow = g * v + mismatch * min_kappa / (min_kappa + terms.slack.value);
+            let l = flow.norm_squared() / v + fictitious;
             let parent_v = v + 2.0 * z.dot(&flow) + z.norm_squared() * l;
             let cost = loss_price * z.x * l + terms.price.value.dot(&(flow + z * l)) - price.dot(&flow);
             let bound = terms.bound.value + terms.price_v.value * (parent_v - 1.0) - price_v * (v - 1.0);

@@ -1,18 +1,28 @@
 //! The dual half: a lower bound on the optimum of the relaxation.
 //!
-//! For any vector `g`, a line's cone `l >= |S|² / v` implies its tangent plane `l >= 2 g·S - |g|² v`. TangentShift that
-//! the multiplier `kappa`, the bus's power balance `price`, the line's voltage equation `m`, and the limits on
-//! `v` and `l` the solver's `mu` and `nu`. The Lagrangian does not depend on `S`, `l` or `v` exactly if
+//! `docs/certificate-bound.md` derives it step by step, and the comments here refer to its numbered sections.
+//!
+//! The bound is a sum of inequalities, one for each bus and one for each line, that hold at every feasible point of
+//! the relaxation. Each inequality contains prices. The prices are chosen so that every flow, current and voltage
+//! cancels from the sum, which leaves `cost >= a number`. They cancel exactly if, on each line,
 //!
 //! ```text
-//! kappa          = parent's price·z + loss_price r - m |z|² + nu
-//! m              = Σ children's m + mu - kappa |g|²
-//! parent's price = price + 2 m z - 2 kappa g
+//! kappa            = parent's price·z + loss_price r - parent's price_v |z|² + nu
+//! parent's price_v = price_v - kappa |g|²
+//! parent's price   = price + 2 (parent's price_v) z - 2 kappa g
 //! ```
 //!
-//! and the source's price is the energy price. These linear equations fix the *true* prices, and are eliminated
-//! as the votes travel. What remains of the Lagrangian is a lower bound if no `kappa` is negative. The estimated
-//! prices only say where the devices' terms should be tight.
+//! and the source's price is the energy price. Here `g` is the point at which a tangent plane touches the line's
+//! cone, `kappa` is that plane's multiplier, and `nu` is the multiplier of the line's rating. The equations are
+//! linear in the prices, and the votes solve them by Gaussian elimination as they travel. The sum is a valid bound
+//! if no `kappa` is negative, which is called *dual feasibility*.
+//!
+//! | module | what it bounds |
+//! | --- | --- |
+//! | `device` | one device, as a function of the price at its bus |
+//! | `line` | one line, and how the prices change along it |
+//! | `downstream` | a subtree, as a function of the price at its top |
+//! | `upstream` | everything but a subtree, as a function of the price of voltage at the cut |
 
 mod algebra;
 mod correction;
@@ -30,10 +40,10 @@ use crate::plane::Vec2;
 use crate::wire::{Reader, Writer};
 use feederwide_model::Estimate;
 
-/// A device whose response jumps is given up to this many [`Estimate::price_resolution`] of slack in its price.
+/// A jump in a device's response to its price is smoothed over this many [`Estimate::price_resolution`].
 const SMOOTHING_SHARE: f64 = 0.5;
 
-/// The width of price over which a jump in a response is spread, when the price is known exactly.
+/// The range of price over which such a jump is smoothed when the price is known exactly.
 const MIN_SMOOTHING: f64 = 1e-12;
 
 fn estimated_price(estimate: &Estimate) -> Vec2 {
@@ -44,13 +54,13 @@ fn smoothing(estimate: &Estimate) -> f64 {
     (SMOOTHING_SHARE * estimate.price_resolution).max(MIN_SMOOTHING)
 }
 
-/// Plain sums over one side of a cut.
+/// Sums over one side of a cut that do not depend on any price.
 #[derive(Clone, Copy, Debug)]
 struct Totals {
-    /// A second lower bound, which takes the network for a copper plate: every price is the energy price. It
-    /// needs no estimates, and is tight where the first is most fragile: when losses cost nothing.
+    /// A second lower bound (section 8), in which every price is the energy price, as if the network had no limits
+    /// and no losses. It needs no estimate, and is tight where the first is most fragile: when losses cost nothing.
     copper_plate: f64,
-    /// What the relaxation seems to gain by inventing losses. It only words the reason for a failure.
+    /// What the relaxation seems to gain from fictitious losses. It only chooses the reason given for a failure.
     fictitious_gain: f64,
 }
 

@@ -1,17 +1,18 @@
-//! The share of the bound on the source's side of a cut, as a function of the price of voltage at the cut.
+//! The share of the bound on the source's side of a cut, as a function of the price of voltage at the cut (section 9).
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::line::TangentShift;
 use super::{Downstream, DualLine, Totals};
 use crate::Frozen;
-use crate::plane::{Mat2, Vec2};
+use crate::plane::{Mat2, Vec2, shown};
 use crate::wire::{Reader, Writer, nearest};
 use feederwide_model::Estimate;
+use std::fmt;
 
 /// For every price of voltage `m = reference + t` with `t` in `span`, and every point of the relaxation,
 ///
 /// ```text
-/// this side's cost + m * (v at the cut - 1) >= floor(t) + (price + t * price_per_m)·(flow through the cut)
+/// this side's cost + m * (v at the cut - 1) >= bound(t) + (price + t * price_per_m)·(flow through the cut)
 /// ```
 ///
 /// Functions of `t` are written as functions of the offset `(t, 0)`.
@@ -46,7 +47,7 @@ impl Upstream {
 
     /// Moves the cut past `line` and the bus at its far end, from which `rest` hangs.
     pub fn across(&self, line: &DualLine, rest: &Downstream, estimate: &Estimate) -> Self {
-        // No line but this one can still steer the price into those that are safe for `rest`.
+        // No line but this one can still move the price into those that are feasible for `rest`.
         let price = self.solve(line, rest, estimate).price;
         self.solve(&line.restoring_feasibility(price, rest.prices, f64::INFINITY), rest, estimate)
     }
@@ -66,12 +67,12 @@ impl Upstream {
             (terms, old_t, mismatch)
         };
         let t = Affine { value: 0.0, slope: Vec2::x() };
-        let Some(cure) = eliminate(AffineMap::shift(Vec2::zeros()), Affine::default()).2.inverse() else {
+        let Some(root) = eliminate(AffineMap::shift(Vec2::zeros()), Affine::default()).2.inverse() else {
             return Self::infeasible(totals);
         };
         let mismatch_per_t = eliminate(AffineMap::ZERO, t).2.matrix * Vec2::x();
-        let price_per_m = -(cure.matrix * mismatch_per_t);
-        let d = AffineMap::line(cure.value, price_per_m);
+        let price_per_m = -(root.matrix * mismatch_per_t);
+        let d = AffineMap::line(root.value, price_per_m);
         let (terms, old_t, _) = eliminate(d, t);
 
         let price = rest.prices.centre + d.value;
@@ -91,7 +92,7 @@ impl Upstream {
         }
     }
 
-    /// A side for which only the copper plate's bound holds.
+    /// A side with no feasible price. Only the copper plate's bound is left.
     fn infeasible(totals: Totals) -> Self {
         let bound = Affine::default().into();
         Self {
@@ -115,7 +116,7 @@ impl Upstream {
         }
     }
 
-    /// What the relaxation seems to gain by inventing losses.
+    /// What the relaxation seems to gain from fictitious losses.
     pub fn fictitious_gain(&self) -> f64 {
         self.totals.fictitious_gain
     }
@@ -163,5 +164,19 @@ fn preimage(function: Affine, (low, high): (f64, f64)) -> (f64, f64) {
         _ if slope > 0.0 => (first, second),
         _ if slope < 0.0 => (second, first),
         _ => NOTHING,
+    }
+}
+
+impl fmt::Display for Upstream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Quadratic { value, slope, concavity } = self.bound;
+        writeln!(
+            f,
+            "m                {:.4} + t,  {:.4} <= t <= {:.4}",
+            self.reference, self.span.0, self.span.1
+        )?;
+        writeln!(f, "B(t)             {value:.4} + {:.4} t - {:.4} t²", slope.x, concavity.m11)?;
+        writeln!(f, "λ(t)             {} + {} t", shown(self.price), shown(self.price_per_m))?;
+        writeln!(f, "copper plate     {:.4}", self.totals.copper_plate)
     }
 }

@@ -7,6 +7,7 @@ use crate::plane::{Vec2, vector};
 use crate::wire::{Reader, Writer};
 use crate::{Frozen, Obstacle};
 use feederwide_model::{Device, DeviceKind, DeviceRange, Estimate, Line, Power, tolerance};
+use std::fmt;
 
 /// The parent's `v` must rise at least this fast with the child's. It stops rising at the point of collapse,
 /// beyond which lie the power flow's other, unphysical solutions.
@@ -106,4 +107,12 @@ fn is_within_range(device: &Device, range: &DeviceRange, setpoint: Power) -> boo
     [range.p_min - setpoint.p, setpoint.p - range.p_max, off_circle, off_tie]
         .iter()
         .all(|excess| *excess <= tolerance::DEVICE_MW / 2.0)
+}
+
+impl fmt::Display for Downstream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "voltage range    {:.4} <= v <= {:.4}", self.v_range.low.v, self.v_range.high.v)?;
+        writeln!(f, "equivalent load  {}", self.load)?;
+        writeln!(f, "cost terms       {:.4}", self.cost)
+    }
 }

@@ -2,8 +2,9 @@
 
 use super::taylor::{FlowModel, TaylorModel};
 use super::voltage_range::VoltageRange;
-use crate::plane::Vec2;
+use crate::plane::{Vec2, shown};
 use crate::wire::{Reader, Writer};
+use std::fmt;
 use std::ops::AddAssign;
 
 /// `value + slope (v - 1) + curvature (v - 1)²`, give or take `error` in each component.
@@ -78,6 +79,13 @@ impl AddAssign for EquivalentLoad {
     }
 }
 
+impl fmt::Display for EquivalentLoad {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [value, slope, curvature] = [self.value, self.slope, self.curvature].map(shown);
+        write!(f, "{value} + {slope} (v - 1) + {curvature} (v - 1)² ± {:.0e}", self.error)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::super::taylor::tests::{encloses, vectors};
@@ -89,7 +97,7 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
         #[test]
-        fn the_wire_only_widens_a_draw(
+        fn the_wire_only_widens_an_equivalent_load(
             [value, slope, curvature] in prop::array::uniform3(vectors(3.0)),
             width in prop_oneof![0.0..1e-4, 0.0..0.1],
             share in 0.0..1.0,

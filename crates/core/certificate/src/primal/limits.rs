@@ -2,17 +2,18 @@
 
 use super::taylor::{FlowModel, TaylorModel};
 use crate::Obstacle;
-use crate::plane::Vec2;
+use crate::plane::{Vec2, shown};
 use crate::wire::{Reader, Writer};
 use arrayvec::ArrayVec;
+use std::fmt;
 
 /// How many conditions a summary carries: enough for a high voltage, a low one and two currents.
 const CARRIED: usize = 4;
 
-/// How many a bus adds: the two ends of its window, and its line's current.
+/// How many a bus adds: the two ends of its voltage range, and its line's current.
 const ADDED: usize = 3;
 
-/// How far the true flow is expected to lie from the estimated one, as a share of the trusted radius.
+/// How far the true flow is expected to lie from the estimated one, as a share of the trust region's radius.
 const LIKELY_OFFSET: f64 = 0.1;
 
 /// The upper bound `value + slope·d + curvature |d|²` on some function of the offset `d`.
@@ -99,6 +100,10 @@ impl Limits {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The same conditions on a new offset, of which the old one is the function `d`.
     pub fn at(&self, d: &FlowModel, radius: f64) -> Result<Self, Obstacle> {
         let mut limits = Self::default();
@@ -128,6 +133,7 @@ impl Limits {
     }
 
     pub fn write(&self, out: &mut Writer, radius: f64) {
+        assert!(self.0.len() <= CARRIED, "conditions are merged before they are sent");
         out.byte(self.0.len() as u8);
         for limit in &self.0 {
             out.byte(limit.broken.code());
@@ -140,6 +146,18 @@ impl Limits {
         let limit =
             |_| Some(Limit { broken: Obstacle::from_code(input.byte()?)?, excess: UpperBound::read(input)? });
         (0..count).map(limit).collect::<Option<_>>().map(Self)
+    }
+}
+
+impl fmt::Display for UpperBound {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.4} + {}·d + {:.4} |d|²", self.value, shown(self.slope), self.curvature)
+    }
+}
+
+impl fmt::Display for Limits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|limit| writeln!(f, "condition        {} <= 0", limit.excess))
     }
 }
 

@@ -4,7 +4,7 @@ use crate::plane::{Vec2, singular_values};
 use crate::wire::{Reader, Writer};
 use std::ops::{Add, Mul, Sub};
 
-/// For every `|d| <= radius`, a function within `error + spread |d|²` of `value + slope·d + curvature |d|²`.
+/// For every `|d| <= radius`, a function within `error + curvature_error |d|²` of `value + slope·d + curvature |d|²`.
 ///
 /// Whatever is of second or higher order in `d` goes into `curvature_error`, so a generous radius costs almost nothing
 /// when the true `d` turns out to be small.
@@ -17,7 +17,7 @@ pub struct TaylorModel {
     pub error: f64,
     /// Zero for a constant, which holds for any `d`.
     pub radius: f64,
-    /// Whether `d` keeps to the first axis. Every quadratic is then a curvature.
+    /// Whether `d` keeps to the first axis. Every quadratic form is then a multiple of `|d|²`.
     pub univariate: bool,
 }
 
@@ -86,17 +86,18 @@ impl TaylorModel {
     /// The product, but for the term `(self.slope·d) (other.slope·d)`.
     fn partial_product(self, other: Self) -> Self {
         let radius = self.radius.max(other.radius);
-        let swing = |f: &Self| f.value.abs() + f.slope.norm() * radius;
-        let (own_tilt, other_tilt) = (self.slope.norm() * radius, other.slope.norm() * radius);
+        let max_size = |f: &Self| f.value.abs() + f.slope.norm() * radius;
+        let (own_linear, other_linear) = (self.slope.norm() * radius, other.slope.norm() * radius);
         Self {
             value: self.value * other.value,
             slope: self.slope * other.value + other.slope * self.value,
             curvature: self.curvature * other.value + other.curvature * self.value,
             curvature_error: self.curvature_error * other.value.abs()
                 + other.curvature_error * self.value.abs()
-                + self.max_curvature() * (other_tilt + other.error + other.max_curvature() * radius * radius)
-                + other.max_curvature() * (own_tilt + self.error),
-            error: self.error * (swing(&other) + other.error) + other.error * swing(&self),
+                + self.max_curvature()
+                    * (other_linear + other.error + other.max_curvature() * radius * radius)
+                + other.max_curvature() * (own_linear + self.error),
+            error: self.error * (max_size(&other) + other.error) + other.error * max_size(&self),
             radius,
             univariate: self.univariate || other.univariate,
         }
@@ -214,7 +215,7 @@ impl FlowModel {
         self.p * weights.x + self.q * weights.y
     }
 
-    /// `p² + q²`. Taken together, the two squares of a flow that follows `d` make a round curvature.
+    /// `p² + q²`. Taken together, the two squares of a flow that follows `d` add up to nearly `|d|²`.
     pub fn norm_squared(&self) -> TaylorModel {
         let (least, most) = singular_values(self.p.slope, self.q.slope);
         (self.p.partial_product(self.p) + self.q.partial_product(self.q))

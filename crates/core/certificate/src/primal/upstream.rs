@@ -8,8 +8,9 @@ use crate::plane::{Disc, Vec2, impedance, vector};
 use crate::wire::{Reader, Writer, nearest_vector};
 use crate::{Frozen, Obstacle};
 use feederwide_model::{Estimate, Line};
+use std::fmt;
 
-/// The trusted disc is no wider than moves `v` by this much...
+/// The trust region is the disc of outflows that a summary covers. It is no wider than moves `v` by this much...
 const TRUST_REGION_V: f64 = 0.04;
 
 /// ...nor than the size of the subtree, plus this much for a subtree with nothing in it.
@@ -126,6 +127,8 @@ impl Upstream {
 
     /// At least the cost of the tree, if nothing flows through the cut and the disc is that one point.
     pub fn cost(&self) -> f64 {
+        assert!(self.outflow == Disc::ORIGIN, "the cost is a number only at the centre");
+        assert!(self.limits.is_empty(), "at a single point, every condition has been decided");
         self.cost.value
     }
 
@@ -136,7 +139,7 @@ impl Upstream {
     pub fn write(&self, out: &mut Writer) {
         let Disc { centre, radius } = self.outflow;
         let rounding = out.vector(centre);
-        debug_assert!(rounding == 0.0 || !rounding.is_finite(), "centres are chosen to fit the wire");
+        assert!(rounding == 0.0 || !rounding.is_finite(), "centres are chosen to fit the wire");
         out.down(radius);
         self.v.write(out, radius);
         self.limits.write(out, radius);
@@ -164,4 +167,12 @@ fn keep_within(
 ) -> Result<(), Obstacle> {
     limits.require(v + -v_range.high.v, v_range.high.beyond, radius)?;
     limits.require(v * -1.0 + v_range.low.v, v_range.low.beyond, radius)
+}
+
+impl fmt::Display for Upstream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "trust region     {}", self.outflow)?;
+        writeln!(f, "v at most        {}", UpperBound::over(self.v))?;
+        writeln!(f, "{}cost at most     {}", self.limits, self.cost)
+    }
 }

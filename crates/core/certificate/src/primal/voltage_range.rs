@@ -5,7 +5,7 @@ use crate::wire::{Reader, Writer};
 use crate::{Obstacle, USABLE};
 use feederwide_model::{Estimate, Site, tolerance};
 
-/// One end of a window.
+/// One end of a range.
 #[derive(Clone, Copy, Debug)]
 pub struct Endpoint {
     pub v: f64,
@@ -65,7 +65,7 @@ impl VoltageRange {
         Ok(())
     }
 
-    /// Fails if the window is empty. A real limit is blamed sooner than a residual, and of two real limits the
+    /// Fails if the range is empty. A real limit is blamed sooner than a residual, and of two real limits the
     /// one that `estimated` breaks.
     pub fn check(&self, estimated: f64) -> Result<(), Obstacle> {
         match (self.low.beyond, self.high.beyond) {
@@ -84,7 +84,7 @@ impl VoltageRange {
         TaylorModel::variable(self.middle(), (self.high.v - self.low.v) / 2.0)
     }
 
-    /// The window with the same limits that reaches `radius` either side of `middle`.
+    /// The range with the same limits that reaches `radius` either side of `middle`.
     pub fn moved(&self, middle: f64, radius: f64) -> Self {
         Self {
             low: Endpoint { v: middle - radius, ..self.low },
@@ -92,7 +92,7 @@ impl VoltageRange {
         }
     }
 
-    /// Returns the window as it will be read, which is no wider.
+    /// Returns the range as it will be read, which is no wider.
     pub fn write(&self, out: &mut Writer) -> Self {
         out.obstacles(self.low.beyond, self.high.beyond);
         Self {

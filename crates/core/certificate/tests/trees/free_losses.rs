@@ -1,4 +1,4 @@
-//! Chains on which the relaxation could invent losses in an unrated line, with estimates worked out exactly.
+//! Chains on which the relaxation could add fictitious losses in an unrated line, with estimates worked out exactly.
 
 use crate::frozen_tree::FrozenTree;
 use feederwide_certificate::Obstacle;
