@@ -7,6 +7,7 @@ mod kept;
 mod planted_bugs;
 mod scripted;
 mod seeds;
+mod three_bus;
 mod time_scale;
 
 use feederwide_grid::Case;
