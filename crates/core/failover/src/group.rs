@@ -1,0 +1,106 @@
+//! Which hosts stand by for which. `journal/failover-groups.md` has the arithmetic behind the sizes.
+
+use feederwide_model::HostId;
+use serde::{Deserialize, Serialize};
+
+const STANDBYS: usize = 2;
+
+/// The other members of a group, as steps from its home in the list of hosts, with the standbys first.
+///
+/// Half lie on each side, so a cut through the network leaves every home with a majority on its own side.
+const STEPS: [isize; 6] = [1, -2, -1, 2, 3, -3];
+
+/// Adjacent machines often fail together, so in a large enough fleet a step skips one.
+const STRIDE: isize = 2;
+
+/// The hosts that decide among themselves who runs one shard. It is fixed when the fleet is provisioned.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    /// The host that runs the shard whenever it can. A shard is known by its home.
+    pub home: HostId,
+    /// The hosts that can run it in the home's place, in order of preference.
+    pub standbys: Vec<HostId>,
+    /// The hosts that only grant leases.
+    pub witnesses: Vec<HostId>,
+}
+
+impl Group {
+    /// With fewer hosts than this, the loss of one leaves no majority.
+    pub const LEAST_HOSTS: usize = 3;
+
+    /// One group for each of `hosts`, which must be listed so that hosts near each other in the tree are adjacent.
+    ///
+    /// For example, in a list of 100 the standbys of host 50 are hosts 52 and 46, and its witnesses are 48, 54, 56
+    /// and 44. Near an end of the list, steps that would leave it are replaced by longer ones the other way.
+    pub fn plan(hosts: &[HostId]) -> Vec<Self> {
+        let count = hosts.len().cast_signed();
+        let stride = if count >= STRIDE * (STEPS.len().cast_signed() + 1) { STRIDE } else { 1 };
+        let steps = STEPS.into_iter().chain((4..=STEPS.len().cast_signed()).flat_map(|step| [step, -step]));
+        let group = |(place, &home): (usize, &HostId)| {
+            let others = steps.clone().filter_map(|step| hosts.get(place.checked_add_signed(step * stride)?));
+            let mut standbys: Vec<HostId> = others.copied().take(STEPS.len()).collect();
+            let witnesses = standbys.split_off(STANDBYS.min(standbys.len()));
+            Self { home, standbys, witnesses }
+        };
+        hosts.iter().enumerate().map(group).collect()
+    }
+
+    /// The hosts that can run the shard, in order of preference.
+    pub fn candidates(&self) -> impl Iterator<Item = HostId> + Clone + '_ {
+        std::iter::once(self.home).chain(self.standbys.iter().copied())
+    }
+
+    /// Every host of the group.
+    pub fn members(&self) -> impl Iterator<Item = HostId> + Clone + '_ {
+        self.candidates().chain(self.witnesses.iter().copied())
+    }
+
+    /// The place of `host` among the candidates: 0 for the home, and `None` for a witness or a stranger.
+    pub fn rank_of(&self, host: HostId) -> Option<usize> {
+        self.candidates().position(|candidate| candidate == host)
+    }
+
+    /// Whether `host` is a member.
+    pub fn includes(&self, host: HostId) -> bool {
+        self.members().any(|member| member == host)
+    }
+
+    /// How many members must grant a lease.
+    pub fn majority(&self) -> usize {
+        self.members().count() / 2 + 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    fn plan(count: u32) -> Vec<Group> {
+        Group::plan(&Vec::from_iter((0..count).map(HostId)))
+    }
+
+    #[test]
+    fn groups_are_as_large_as_the_fleet_allows_and_no_host_holds_many_shards() {
+        for count in 3..60 {
+            let groups = plan(count);
+            for group in &groups {
+                assert_eq!(BTreeSet::from_iter(group.members()).len(), count.min(7) as usize, "{group:?}");
+                let held = groups.iter().filter(|other| other.rank_of(group.home).is_some()).count();
+                assert!(held <= 5, "host {} of {count} holds {held} shards", group.home);
+            }
+        }
+    }
+
+    #[test]
+    fn any_six_adjacent_hosts_may_fail_together() {
+        for first in 0..=94 {
+            let is_up = |host: &HostId| !(first..first + 6).contains(&host.0);
+            for group in plan(100) {
+                let has_majority = group.members().filter(is_up).count() >= group.majority();
+                assert!(has_majority && group.candidates().any(|host| is_up(&host)), "{first}: {group:?}");
+            }
+        }
+    }
+}

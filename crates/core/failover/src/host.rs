@@ -1,0 +1,360 @@
+//! The state machine of one host: its part in every group, and its traffic with every other member.
+
+use crate::lease::{Member, Process, Stage, Timing};
+use crate::peer::{Arrival, LeaseNews, Peer};
+use crate::replication::Inbox;
+use crate::wire::{self, Message, Stamp};
+use crate::{Group, Lease, RecordKey};
+use feederwide_link::LinkKeys;
+use feederwide_model::{Epoch, HostId, Instant};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// While a claim waits for its majority it is repeated this often, since the first copy to arrive is what counts.
+const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The copies of a datagram that a takeover waits for.
+const URGENT_COPIES: u16 = 4;
+
+/// The copies of a datagram with records for the host that would take over next.
+const SUCCESSOR_COPIES: u16 = 2;
+
+/// A shard goes back to its home only once that has been up for this long, lest it keep coming and going.
+const HANDBACK_AFTER: Duration = Duration::from_secs(10);
+
+/// A process that is this late for its own timer was not running, or its clock has jumped.
+const STALL: Duration = Duration::from_millis(100);
+
+/// What one host is told when the fleet is provisioned.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This host.
+    pub host: HostId,
+    /// Every group that it is a member of.
+    pub groups: Vec<Group>,
+    /// The key that it shares with each other member of those groups.
+    pub keys: BTreeMap<HostId, LinkKeys>,
+    /// What the path to another host can carry, if that is limited.
+    pub rate_bit_s: Option<u64>,
+}
+
+/// One request to the host. Carry them out in the order given.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Send identical datagrams to another host: one now, then one every `gap`.
+    Transmit {
+        /// The host.
+        to: HostId,
+        /// The UDP payload.
+        datagram: Vec<u8>,
+        /// How many to send; at least one.
+        copies: u16,
+        /// The time from one to the next.
+        gap: Duration,
+    },
+    /// Boot a shard's controllers from this host's disk, and [`copy`](Failover::copy) all that they start from.
+    Start {
+        /// The shard, by its home.
+        shard: HostId,
+        /// Their epoch.
+        epoch: Epoch,
+    },
+    /// Drop a shard's controllers, and write nothing more to its devices.
+    Stop {
+        /// The shard, by its home.
+        shard: HostId,
+    },
+    /// Put another host's record on this host's disk. Nothing waits for that to be durable.
+    Store {
+        /// The shard that the record is said to belong to.
+        shard: HostId,
+        /// Which record.
+        key: RecordKey,
+        /// Its new content.
+        record: Vec<u8>,
+    },
+}
+
+/// The failover of one host, for one run of its process.
+///
+/// Call [`poll`](Self::poll) after the boot, after any batch of inputs, and at the time it last returned. Ask for a
+/// shard's [`lease`](Self::lease) each time before its controllers act, because the process may have been paused.
+#[derive(Clone, Debug)]
+pub struct Failover {
+    pub(crate) own: Process,
+    pub(crate) shards: Vec<Shard>,
+    pub(crate) peers: Vec<Peer>,
+    pub(crate) takeovers: u64,
+    pub(crate) rejected: u64,
+    rate_bit_s: Option<u64>,
+    booted: (Instant, Epoch),
+    wake: Instant,
+    records_copied: u64,
+    /// The hosts whose next message holds up a takeover.
+    urgent: Vec<HostId>,
+    stores: Vec<Action>,
+}
+
+/// This host's part in one shard.
+#[derive(Clone, Debug)]
+pub(crate) struct Shard {
+    pub member: Member,
+    running: Option<Running>,
+    inbox: Inbox,
+    /// The stage of the claim at the last poll.
+    told: Option<Stage>,
+}
+
+/// A shard whose controllers have been started here.
+#[derive(Clone, Debug)]
+struct Running {
+    epoch: Epoch,
+    /// The newest version of every record, for a candidate that has to be sent them all.
+    records: BTreeMap<RecordKey, (u64, Arc<[u8]>)>,
+    is_settled: bool,
+}
+
+impl Shard {
+    pub fn home(&self) -> HostId {
+        self.member.group().home
+    }
+}
+
+impl Failover {
+    /// Starts a process. `nonce` must be random.
+    ///
+    /// `clock_epoch` is the wall clock in milliseconds. Epochs are never below it, which keeps them rising when a whole
+    /// group has restarted and forgotten them. A wrong clock costs only another try; see [`outbid`](Self::outbid).
+    pub fn boot(config: Config, nonce: u64, clock_epoch: Epoch, now: Instant) -> Self {
+        let own = Process { host: config.host, nonce };
+        let shard = |group: Group| {
+            let lacks_key = |host: &HostId| *host != own.host && !config.keys.contains_key(host);
+            assert_eq!(group.members().find(lacks_key), None, "host {} needs a key for each member", own.host);
+            let member = Member::new(own, group, Timing::STANDARD, now);
+            Shard { member, running: None, inbox: Inbox::default(), told: None }
+        };
+        Self {
+            own,
+            shards: config.groups.iter().cloned().map(shard).collect(),
+            peers: config.keys.iter().map(|(&host, &keys)| Peer::new(own.host, host, keys, now)).collect(),
+            takeovers: 0,
+            rejected: 0,
+            rate_bit_s: config.rate_bit_s,
+            booted: (now, clock_epoch),
+            wake: now,
+            records_copied: 0,
+            urgent: Vec::new(),
+            stores: Vec::new(),
+        }
+    }
+
+    /// The lease under which a shard's controllers were started, if it still holds at `now`.
+    pub fn lease(&self, shard: HostId, now: Instant) -> Option<Lease> {
+        let shard = self.shards.iter().find(|own| own.home() == shard)?;
+        shard.member.lease(now).filter(|lease| shard.running.as_ref().is_some_and(|run| run.epoch == lease.epoch))
+    }
+
+    /// Takes any bytes at all. What is not authentic is counted, and has no other effect.
+    pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) {
+        self.notice_stall(now);
+        let place = wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
+        let received = place.and_then(|place| self.peers[place].receive(datagram, self.own.nonce, now));
+        let Some((place, (message, arrival))) = place.zip(received) else {
+            self.rejected += 1;
+            return;
+        };
+        if arrival == Arrival::First {
+            self.copy_all_to(place);
+        }
+        self.hear_leases(place, &message, arrival, now);
+        if arrival != Arrival::Stale {
+            self.hear_copies(place, message, now);
+        }
+    }
+
+    /// Copies a record that a shard's controller has asked to save.
+    ///
+    /// A record of a bus that has a neighbour on another host `is_urgent`, since a vote is about to leave this host.
+    /// It goes out with the next poll and takes all earlier ones along. Others may wait for the next heartbeat.
+    pub fn copy(&mut self, shard: HostId, key: RecordKey, record: &[u8], is_urgent: bool, now: Instant) {
+        let own = self.shards.iter_mut().find(|own| own.home() == shard);
+        let Some(Shard { member, running: Some(running), .. }) = own else { return };
+        self.records_copied += 1;
+        let record: Arc<[u8]> = record.into();
+        let is_candidate = |peer: &&mut Peer| member.group().rank_of(peer.host).is_some() && peer.takes_copies(now);
+        for peer in self.peers.iter_mut().filter(is_candidate) {
+            peer.outbox.push(shard, key, (running.epoch, self.records_copied), Arc::clone(&record));
+            if is_urgent {
+                peer.send_by(now);
+            }
+        }
+        running.records.insert(key, (self.records_copied, record));
+    }
+
+    /// Says whether all of a shard's controllers are between sessions. Only then is it handed back to its home.
+    pub fn set_settled(&mut self, shard: HostId, is_settled: bool) {
+        let own = self.shards.iter_mut().find(|own| own.home() == shard);
+        own.and_then(|own| own.running.as_mut()).into_iter().for_each(|run| run.is_settled = is_settled);
+    }
+
+    /// A neighbour or a device follows this higher epoch. Gives up the lease, so that the next has a higher one yet.
+    pub fn outbid(&mut self, shard: HostId, epoch: Epoch, now: Instant) {
+        if let Some(own) = self.shards.iter_mut().find(|own| own.home() == shard) {
+            own.member.learn_of(epoch);
+            own.member.release(now);
+        }
+    }
+
+    /// Replaces the key that is shared with another host.
+    pub fn set_keys(&mut self, host: HostId, keys: LinkKeys) {
+        self.peers.iter_mut().filter(|peer| peer.host == host).for_each(|peer| peer.set_keys(self.own.host, keys));
+    }
+
+    /// Appends what is to be done now, and returns when to be polled again if no input comes first.
+    pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Instant {
+        self.notice_stall(now);
+        out.append(&mut self.stores);
+        let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
+        (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
+        self.wake = self.peers.iter().map(Peer::due).chain(lease_due).min().expect("a group has other members");
+        self.wake
+    }
+
+    fn notice_stall(&mut self, now: Instant) {
+        let lateness = now - self.wake;
+        if lateness > STALL {
+            self.shards.iter_mut().for_each(|shard| shard.member.on_stall(lateness));
+            self.wake = now;
+        }
+    }
+
+    fn hear_leases(&mut self, place: usize, message: &Message, arrival: Arrival, now: Instant) {
+        let from = Process { host: self.peers[place].host, nonce: message.stamp.nonce };
+        let mut is_answer_urgent = false;
+        for shard in &mut self.shards {
+            let home = shard.home();
+            // A release is true whenever it was sent, and may come from a holder that can no longer hear anybody.
+            let counts = |stage| stage == Stage::Released || matches!(arrival, Arrival::Newest | Arrival::First);
+            for &(_, claim) in message.claims.iter().filter(|(of, claim)| *of == home && counts(claim.stage)) {
+                is_answer_urgent |= shard.member.on_claim(from, claim, message.stamp.at, now);
+            }
+            for &(_, grant) in message.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale) {
+                shard.member.on_grant(from.host, grant, now);
+            }
+        }
+        if is_answer_urgent {
+            self.hurry(from.host, now);
+        }
+    }
+
+    fn hear_copies(&mut self, place: usize, message: Message, now: Instant) {
+        let peer = &mut self.peers[place];
+        message.acks.iter().for_each(|&batch| peer.outbox.acknowledge(batch));
+        if !message.fragments.is_empty() {
+            peer.owe_ack(message.batch, now);
+        }
+        for fragment in message.fragments {
+            let shard = fragment.shard;
+            let is_standing_by = |own: &&mut Shard| {
+                let are_candidates = [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
+                own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
+            };
+            let record = self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment));
+            self.stores.extend(record.map(|(key, record)| Action::Store { shard, key, record }));
+        }
+    }
+
+    /// Starts afresh with a host whose disk may hold anything.
+    fn copy_all_to(&mut self, place: usize) {
+        let peer = &mut self.peers[place];
+        peer.outbox.clear();
+        for shard in self.shards.iter().filter(|shard| shard.member.group().rank_of(peer.host).is_some()) {
+            let Some(running) = &shard.running else { continue };
+            for (&key, (count, record)) in &running.records {
+                peer.outbox.push(shard.home(), key, (running.epoch, *count), Arc::clone(record));
+            }
+        }
+    }
+
+    /// Claims, renews or gives up one shard's lease, and starts or stops its controllers to match.
+    fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        if self.is_ready_for_handback(&self.shards[index], now) {
+            self.shards[index].member.release(now);
+        }
+        let (booted_at, Epoch(clock_ms)) = self.booted;
+        let least_epoch = Epoch(clock_ms.saturating_add((now - booted_at).as_millis() as u64));
+        let is_up = |host| self.peers.iter().any(|peer| peer.host == host && peer.up_for(now).is_some());
+        let shard = &mut self.shards[index];
+        let due = shard.member.poll(is_up, least_epoch, now);
+
+        let (home, held) = (shard.home(), shard.member.lease(now).map(|lease| lease.epoch));
+        if shard.running.take_if(|running| Some(running.epoch) != held).is_some() {
+            self.peers.iter_mut().for_each(|peer| peer.outbox.forget(home));
+            out.push(Action::Stop { shard: home });
+        }
+        if let Some(epoch) = held.filter(|_| shard.running.is_none()) {
+            shard.running = Some(Running { epoch, records: BTreeMap::new(), is_settled: false });
+            self.takeovers += u64::from(home != self.own.host);
+            out.push(Action::Start { shard: home, epoch });
+        }
+        let stage = shard.member.claim(now).map(|claim| claim.stage);
+        if std::mem::replace(&mut shard.told, stage) != stage && stage.is_some() {
+            shard.member.group().clone().members().for_each(|host| self.hurry(host, now));
+        }
+        due
+    }
+
+    /// Whether this host stands in for a home that is back and has every record, at a quiet moment.
+    fn is_ready_for_handback(&self, shard: &Shard, now: Instant) -> bool {
+        let is_back = |home: &Peer| {
+            home.up_for(now).is_some_and(|span| span >= HANDBACK_AFTER) && home.outbox.is_done_with(home.host)
+        };
+        shard.running.as_ref().is_some_and(|running| running.is_settled)
+            && self.peers.iter().any(|peer| peer.host == shard.home() && is_back(peer))
+    }
+
+    fn hurry(&mut self, host: HostId, now: Instant) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.host == host) {
+            peer.send_by(now);
+            if !self.urgent.contains(&host) {
+                self.urgent.push(host);
+            }
+        }
+    }
+
+    fn send_if_due(&mut self, place: usize, now: Instant, out: &mut Vec<Action>) {
+        if now < self.peers[place].due() {
+            return;
+        }
+        let (to, process) = (self.peers[place].host, self.peers[place].process());
+        let shared = || self.shards.iter().filter(|shard| shard.member.group().includes(to));
+        let leases = LeaseNews {
+            is_ready: now >= self.booted.0 + Timing::STANDARD.grant,
+            claims: shared().filter_map(|shard| Some((shard.home(), shard.member.claim(now)?))).collect(),
+            grants: shared().filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?))).collect(),
+        };
+        let is_claiming = shared().any(|shard| shard.member.is_claiming(now));
+        let is_successor = shared().any(|shard| shard.running.is_some() && self.successor(shard, now) == Some(to));
+        let is_urgent = self.urgent.extract_if(.., |host| *host == to).count() > 0;
+
+        let peer = &mut self.peers[place];
+        let (datagram, has_records) = peer.compose(Stamp { nonce: self.own.nonce, at: now }, leases);
+        let copies = match (is_urgent, has_records && is_successor) {
+            (true, _) => URGENT_COPIES,
+            (_, true) => SUCCESSOR_COPIES,
+            _ => 1,
+        };
+        let gap = peer.occupy(&datagram, copies, self.rate_bit_s, now);
+        if is_claiming {
+            peer.send_by(now + CLAIM_INTERVAL);
+        }
+        out.push(Action::Transmit { to, datagram, copies, gap });
+    }
+
+    /// The host that would take over a shard from this one.
+    fn successor(&self, shard: &Shard, now: Instant) -> Option<HostId> {
+        let is_up = |&host: &HostId| self.peers.iter().any(|peer| peer.host == host && peer.up_for(now).is_some());
+        shard.member.group().candidates().find(is_up)
+    }
+}

@@ -1,0 +1,59 @@
+//! A member's promise to one claim at a time.
+
+use super::{Claim, Grant, Process, Stage};
+use feederwide_model::{Epoch, Instant};
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Grantor {
+    /// The claim that was granted last, as of its newest stamp.
+    granted: Option<(Process, Claim, Instant)>,
+    /// No other claim is granted before this.
+    bound_until: Instant,
+    highest: Epoch,
+    term: Duration,
+}
+
+impl Grantor {
+    /// A former process of this host may have granted a claim just before it died, so this one starts out bound.
+    pub fn new(term: Duration, now: Instant) -> Self {
+        Self { granted: None, bound_until: now + term, highest: Epoch::default(), term }
+    }
+
+    /// Takes a claim that left its sender at `stamp`. Returns whether that changes more than the stamp of the answer.
+    pub fn hear(&mut self, from: Process, claim: Claim, stamp: Instant, now: Instant) -> bool {
+        if let Stage::Chosen(epoch) = claim.stage {
+            self.learn_of(epoch);
+        }
+        let before = self.granted.filter(|(process, known, _)| (*process, known.number) == (from, claim.number));
+        self.bound_until = match (before, claim.stage) {
+            (Some((_, Claim { stage: Stage::Released, .. }, _)), _) | (None, Stage::Released) => return false,
+            (Some(_), Stage::Released) => self.bound_until.min(now),
+            (Some((_, known, newest)), stage) if (stamp, stage) <= (newest, known.stage) => return false,
+            (None, _) if now < self.bound_until => return false,
+            _ => now + self.term,
+        };
+        self.granted = Some((from, claim, stamp));
+        before.is_none_or(|(_, known, _)| known.stage != claim.stage)
+    }
+
+    pub fn learn_of(&mut self, epoch: Epoch) {
+        self.highest = self.highest.max(epoch);
+    }
+
+    /// The answer for `process`, if its claim is the one that is granted.
+    pub fn answer(&self, process: Process) -> Option<Grant> {
+        let (_, Claim { number, stage }, stamp) = self.granted.filter(|granted| granted.0 == process)?;
+        let highest = (stage == Stage::Asking).then_some(self.highest);
+        (stage != Stage::Released).then_some(Grant { number, stamp, highest })
+    }
+
+    pub fn bound_until(&self) -> Instant {
+        self.bound_until
+    }
+
+    /// Does not count a span of time against the promise.
+    pub fn prolong(&mut self, by: Duration) {
+        self.bound_until = self.bound_until + by;
+    }
+}

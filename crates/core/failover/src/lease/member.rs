@@ -1,0 +1,162 @@
+//! One host's part in one group: it always grants, and if it is a candidate it claims when nobody else seems to.
+
+use super::claimant::Claimant;
+use super::grantor::Grantor;
+use super::{Claim, Grant, Lease, Process, Stage, Timing};
+use crate::Group;
+use feederwide_model::{Epoch, HostId, Instant};
+use std::time::Duration;
+
+/// One process's part in the lease of one shard.
+///
+/// Send [`claim`](Self::claim) to every other member again and again, each time with the time of sending as its
+/// stamp, and send each its [`grant_for`](Self::grant_for). Call [`poll`](Self::poll) before sending.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Member {
+    own: Process,
+    group: Group,
+    timing: Timing,
+    grantor: Grantor,
+    claimant: Option<Claimant>,
+    claims_made: u32,
+    /// When this process last gave up a claim.
+    released_at: Option<Instant>,
+    /// The other host that was last heard to hold the lease, or to be about to, and when.
+    rival: Option<(HostId, Instant)>,
+}
+
+impl Member {
+    /// Starts a process, which neither grants nor claims for the first [`Timing::grant`].
+    pub fn new(own: Process, group: Group, timing: Timing, now: Instant) -> Self {
+        assert!(group.includes(own.host), "host {} is not in the group of {}", own.host, group.home);
+        assert!(timing.lease <= timing.grant, "a holder must not outlast its grants");
+        let grantor = Grantor::new(timing.grant, now);
+        Self { own, group, timing, grantor, claimant: None, claims_made: 0, released_at: None, rival: None }
+    }
+
+    /// The group.
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    /// The lease, if this process holds it at `now`.
+    pub fn lease(&self, now: Instant) -> Option<Lease> {
+        self.claimant.as_ref()?.lease(self.timing.lease).filter(|lease| now < lease.expires)
+    }
+
+    /// The host that holds the lease, as far as this one can tell.
+    pub fn holder(&self, now: Instant) -> Option<HostId> {
+        let rival = self.rival.filter(|&(_, heard_at)| now < heard_at + self.timing.lease);
+        self.lease(now).map(|_| self.own.host).or(rival.map(|(host, _)| host))
+    }
+
+    /// What to tell the other members. A release is repeated for as long as any of them could still be bound.
+    pub fn claim(&self, now: Instant) -> Option<Claim> {
+        let released = self.released_at.filter(|&released_at| now < released_at + self.timing.grant);
+        let release = released.map(|_| Claim { number: self.claims_made, stage: Stage::Released });
+        self.claimant.as_ref().map(Claimant::claim).or(release)
+    }
+
+    /// Whether a claim is waiting for its first lease.
+    pub fn is_claiming(&self, now: Instant) -> bool {
+        self.claimant.is_some() && self.lease(now).is_none()
+    }
+
+    /// What to tell `process`.
+    pub fn grant_for(&self, process: Process) -> Option<Grant> {
+        self.grantor.answer(process)
+    }
+
+    /// Takes another host's claim, which left at `stamp` on that host's clock. Returns whether to answer at once.
+    pub fn on_claim(&mut self, from: Process, claim: Claim, stamp: Instant, now: Instant) -> bool {
+        let Some(their_rank) = self.group.rank_of(from.host) else { return false };
+        let is_better = match claim.stage {
+            Stage::Asking => Some(their_rank) < self.group.rank_of(self.own.host),
+            Stage::Chosen(_) => true,
+            Stage::Released => false,
+        };
+        match claim.stage {
+            Stage::Asking => {}
+            Stage::Chosen(_) => self.rival = Some((from.host, now)),
+            Stage::Released => self.rival = self.rival.filter(|&(host, _)| host != from.host),
+        }
+        // Two claims in their first round could each keep the other from a majority.
+        if is_better && self.claimant.as_ref().is_some_and(|own| own.claim().stage == Stage::Asking) {
+            self.release(now);
+        }
+        self.grantor.hear(from, claim, stamp, now)
+    }
+
+    /// Takes a member's answer to a claim of this process. A lease that has run out is never revived.
+    pub fn on_grant(&mut self, from: HostId, grant: Grant, now: Instant) {
+        self.release_if_over(now);
+        if let Some(claimant) = self.claimant.as_mut().filter(|_| self.group.includes(from)) {
+            claimant.hear(from, grant, self.group.majority());
+        }
+    }
+
+    /// Gives up the claim and any lease. The controllers must have stopped before the next message is sent.
+    pub fn release(&mut self, now: Instant) {
+        if let Some(claimant) = self.claimant.take() {
+            self.grantor.hear(self.own, Claim { stage: Stage::Released, ..claimant.claim() }, now, now);
+            self.released_at = Some(now);
+        }
+    }
+
+    /// Notes an epoch that was heard of in some other way, so that the next lease has a higher one.
+    pub fn learn_of(&mut self, epoch: Epoch) {
+        self.grantor.learn_of(epoch);
+    }
+
+    /// The process did not run for this long, or its clock jumped by as much. It cannot tell which, so it keeps its
+    /// promise that much longer.
+    pub fn on_stall(&mut self, span: Duration) {
+        self.grantor.prolong(span);
+    }
+
+    /// Ends a claim that is over, or begins one that is due. Returns when that could next happen.
+    ///
+    /// `is_up` tells whether another host has been heard lately, and is past its own first [`Timing::grant`]. A new
+    /// claim gets at least `least_epoch`.
+    pub fn poll(&mut self, is_up: impl Fn(HostId) -> bool, least_epoch: Epoch, now: Instant) -> Option<Instant> {
+        self.release_if_over(now);
+        if self.claimant.is_none() {
+            let due = self.claim_due(is_up)?;
+            if now < due {
+                return Some(due);
+            }
+            self.claims_made += 1;
+            self.claimant = Some(Claimant::new(self.claims_made, least_epoch, now));
+        }
+        self.grant_to_self(now);
+        self.claimant.as_ref().map(|claimant| claimant.ends(self.timing.lease))
+    }
+
+    fn release_if_over(&mut self, now: Instant) {
+        if self.claimant.as_ref().is_some_and(|claimant| claimant.ends(self.timing.lease) <= now) {
+            self.release(now);
+        }
+    }
+
+    /// A host that cannot hear a majority must not claim: the members that hear *it* would be bound for nothing.
+    fn claim_due(&self, is_up: impl Fn(HostId) -> bool) -> Option<Instant> {
+        let rank = self.group.rank_of(self.own.host)?;
+        let reachable = self.group.members().filter(|&host| host == self.own.host || is_up(host)).count();
+        let preferred = self.group.candidates().take(rank).filter(|&host| is_up(host)).count();
+        let free_from = [
+            Some(self.grantor.bound_until()),
+            self.released_at.map(|released_at| released_at + self.timing.stagger),
+            self.rival.map(|(_, heard_at)| heard_at + self.timing.grant),
+        ];
+        let free_from = free_from.into_iter().flatten().max().filter(|_| reachable >= self.group.majority())?;
+        Some(free_from + self.timing.stagger * preferred as u32)
+    }
+
+    fn grant_to_self(&mut self, now: Instant) {
+        let Some(claimant) = &mut self.claimant else { return };
+        self.grantor.hear(self.own, claimant.claim(), now, now);
+        if let Some(grant) = self.grantor.answer(self.own) {
+            claimant.hear(self.own.host, grant, self.group.majority());
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Keeps a bus's controller running when its machine dies. `docs/failover.md` tells the whole story.
+//!
+//! The buses that are provisioned on one host form a *shard*, and that host is the shard's *home*. A few hosts near
+//! the home form the shard's [`Group`]. Some of them are *standbys*, which can run the shard's controllers too. The
+//! others are *witnesses*, which know nothing of the buses and only vote.
+//!
+//! A host runs a shard's controllers only while it holds the shard's *lease*: a promise, from a majority of the group,
+//! to let nobody else run them for the next few seconds. The holder renews the lease twice a second. If it dies, the
+//! promises run out, a standby collects new ones, and starts the controllers from its copy of their saved records.
+//! To the neighbouring buses that is an ordinary restart.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `group` | which hosts stand by for which |
+//! | [`lease`] | who holds a shard's lease: all that safety rests on |
+//! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
+//! | `peer`, `wire` | the datagrams between two hosts, and whether the other host is alive |
+//! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
+//!
+//! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
+
+mod group;
+mod host;
+pub mod lease;
+mod peer;
+mod replication;
+mod status;
+mod wire;
+
+pub use group::Group;
+pub use host::{Action, Config, Failover};
+pub use lease::Lease;
+pub use replication::RecordKey;
+pub use status::{Role, ShardStatus, Status};
+pub use wire::is_failover_datagram;

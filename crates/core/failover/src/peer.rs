@@ -1,0 +1,177 @@
+//! What a host knows of one other host that shares a group with it, and when to send to it.
+
+use crate::lease::{Claim, Grant, Process};
+use crate::replication::Outbox;
+use crate::wire::{Direction, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
+use feederwide_link::LinkKeys;
+use feederwide_model::{HostId, Instant};
+use std::time::Duration;
+
+/// The time between two messages when nothing is urgent. Each renews the sender's leases.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
+
+/// A host counts as down once no message has come for this long: the longest delay, and one heartbeat that is lost.
+const DOWN_AFTER: Duration = Duration::from_secs(3);
+
+/// A message that echoes an older stamp than this is a replay, or comes from a host that cannot hear this one.
+const FRESH_FOR: Duration = Duration::from_secs(6);
+
+/// Acknowledgements are sent early when this many are owed, so that they always fit a datagram.
+const ACKS_PER_MESSAGE: usize = 24;
+
+/// The rate to keep to where none is configured.
+const ASSUMED_RATE_BIT_S: u64 = 20_000_000;
+
+/// The IP and UDP headers.
+const HEADER_BYTES: usize = 28;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Peer {
+    pub host: HostId,
+    pub outbox: Outbox,
+    inbound: Direction,
+    outbound: Direction,
+    /// The newest stamp from its present process.
+    stamp: Option<Stamp>,
+    heard_at: Option<Instant>,
+    /// Since when it has been ready, and heard without a break.
+    up_since: Option<Instant>,
+    acks: Vec<u32>,
+    due: Instant,
+    /// When the last datagrams will have left.
+    free_at: Instant,
+}
+
+/// What a message is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    /// It may be a replay.
+    Stale,
+    /// It is recent, but a newer one came first.
+    Overtaken,
+    /// It is the newest.
+    Newest,
+    /// It is the newest, and the first from a process that has started or been out of touch.
+    First,
+}
+
+/// What a host has to say about leases.
+pub(crate) struct LeaseNews {
+    pub is_ready: bool,
+    pub claims: Vec<(HostId, Claim)>,
+    pub grants: Vec<(HostId, Grant)>,
+}
+
+impl Peer {
+    pub fn new(own: HostId, host: HostId, keys: LinkKeys, now: Instant) -> Self {
+        Self {
+            host,
+            outbox: Outbox::default(),
+            inbound: Direction::new(host, own, keys),
+            outbound: Direction::new(own, host, keys),
+            stamp: None,
+            heard_at: None,
+            up_since: None,
+            acks: Vec::new(),
+            due: now,
+            free_at: now,
+        }
+    }
+
+    pub fn set_keys(&mut self, own: HostId, keys: LinkKeys) {
+        (self.inbound, self.outbound) = (Direction::new(self.host, own, keys), Direction::new(own, self.host, keys));
+    }
+
+    /// Its present process, once that has been heard.
+    pub fn process(&self) -> Option<Process> {
+        self.stamp.map(|stamp| Process { host: self.host, nonce: stamp.nonce })
+    }
+
+    /// Whether messages have been getting through both ways.
+    pub fn is_heard(&self, now: Instant) -> bool {
+        self.heard_at.is_some_and(|heard_at| now < heard_at + DOWN_AFTER)
+    }
+
+    /// For how long it has been heard and ready to grant leases, if it is.
+    pub fn up_for(&self, now: Instant) -> Option<Duration> {
+        self.up_since.filter(|_| self.is_heard(now)).map(|since| now - since)
+    }
+
+    /// Takes a datagram for the process with `own_nonce`. Returns its message if it is authentic.
+    pub fn receive(&mut self, datagram: &[u8], own_nonce: u64, now: Instant) -> Option<(Message, Arrival)> {
+        let message = self.inbound.open(datagram)?;
+        let is_fresh = message.echo.is_some_and(|echo| echo.nonce == own_nonce && now < echo.at + FRESH_FOR);
+        let is_same_process = self.stamp.is_some_and(|known| known.nonce == message.stamp.nonce);
+        // A replay from a former process must not displace a live one.
+        let is_newest = match self.stamp {
+            Some(known) if is_same_process => message.stamp.at > known.at,
+            _ => is_fresh || !self.is_heard(now),
+        };
+        if is_newest {
+            self.stamp = Some(message.stamp);
+            if !is_same_process {
+                (self.heard_at, self.acks) = (None, Vec::new());
+            }
+        }
+        let arrival = match (is_fresh, is_newest) {
+            (false, _) => Arrival::Stale,
+            (true, false) => Arrival::Overtaken,
+            (true, true) => self.note_newest(message.is_ready, now),
+        };
+        Some((message, arrival))
+    }
+
+    fn note_newest(&mut self, is_ready: bool, now: Instant) -> Arrival {
+        // A short silence changes nothing: what was lost meanwhile is sent again anyway.
+        let is_first = self.heard_at.is_none_or(|heard_at| now >= heard_at + FRESH_FOR);
+        self.up_since = self.up_since.filter(|_| !is_first).or(Some(now)).filter(|_| is_ready);
+        self.heard_at = Some(now);
+        if is_first { Arrival::First } else { Arrival::Newest }
+    }
+
+    /// Whether it is worth queueing copies for it. If not, it gets them all when it is next heard.
+    pub fn takes_copies(&self, now: Instant) -> bool {
+        self.heard_at.is_some_and(|heard_at| now < heard_at + FRESH_FOR)
+    }
+
+    pub fn owe_ack(&mut self, batch: u32, now: Instant) {
+        if self.acks.len() < ACKS_PER_MESSAGE && !self.acks.contains(&batch) {
+            self.acks.push(batch);
+        }
+        if self.acks.len() >= ACKS_PER_MESSAGE / 2 {
+            self.send_by(now);
+        }
+    }
+
+    pub fn send_by(&mut self, time: Instant) {
+        self.due = self.due.min(time);
+    }
+
+    /// When the next message is to be sent.
+    pub fn due(&self) -> Instant {
+        self.due.max(self.free_at)
+    }
+
+    /// The next datagram, filled up with copies of records. Returns also whether it has any.
+    pub fn compose(&mut self, stamp: Stamp, leases: LeaseNews) -> (Vec<u8>, bool) {
+        let (LeaseNews { is_ready, claims, grants }, now) = (leases, stamp.at);
+        let (echo, acks) = (self.stamp, std::mem::take(&mut self.acks));
+        let mut message =
+            Message { stamp, echo, is_ready, claims, grants, acks, batch: u32::MAX, fragments: Vec::new() };
+        let room = MAX_DATAGRAM_BYTES.saturating_sub(self.outbound.overhead() + encoded_len(&message) + 1);
+        if !self.takes_copies(now) {
+            self.outbox.clear();
+        }
+        (message.batch, message.fragments) = self.outbox.next_batch(room, now);
+        self.due = if self.outbox.has_unsent() { now } else { now + HEARTBEAT };
+        (self.outbound.seal(&message), !message.fragments.is_empty())
+    }
+
+    /// Notes that copies of a datagram are leaving. Returns the time from one to the next.
+    pub fn occupy(&mut self, datagram: &[u8], copies: u16, rate_bit_s: Option<u64>, now: Instant) -> Duration {
+        let bits = 8 * (datagram.len() + HEADER_BYTES) as u64;
+        let gap = Duration::from_micros((bits * 1_000_000).div_ceil(rate_bit_s.unwrap_or(ASSUMED_RATE_BIT_S).max(1)));
+        self.free_at = now + gap * copies.into();
+        gap
+    }
+}

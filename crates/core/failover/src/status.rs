@@ -1,0 +1,81 @@
+//! What an operator can see of one host's failover.
+
+use crate::Failover;
+use crate::host::Shard;
+use feederwide_model::{Epoch, HostId, Instant};
+use serde::{Deserialize, Serialize};
+
+/// A snapshot of one host's failover.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// This host.
+    pub host: HostId,
+    /// Every shard in whose group it is.
+    pub shards: Vec<ShardStatus>,
+    /// The other members of those groups that it does not hear.
+    pub hosts_down: Vec<HostId>,
+    /// How often this process has started another host's controllers.
+    pub takeovers: u64,
+    /// The datagrams that it has dropped as unreadable or forged.
+    pub rejected: u64,
+}
+
+/// One host's view of one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    /// The shard's home.
+    pub home: HostId,
+    /// What this host is to it.
+    pub role: Role,
+    /// The host that runs its controllers, if any is known to.
+    pub holder: Option<HostId>,
+    /// The epoch of the lease, if this host holds it.
+    pub epoch: Option<Epoch>,
+    /// How many more hosts may fail, whichever they are, without stopping the shard for good. Only a host that can
+    /// run the shard hears enough of the group to tell.
+    pub failures_tolerated: Option<usize>,
+}
+
+/// What a host is to a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It runs the shard whenever it can.
+    Home,
+    /// It can run the shard in the home's place.
+    Standby,
+    /// It only grants leases.
+    Witness,
+}
+
+impl Failover {
+    /// A snapshot for operators.
+    pub fn status(&self, now: Instant) -> Status {
+        let hosts_down: Vec<_> = self.peers.iter().filter(|peer| !peer.is_heard(now)).map(|peer| peer.host).collect();
+        Status {
+            host: self.own.host,
+            shards: self.shards.iter().map(|shard| self.shard_status(shard, &hosts_down, now)).collect(),
+            hosts_down,
+            takeovers: self.takeovers,
+            rejected: self.rejected,
+        }
+    }
+
+    fn shard_status(&self, shard: &Shard, hosts_down: &[HostId], now: Instant) -> ShardStatus {
+        let (group, is_up) = (shard.member.group(), |host: &HostId| !hosts_down.contains(host));
+        let role = match group.rank_of(self.own.host) {
+            Some(0) => Role::Home,
+            Some(_) => Role::Standby,
+            None => Role::Witness,
+        };
+        let spare_candidates = group.candidates().filter(is_up).count().saturating_sub(1);
+        let spare_members = group.members().filter(is_up).count().saturating_sub(group.majority());
+        ShardStatus {
+            home: group.home,
+            role,
+            holder: shard.member.holder(now),
+            epoch: shard.member.lease(now).map(|lease| lease.epoch),
+            failures_tolerated: (role != Role::Witness).then_some(spare_candidates.min(spare_members)),
+        }
+    }
+}
