@@ -5,6 +5,7 @@ use crate::output::{self, Format};
 use crate::scenario::Scenario;
 use anyhow::Result;
 use feederwide_grid::Case;
+use feederwide_grid::statistics::percentile;
 use feederwide_sim::{Error, Options, Summary};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
@@ -14,6 +15,12 @@ use std::time::Instant;
 pub struct Args {
     #[command(flatten)]
     scenario: Scenario,
+    /// Share the buses among this many machines, as `provision` would. The record's `machines.csv` says how.
+    #[arg(long, value_name = "N")]
+    machines: Option<usize>,
+    /// Give each machine standbys, which run its controllers while it is down.
+    #[arg(long)]
+    failover: bool,
     /// The threads to use; by default one for each core. The record does not depend on it.
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
@@ -21,19 +28,24 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
+    let (machines, failover) = (args.machines, args.failover);
     let (args, faults) = (&args.scenario, args.scenario.faults()?);
     let (links, method, period, seed) = (args.links, args.solver, args.period_s, args.seed);
-    let options = Options { links, method, period, seed, faults, bug: None };
+    let options = Options { links, method, period, seed, faults, machines, failover, bug: None };
     let case = Case::read(&args.case)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
     let bar = ProgressBar::new((period * sessions as u32).as_secs()).with_style(style);
     let summary = feederwide_sim::record(&case, &options, &args.out, |time| bar.set_position(time.as_secs()));
     bar.finish_and_clear();
-    print(
-        &summary
-            .map_err(|error| if let Error::Script(_) = error { bad_input(error) } else { error.into() })?,
-    )?;
+    let summary = summary.map_err(|error| match error {
+        Error::Script(_) | Error::Machines { .. } => bad_input(error),
+        _ => error.into(),
+    })?;
+    print(&summary)?;
+    if failover {
+        print_failover(&summary, case.sites().len())?;
+    }
     let each_s = started.elapsed().as_secs_f64() / sessions as f64;
     super::replay::print_batteries(&case, &args.out)?;
     writeln!(io::stdout(), "Simulated in {each_s:.2} s a session. The record is in {}.", args.out.display())?;
@@ -58,4 +70,24 @@ fn print(summary: &Summary) -> Result<()> {
         out,
         "Once settled, it carried {settled:.0} bytes a second, and the busiest {settled_busiest:.0}."
     )?)
+}
+
+fn print_failover(summary: &Summary, buses: usize) -> Result<()> {
+    let (mut out, work) = (io::stdout(), &summary.work_by_session);
+    let kb =
+        work.iter().map(|work| work.failover_bytes as f64).sum::<f64>() / 1e3 / (work.len() * buses) as f64;
+    writeln!(out, "Leases and copies between machines added {kb:.0} kB a session for each bus.")?;
+    for (what, is_home) in [("Standbys took over", false), ("Homes took their buses back", true)] {
+        let chosen = summary.takeovers.iter().filter(|takeover| (takeover.host == takeover.home) == is_home);
+        let gaps_s = chosen.map(|takeover| takeover.gap_s);
+        let (count, [median_s, worst_s]) =
+            (gaps_s.clone().count(), [50, 100].map(|at| percentile(gaps_s.clone(), at)));
+        if count > 0 {
+            writeln!(
+                out,
+                "{what} {count} times, after {median_s:.1} s in the median and {worst_s:.1} s at worst."
+            )?;
+        }
+    }
+    Ok(())
 }

@@ -6,7 +6,8 @@ use anyhow::Result;
 use feederwide_channel::Profile;
 use feederwide_grid::Case;
 use feederwide_sim::{
-    Error, Faults, Options, record, seed_of_this_thread, shrink, small_scenario, sweep, trial,
+    Error, Faults, Options, record, seed_of_this_thread, shrink, small_failover_scenario, small_scenario,
+    sweep, trial,
 };
 use indicatif::ProgressBar;
 use std::num::NonZero;
@@ -26,6 +27,12 @@ pub struct Args {
     /// The profile of every link of the case.
     #[arg(long, value_name = "PROFILE", default_value_t, requires = "case")]
     links: Profile,
+    /// Give each machine standbys.
+    #[arg(long)]
+    failover: bool,
+    /// Share the case's buses among this many machines.
+    #[arg(long, value_name = "N", requires = "case")]
+    machines: Option<usize>,
     /// How many seeds to try at once; by default one for each core.
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -57,10 +64,18 @@ pub fn run(args: &Args) -> Result<Exit> {
         sweep(args.from..args.from.saturating_add(args.seeds), threads.get(), |seed| match &given {
             Some(case) => try_case(
                 case,
-                Options { links: args.links, seed, faults: Faults::Random, ..Options::default() },
+                Options {
+                    links: args.links,
+                    seed,
+                    faults: Faults::Random,
+                    machines: args.machines,
+                    failover: args.failover,
+                    ..Options::default()
+                },
             ),
             None => {
-                let (case, options) = small_scenario(seed);
+                let (case, options) =
+                    if args.failover { small_failover_scenario(seed) } else { small_scenario(seed) };
                 try_case(&case, options)
             }
         })?;
@@ -75,14 +90,24 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
     record(case, &options, &folder, |_| {})?;
     let (Options { links, seed, .. }, period_s, at) = (&options, options.period.as_secs(), folder.display());
     eprintln!(
-        "  kept: feederwide sim {at} --out {at} --faults {at}/faults.toml --links {links} --period-s {period_s} --seed {seed}"
+        "  kept: feederwide sim {at} --out {at} --faults {at}/faults.toml --links {links} --period-s {period_s} --seed {seed}{}",
+        machine_flags(options.machines, options.failover)
     );
     Ok(())
 }
 
 fn replay_command(args: &Args, seed: u64) -> String {
     let case = args.case.as_ref().map(|case| format!(" {} --links {}", case.display(), args.links));
-    format!("  replay: feederwide sweep{} --from {seed} --seeds 1 --keep failures", case.unwrap_or_default())
+    let machines = machine_flags(args.machines, args.failover);
+    format!(
+        "  replay: feederwide sweep{}{machines} --from {seed} --seeds 1 --keep failures",
+        case.unwrap_or_default()
+    )
+}
+
+fn machine_flags(machines: Option<usize>, failover: bool) -> String {
+    machines.map(|count| format!(" --machines {count}")).unwrap_or_default()
+        + if failover { " --failover" } else { "" }
 }
 
 fn name_the_seed_that_panics(args: Args) {

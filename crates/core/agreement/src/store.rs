@@ -17,6 +17,15 @@ pub enum Record<S, V, O> {
 }
 
 impl<S, V, O> Record<S, V, O> {
+    /// Drops a vote's summary, which is most of its size and is not needed for applying it.
+    pub fn drop_summary(&mut self) {
+        let vote = match self {
+            Self::Commit(record) => record.chosen.as_mut(),
+            Self::Vote(vote) => Some(vote),
+        };
+        vote.into_iter().for_each(|vote| vote.summary = None);
+    }
+
     pub(crate) fn slot(&self) -> u16 {
         match self {
             Self::Commit(_) => 0,

@@ -45,7 +45,10 @@ pub struct Vote<S, V> {
     pub used: Vec<(BusId, VoteRef)>,
     /// What the devices are to do if it is committed.
     pub setpoints: V,
-    /// What the next bus inward is told; `None` at the centre.
+    /// Whether it is the centre's vote, and so a decision to commit.
+    pub is_decision: bool,
+    /// What the next bus inward is told. The centre has none. Nor has a standby's copy of a vote, which can therefore
+    /// be applied, but not offered again.
     pub summary: Option<S>,
 }
 
@@ -205,7 +208,15 @@ impl<S: Clone, V> Votes<S, V> {
         self.next_id = VoteId(id.0.wrapping_add(1));
         (self.change, self.attempt) = (Change::None, Some((now, true)));
         used.sort_unstable();
-        Vote { session, id, slot: self.next_slot(session), used, setpoints, summary }
+        Vote {
+            session,
+            id,
+            slot: self.next_slot(session),
+            used,
+            setpoints,
+            is_decision: summary.is_none(),
+            summary,
+        }
     }
 
     pub fn add(&mut self, vote: Vote<S, V>) {

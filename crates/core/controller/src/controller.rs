@@ -4,7 +4,7 @@ use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{ITERATE_SLOT, Records};
-use crate::voting::Voting;
+use crate::voting::{Record, Voting};
 use crate::{Action, ForecastError, LinkKeys, Method, Phase, Slot, Status, Ticket, forecast};
 use feederwide_agreement::Intake;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
@@ -205,6 +205,21 @@ impl Controller {
     /// for yet, so a host must wait for this before it tells a client that a forecast is safe.
     pub fn saved_session(&self) -> Session {
         self.saved_session
+    }
+
+    /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
+    pub fn standby_copy(&self, slot: Slot, record: &[u8]) -> Vec<u8> {
+        let agreed = (slot < ITERATE_SLOT).then(|| self.records.open::<Record>(slot, record));
+        let Some(mut agreed) = agreed.flatten() else { return record.to_vec() };
+        agreed.drop_summary();
+        self.records.seal(slot, &agreed)
+    }
+
+    /// Whether it hears all its neighbours and has no session under way, so that a restart now would cost nothing.
+    pub fn is_settled(&self, now: Instant) -> bool {
+        use feederwide_agreement::Phase::{Applied, Failed, Idle, LocalControl};
+        matches!(self.voting.agreement.status(now).phase, Idle | Applied | LocalControl | Failed)
+            && self.links.iter().all(|link| link.is_up(now))
     }
 
     /// Replaces one link's keys, without interrupting it.

@@ -130,7 +130,12 @@ impl Failover {
         let own = Process { host: config.host, nonce };
         let shard = |group: Group| {
             let lacks_key = |host: &HostId| *host != own.host && !config.keys.contains_key(host);
-            assert_eq!(group.members().find(lacks_key), None, "host {} needs a key for each member", own.host);
+            assert_eq!(
+                group.members().find(lacks_key),
+                None,
+                "host {} needs a key for each member",
+                own.host
+            );
             let member = Member::new(own, group, Timing::STANDARD, now);
             Shard { member, running: None, inbox: Inbox::default(), told: None }
         };
@@ -152,13 +157,17 @@ impl Failover {
     /// The lease under which a shard's controllers were started, if it still holds at `now`.
     pub fn lease(&self, shard: HostId, now: Instant) -> Option<Lease> {
         let shard = self.shards.iter().find(|own| own.home() == shard)?;
-        shard.member.lease(now).filter(|lease| shard.running.as_ref().is_some_and(|run| run.epoch == lease.epoch))
+        shard
+            .member
+            .lease(now)
+            .filter(|lease| shard.running.as_ref().is_some_and(|run| run.epoch == lease.epoch))
     }
 
     /// Takes any bytes at all. What is not authentic is counted, and has no other effect.
     pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) {
         self.notice_stall(now);
-        let place = wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
+        let place =
+            wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
         let received = place.and_then(|place| self.peers[place].receive(datagram, self.own.nonce, now));
         let Some((place, (message, arrival))) = place.zip(received) else {
             self.rejected += 1;
@@ -182,7 +191,8 @@ impl Failover {
         let Some(Shard { member, running: Some(running), .. }) = own else { return };
         self.records_copied += 1;
         let record: Arc<[u8]> = record.into();
-        let is_candidate = |peer: &&mut Peer| member.group().rank_of(peer.host).is_some() && peer.takes_copies(now);
+        let is_candidate =
+            |peer: &&mut Peer| member.group().rank_of(peer.host).is_some() && peer.takes_copies(now);
         for peer in self.peers.iter_mut().filter(is_candidate) {
             peer.outbox.push(shard, key, (running.epoch, self.records_copied), Arc::clone(&record));
             if is_urgent {
@@ -208,7 +218,10 @@ impl Failover {
 
     /// Replaces the key that is shared with another host.
     pub fn set_keys(&mut self, host: HostId, keys: LinkKeys) {
-        self.peers.iter_mut().filter(|peer| peer.host == host).for_each(|peer| peer.set_keys(self.own.host, keys));
+        self.peers
+            .iter_mut()
+            .filter(|peer| peer.host == host)
+            .for_each(|peer| peer.set_keys(self.own.host, keys));
     }
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
@@ -217,7 +230,8 @@ impl Failover {
         out.append(&mut self.stores);
         let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
-        self.wake = self.peers.iter().map(Peer::due).chain(lease_due).min().expect("a group has other members");
+        self.wake =
+            self.peers.iter().map(Peer::due).chain(lease_due).min().expect("a group has other members");
         self.wake
     }
 
@@ -235,11 +249,15 @@ impl Failover {
         for shard in &mut self.shards {
             let home = shard.home();
             // A release is true whenever it was sent, and may come from a holder that can no longer hear anybody.
-            let counts = |stage| stage == Stage::Released || matches!(arrival, Arrival::Newest | Arrival::First);
-            for &(_, claim) in message.claims.iter().filter(|(of, claim)| *of == home && counts(claim.stage)) {
+            let counts =
+                |stage| stage == Stage::Released || matches!(arrival, Arrival::Newest | Arrival::First);
+            for &(_, claim) in message.claims.iter().filter(|(of, claim)| *of == home && counts(claim.stage))
+            {
                 is_answer_urgent |= shard.member.on_claim(from, claim, message.stamp.at, now);
             }
-            for &(_, grant) in message.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale) {
+            for &(_, grant) in
+                message.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale)
+            {
                 shard.member.on_grant(from.host, grant, now);
             }
         }
@@ -257,7 +275,8 @@ impl Failover {
         for fragment in message.fragments {
             let shard = fragment.shard;
             let is_standing_by = |own: &&mut Shard| {
-                let are_candidates = [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
+                let are_candidates =
+                    [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
                 own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
             };
             let record = self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment));
@@ -332,10 +351,13 @@ impl Failover {
         let leases = LeaseNews {
             is_ready: now >= self.booted.0 + Timing::STANDARD.grant,
             claims: shared().filter_map(|shard| Some((shard.home(), shard.member.claim(now)?))).collect(),
-            grants: shared().filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?))).collect(),
+            grants: shared()
+                .filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?)))
+                .collect(),
         };
         let is_claiming = shared().any(|shard| shard.member.is_claiming(now));
-        let is_successor = shared().any(|shard| shard.running.is_some() && self.successor(shard, now) == Some(to));
+        let is_successor =
+            shared().any(|shard| shard.running.is_some() && self.successor(shard, now) == Some(to));
         let is_urgent = self.urgent.extract_if(.., |host| *host == to).count() > 0;
 
         let peer = &mut self.peers[place];
@@ -354,7 +376,8 @@ impl Failover {
 
     /// The host that would take over a shard from this one.
     fn successor(&self, shard: &Shard, now: Instant) -> Option<HostId> {
-        let is_up = |&host: &HostId| self.peers.iter().any(|peer| peer.host == host && peer.up_for(now).is_some());
+        let is_up =
+            |&host: &HostId| self.peers.iter().any(|peer| peer.host == host && peer.up_for(now).is_some());
         shard.member.group().candidates().find(is_up)
     }
 }

@@ -79,7 +79,8 @@ impl Peer {
     }
 
     pub fn set_keys(&mut self, own: HostId, keys: LinkKeys) {
-        (self.inbound, self.outbound) = (Direction::new(self.host, own, keys), Direction::new(own, self.host, keys));
+        (self.inbound, self.outbound) =
+            (Direction::new(self.host, own, keys), Direction::new(own, self.host, keys));
     }
 
     /// Its present process, once that has been heard.
@@ -168,9 +169,17 @@ impl Peer {
     }
 
     /// Notes that copies of a datagram are leaving. Returns the time from one to the next.
-    pub fn occupy(&mut self, datagram: &[u8], copies: u16, rate_bit_s: Option<u64>, now: Instant) -> Duration {
+    pub fn occupy(
+        &mut self,
+        datagram: &[u8],
+        copies: u16,
+        rate_bit_s: Option<u64>,
+        now: Instant,
+    ) -> Duration {
         let bits = 8 * (datagram.len() + HEADER_BYTES) as u64;
-        let gap = Duration::from_micros((bits * 1_000_000).div_ceil(rate_bit_s.unwrap_or(ASSUMED_RATE_BIT_S).max(1)));
+        let gap = Duration::from_micros(
+            (bits * 1_000_000).div_ceil(rate_bit_s.unwrap_or(ASSUMED_RATE_BIT_S).max(1)),
+        );
         self.free_at = now + gap * copies.into();
         gap
     }

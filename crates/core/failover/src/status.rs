@@ -51,7 +51,8 @@ pub enum Role {
 impl Failover {
     /// A snapshot for operators.
     pub fn status(&self, now: Instant) -> Status {
-        let hosts_down: Vec<_> = self.peers.iter().filter(|peer| !peer.is_heard(now)).map(|peer| peer.host).collect();
+        let hosts_down: Vec<_> =
+            self.peers.iter().filter(|peer| !peer.is_heard(now)).map(|peer| peer.host).collect();
         Status {
             host: self.own.host,
             shards: self.shards.iter().map(|shard| self.shard_status(shard, &hosts_down, now)).collect(),

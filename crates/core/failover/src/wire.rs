@@ -91,7 +91,8 @@ pub(crate) fn sender_of(datagram: &[u8]) -> Option<HostId> {
 }
 
 pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plain data has a size")
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("plain data has a size")
 }
 
 fn encode(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {

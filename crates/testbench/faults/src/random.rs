@@ -78,6 +78,10 @@ impl Draw<'_> {
 
     fn who(&mut self) -> Who {
         let site = self.layout.sites.choose(&mut self.random).expect("a case has a bus");
+        if self.layout.has_standbys && self.random.random_bool(0.5) {
+            let (one, share) = (self.pick(self.layout.machines), self.log_uniform(0.01, 0.5));
+            return if self.random.random_bool(0.7) { Who::Machine(one) } else { Who::MachineShare(share) };
+        }
         match self.random.random_range(0..20) {
             0..8 => Who::Buses(vec![site.bus]),
             8..12 => Who::Buses(site.neighbours.iter().copied().chain([site.bus]).collect()),
@@ -147,7 +151,14 @@ mod tests {
         let sites = [site(4, 9), site(9, 4)];
         for (seed, period_s) in (0..600).zip([20, 90, 300].into_iter().cycle()) {
             let period = Duration::from_secs(period_s);
-            let layout = Layout { sites: &sites, machines: &[0, 1], centres: &[0], sessions: 5, period };
+            let layout = Layout {
+                sites: &sites,
+                machines: &[0, 1],
+                has_standbys: seed % 2 == 0,
+                centres: &[0],
+                sessions: 5,
+                period,
+            };
             let script = Script::random(&layout, seed);
             assert_eq!(script.to_string().parse::<Script>().unwrap(), script);
             for strike in script.strikes(&layout, seed).unwrap() {

@@ -33,7 +33,7 @@ pub struct Fault {
     /// The wait after the trigger.
     #[serde(default)]
     pub after_s: f64,
-    /// The greatest further wait, drawn for each bus.
+    /// The greatest further wait, drawn for each bus, or for each machine if `who` chooses machines.
     #[serde(default)]
     pub spread_s: f64,
     /// How long it lasts. Without this it never ends.
@@ -89,8 +89,10 @@ pub enum Who {
     Buses(Vec<BusId>),
     /// This share of all buses, rounded up, drawn from the run's seed.
     Share(f64),
-    /// The buses of one machine, counted from 0 and round again past the last.
+    /// One machine with all its buses at once, counted from 0 and round again past the last.
     Machine(usize),
+    /// This share of all machines, rounded up, drawn from the run's seed.
+    MachineShare(f64),
 }
 
 /// Why a script cannot be used.
@@ -154,7 +156,7 @@ impl Fault {
             ("spread_s", self.spread_s, 0.0, LONGEST_S),
             ("for_s", self.for_s.unwrap_or(0.0), 0.0, LONGEST_S),
         ];
-        if let Who::Share(share) = self.who {
+        if let Who::Share(share) | Who::MachineShare(share) = self.who {
             numbers.push(("share", share, 0.0, 1.0));
         }
         if let Effect::Delay { jitter_s, .. } = self.effect {

@@ -4,6 +4,7 @@ use crate::{Effect, Fault, Script, ScriptError, Trigger, Who};
 use feederwide_model::{Session, Site};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// What a script needs to know of the run it is for.
@@ -13,6 +14,8 @@ pub struct Layout<'a> {
     pub sites: &'a [Site],
     /// The machine of each, counted from 0.
     pub machines: &'a [usize],
+    /// Whether machines have standbys. Random faults then strike whole machines more often.
+    pub has_standbys: bool,
     /// The centre of each tree, as an index into `sites`.
     pub centres: &'a [usize],
     /// The number of sessions.
@@ -36,6 +39,25 @@ pub struct Strike {
     pub lasts: Option<Duration>,
     /// What it does.
     pub effect: Effect,
+    /// Whether the script chose the bus's machine, and not the bus.
+    pub is_aimed_at_machine: bool,
+}
+
+impl Strike {
+    /// Whether it strikes all that runs on the bus's home machine, in a run with standbys. Otherwise it strikes that
+    /// one bus, wherever its controller runs.
+    pub fn is_machine_wide(&self) -> bool {
+        use Effect::*;
+        match self.effect {
+            Kill { .. } | Pause {} | Straggle { .. } | ClockSkew { .. } | ClockStep { .. } => true,
+            DiskFull {} | DiskSlow { .. } => true,
+            Cut { neighbour, .. } | Delay { neighbour, .. } => {
+                self.is_aimed_at_machine && neighbour.is_none()
+            }
+            Loss { .. } | Duplicate {} | Replay {} => self.is_aimed_at_machine,
+            Forecast { .. } => false,
+        }
+    }
 }
 
 impl Script {
@@ -50,14 +72,21 @@ impl Script {
         for (index, fault, session) in each_session {
             let buses = fault.choose(layout, &mut random);
             let buses = buses.map_err(|(key, value)| ScriptError::Value { fault: index + 1, key, value })?;
-            strikes.extend(buses.into_iter().map(|bus| Strike {
-                bus,
-                session,
-                on: fault.on,
-                after: Duration::from_secs_f64(fault.after_s + fault.spread_s * random.random::<f64>()),
-                lasts: fault.for_s.map(Duration::from_secs_f64),
-                effect: fault.effect,
-            }));
+            let is_aimed_at_machine = matches!(fault.who, Who::Machine(_) | Who::MachineShare(_));
+            let mut waits_s = BTreeMap::new();
+            for bus in buses {
+                let drawn_s = fault.after_s + fault.spread_s * random.random::<f64>();
+                let target = if is_aimed_at_machine { layout.machines[bus] } else { bus };
+                strikes.push(Strike {
+                    bus,
+                    session,
+                    on: fault.on,
+                    after: Duration::from_secs_f64(*waits_s.entry(target).or_insert(drawn_s)),
+                    lasts: fault.for_s.map(Duration::from_secs_f64),
+                    effect: fault.effect,
+                    is_aimed_at_machine,
+                });
+            }
         }
         Ok(strikes)
     }
@@ -69,7 +98,9 @@ impl Fault {
         if let Some(session) = self.session.filter(|session| session.0 > layout.sessions) {
             return Err(("session", format!("{session}, which is not in the case")));
         }
-        let count = layout.sites.len();
+        let (count, machines) = (layout.sites.len(), layout.machines.iter().max().map_or(1, |last| last + 1));
+        let buses_of =
+            |chosen: Vec<usize>| (0..count).filter(|&bus| chosen.contains(&layout.machines[bus])).collect();
         let buses: Vec<usize> = match &self.who {
             Who::All => (0..count).collect(),
             Who::Centre => layout.centres.to_vec(),
@@ -81,9 +112,10 @@ impl Fault {
             Who::Share(share) => {
                 rand::seq::index::sample(random, count, (share * count as f64).ceil() as usize).into_vec()
             }
-            Who::Machine(machine) => {
-                let machine = machine % layout.machines.iter().max().map_or(1, |last| last + 1);
-                (0..count).filter(|&bus| layout.machines[bus] == machine).collect()
+            Who::Machine(machine) => buses_of(vec![machine % machines]),
+            Who::MachineShare(share) => {
+                let chosen = (share * machines as f64).ceil() as usize;
+                buses_of(rand::seq::index::sample(random, machines, chosen).into_vec())
             }
         };
         if let Effect::Cut { neighbour: Some(other), .. } | Effect::Delay { neighbour: Some(other), .. } =

@@ -2,7 +2,7 @@
 
 use crate::ChargeRow;
 use feederwide_controller::Event;
-use feederwide_model::{BusId, DeviceId, Power, Session};
+use feederwide_model::{BusId, DeviceId, HostId, Power, Session};
 
 /// One observation by a host or by the plant.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,6 +28,10 @@ pub enum What {
     Pause,
     /// The controller carried on after a pause.
     Resume,
+    /// With standbys: its host's lease ended, so the controller was stopped.
+    LeaseEnded,
+    /// With standbys: this host gained the lease, and started the controller.
+    LeaseGained(HostId),
     /// One of the bus's batteries gave its state of charge for a forecast.
     Metered(ChargeRow),
     /// One of the bus's devices received a setpoint.

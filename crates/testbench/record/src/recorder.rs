@@ -75,6 +75,8 @@ impl<S: Sink> Recorder<S> {
             What::Restart => self.sink.event(outage(Kind::Restart, "kill")),
             What::Pause => self.sink.event(outage(Kind::Crash, "pause")),
             What::Resume => self.sink.event(outage(Kind::Restart, "pause")),
+            What::LeaseEnded => self.sink.event(outage(Kind::Crash, "lease")),
+            What::LeaseGained(host) => self.sink.event(outage(Kind::Restart, &format!("host {host}"))),
             What::Metered(row) => self.sink.charge(row),
             What::Told { session, device, setpoint } => {
                 self.owed.remove(&(session, device));

@@ -16,10 +16,12 @@ mod log;
 mod observer;
 mod options;
 mod outcome;
+mod placement;
 mod recording;
 mod simulation;
 mod summary;
 mod sweep;
+mod takeovers;
 mod traffic;
 mod trial;
 mod watch;
@@ -31,8 +33,9 @@ pub use outcome::{Outcome, Verdict};
 pub use recording::record;
 pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};
+pub use takeovers::Takeover;
 pub use traffic::Traffic;
-pub use trial::{Finding, Trial, shrink, small_scenario, trial};
+pub use trial::{Finding, Trial, shrink, small_failover_scenario, small_scenario, trial};
 pub use work::Work;
 
 /// Why a run could not be made.
@@ -41,6 +44,16 @@ pub enum Error {
     /// The fault script does not fit the case.
     #[error(transparent)]
     Script(#[from] feederwide_faults::ScriptError),
+    /// The buses cannot be shared among that many machines.
+    #[error("{buses} buses take from {least} to {buses} machines, not {machines}")]
+    Machines {
+        /// How many were asked for.
+        machines: usize,
+        /// The fewest that would do.
+        least: usize,
+        /// The buses of the case.
+        buses: usize,
+    },
     /// The record could not be judged.
     #[error(transparent)]
     Verify(#[from] feederwide_record::VerifyError),

@@ -3,7 +3,7 @@
 use crate::host::IterateDigest;
 use feederwide_controller::{Event, Order};
 use feederwide_grid::Case;
-use feederwide_model::{Instant, Port, Session};
+use feederwide_model::{HostId, Instant, Port, Session};
 use feederwide_record::{ChargeRow, Recorder, Sink, What};
 use std::io;
 
@@ -28,6 +28,11 @@ pub(crate) enum HostEvent {
     SpedUp(Session, u32),
     Down(Outage),
     Up(Outage),
+    /// This machine started the controller, having gained the lease of its shard.
+    LeaseGained {
+        shard: HostId,
+        host: HostId,
+    },
     Observation(Observation),
 }
 
@@ -48,6 +53,8 @@ pub(crate) enum Observation {
 pub(crate) enum Outage {
     Kill,
     Pause,
+    /// Its machine's lease has ended.
+    Lease,
 }
 
 impl Entry {
@@ -62,7 +69,9 @@ impl Entry {
                 .try_for_each(|(device, setpoint)| push(What::Told { session, device, setpoint })),
             HostEvent::Metered(row) => push(What::Metered(row)),
             HostEvent::Down(Outage::Kill) => push(What::Crash),
-            HostEvent::Up(Outage::Kill) => push(What::Restart),
+            HostEvent::Down(Outage::Lease) => push(What::LeaseEnded),
+            HostEvent::LeaseGained { host, .. } => push(What::LeaseGained(host)),
+            HostEvent::Up(Outage::Kill | Outage::Lease) => push(What::Restart),
             HostEvent::Down(Outage::Pause) => push(What::Pause),
             HostEvent::Up(Outage::Pause) => push(What::Resume),
         }

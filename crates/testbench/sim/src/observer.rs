@@ -3,6 +3,7 @@
 use crate::log::Entry;
 use crate::outcome::OutcomeCounter;
 use crate::simulation::{News, simulate};
+use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Summary};
 use feederwide_grid::Case;
@@ -25,24 +26,31 @@ pub(crate) struct Observer<'a, S> {
     recorder: Recorder<S>,
     tally: OutcomeCounter<'a>,
     watch: Watch<'a>,
+    takeovers: TakeoverLog,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
     pub fn new(case: &'a Case, options: &Options, sink: S) -> Self {
         let (recorder, tally) = (Recorder::new(case.network(), sink), OutcomeCounter::new(case, options));
-        Self { case, recorder, tally, watch: Watch::new(case) }
+        Self { case, recorder, tally, watch: Watch::new(case), takeovers: TakeoverLog::default() }
     }
 
     pub fn see(&mut self, entry: Entry) -> io::Result<()> {
         self.tally.count(&entry);
         self.watch.see(&entry);
+        self.takeovers.see(&entry);
         entry.record(self.case, &mut self.recorder)
     }
 
     /// The summary lacks the traffic, the work and the excursions, which are not in the log.
     pub fn finish(self) -> io::Result<(S, Summary)> {
         let sessions = self.case.sessions().flat_map(|session| self.tally.outcomes(session)).collect();
-        let summary = Summary { sessions, breaches: self.watch.breaches, ..Summary::default() };
+        let summary = Summary {
+            sessions,
+            breaches: self.watch.breaches,
+            takeovers: self.takeovers.takeovers,
+            ..Summary::default()
+        };
         Ok((self.recorder.finish()?, summary))
     }
 }

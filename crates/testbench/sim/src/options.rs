@@ -1,10 +1,13 @@
 //! All that decides a run, beside its case.
 
+use crate::Error;
 use feederwide_channel::Profile;
 use feederwide_controller::{Action, Method, Slot};
-use feederwide_faults::{Layout, Script, ScriptError, Strike};
+use feederwide_failover::Group;
+use feederwide_faults::{Layout, Script, Strike};
 use feederwide_grid::Case;
 use feederwide_model::{Forecast, Site};
+use feederwide_provision::{failover_groups, partition};
 use std::time::Duration;
 
 /// The settings of one run. The same settings and case give the same record.
@@ -20,6 +23,10 @@ pub struct Options {
     pub seed: u64,
     /// What goes wrong.
     pub faults: Faults,
+    /// How many machines the buses are shared among, as `provision` would. By default, the square root of their number.
+    pub machines: Option<usize>,
+    /// Whether each machine has standbys.
+    pub failover: bool,
     /// A mistake to plant in every controller, to show that the checks find it.
     pub bug: Option<Bug>,
 }
@@ -50,34 +57,66 @@ pub enum Bug {
 impl Default for Options {
     fn default() -> Self {
         let (links, method, faults) = Default::default();
-        Self { links, method, period: Duration::from_secs(300), seed: 1, faults, bug: None }
+        Self {
+            links,
+            method,
+            period: Duration::from_secs(300),
+            seed: 1,
+            faults,
+            machines: None,
+            failover: false,
+            bug: None,
+        }
     }
 }
 
 impl Options {
     /// The faults of a run on `case`, as a script that gives the same run again.
-    pub fn script(&self, case: &Case) -> Script {
-        match &self.faults {
+    pub fn script(&self, case: &Case) -> Result<Script, Error> {
+        Ok(match &self.faults {
             Faults::None => Script::default(),
-            Faults::Random => self.with_layout(case, |layout| Script::random(layout, self.seed)),
+            Faults::Random => self.with_layout(case, |layout| Script::random(layout, self.seed))?,
             Faults::Scripted(script) => script.clone(),
-        }
+        })
     }
 
     /// The strikes at each bus.
-    pub(crate) fn strikes(&self, case: &Case) -> Result<Vec<Vec<Strike>>, ScriptError> {
-        let mut by_bus = vec![Vec::new(); case.sites().len()];
-        for strike in self.with_layout(case, |layout| self.script(case).strikes(layout, self.seed))? {
+    pub(crate) fn strikes(&self, case: &Case) -> Result<Vec<Vec<Strike>>, Error> {
+        let (script, mut by_bus) = (self.script(case)?, vec![Vec::new(); case.sites().len()]);
+        for strike in self.with_layout(case, |layout| script.strikes(layout, self.seed))?? {
             by_bus[strike.bus].push(strike);
         }
         Ok(by_bus)
     }
 
-    /// For faults that strike a whole machine, n buses fill about √n machines in depth-first order.
-    fn with_layout<T>(&self, case: &Case, use_it: impl FnOnce(&Layout) -> T) -> T {
-        let (sites, sessions) = (case.sites(), case.sessions().len() as u32);
-        let machines: Vec<usize> = (0..sites.len()).map(|bus| bus / sites.len().isqrt()).collect();
+    /// The home machine of each bus, counted from 0.
+    pub fn machine_of(&self, case: &Case) -> Result<Vec<usize>, Error> {
+        let (buses, least) = (case.sites().len(), if self.failover { Group::LEAST_HOSTS } else { 1 });
+        if self.machines.is_none() && !self.failover {
+            return Ok((0..buses).map(|bus| bus / buses.isqrt()).collect());
+        }
+        match self.machines.unwrap_or(buses.isqrt().max(least)) {
+            machines if (least..=buses).contains(&machines) => Ok(partition(case.network(), machines)),
+            machines => Err(Error::Machines { machines, least, buses }),
+        }
+    }
+
+    /// The failover group of each machine; none without standbys.
+    pub(crate) fn groups(&self, case: &Case) -> Result<Vec<Group>, Error> {
+        Ok(if self.failover { failover_groups(case.network(), &self.machine_of(case)?) } else { Vec::new() })
+    }
+
+    fn with_layout<T>(&self, case: &Case, use_it: impl FnOnce(&Layout) -> T) -> Result<T, Error> {
+        let (sites, sessions, machines) =
+            (case.sites(), case.sessions().len() as u32, self.machine_of(case)?);
         let centres: Vec<usize> = case.network().trees().iter().map(|tree| tree.centre).collect();
-        use_it(&Layout { sites, machines: &machines, centres: &centres, sessions, period: self.period })
+        Ok(use_it(&Layout {
+            sites,
+            machines: &machines,
+            has_standbys: self.failover,
+            centres: &centres,
+            sessions,
+            period: self.period,
+        }))
     }
 }

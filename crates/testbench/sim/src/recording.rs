@@ -28,7 +28,12 @@ pub fn record(
 ) -> Result<Summary, Error> {
     let files = Files::create(folder)?;
     if options.faults != Faults::None {
-        fs::write(folder.join("faults.toml"), options.script(case).to_string())?;
+        fs::write(folder.join("faults.toml"), options.script(case)?.to_string())?;
+    }
+    if options.machines.is_some() || options.failover {
+        let rows = case.sites().iter().zip(options.machine_of(case)?);
+        let rows: String = rows.map(|(site, machine)| format!("{},{machine}\n", site.bus)).collect();
+        fs::write(folder.join("machines.csv"), format!("bus,machine\n{rows}"))?;
     }
     let (sender, receiver) = sync_channel(NEWS_IN_FLIGHT);
     let (costs, written) = thread::scope(|scope| {

@@ -1,6 +1,6 @@
 //! The figures of a whole run.
 
-use crate::{Outcome, Traffic, Verdict, Work};
+use crate::{Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_plant::StageTotal;
 use feederwide_record::Breach;
@@ -19,6 +19,8 @@ pub struct Summary {
     pub work_by_session: Vec<Work>,
     /// Promises broken in ways that the record cannot show. `verify` finds the others.
     pub breaches: Vec<Breach>,
+    /// With standbys, each time that a machine started a shard's controllers after the first forecast.
+    pub takeovers: Vec<Takeover>,
     /// The excursions of the plant.
     pub excursions: Vec<StageTotal>,
 }

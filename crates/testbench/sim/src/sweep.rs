@@ -30,6 +30,8 @@ pub struct Totals {
     pub in_doubt: usize,
     /// The times that a bus applied a session after its deadline.
     pub late_applies: usize,
+    /// The times that a standby took over.
+    pub takeovers: usize,
     /// The longest that a bus went from a release to its next apply.
     pub longest_changeover_s: f64,
 }
@@ -37,6 +39,7 @@ pub struct Totals {
 impl Totals {
     fn add(&mut self, trial: &Trial) {
         self.seeds += 1;
+        self.takeovers += trial.takeovers;
         self.failing_seeds += u64::from(!trial.findings.is_empty());
         for session in &trial.sessions {
             match session.outcome {

@@ -2,6 +2,7 @@
 
 use crate::{Error, Faults, Options, Outcome, Verdict, run};
 use feederwide_channel::Profile;
+use feederwide_failover::Group;
 use feederwide_faults::{Delivery, Effect, Strike};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
@@ -19,6 +20,8 @@ use std::time::Duration;
 pub struct Trial {
     /// Every session in every tree.
     pub sessions: Vec<Outcome>,
+    /// How often a standby took over.
+    pub takeovers: usize,
     /// All that was wrong.
     pub findings: Vec<Finding>,
 }
@@ -78,7 +81,8 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
         let lost = pairs.filter(|(stormy, calm)| is_applied(calm) && !is_applied(stormy));
         findings.extend(lost.map(|(stormy, _)| Finding::NoRecovery(stormy.source, stormy.reason.clone())));
     }
-    Ok(Trial { sessions: summary.sessions, findings })
+    let takeovers = summary.takeovers.iter().filter(|takeover| takeover.host != takeover.home).count();
+    Ok(Trial { sessions: summary.sessions, takeovers, findings })
 }
 
 fn upsets_forecast(strike: &Strike, session: Session) -> bool {
@@ -134,9 +138,22 @@ pub fn small_scenario(seed: u64) -> (Case, Options) {
     (case, Options { links, period, seed, faults: Faults::Random, ..Options::default() })
 }
 
+/// As [`small_scenario`], with standbys on a number of machines that is drawn too.
+pub fn small_failover_scenario(seed: u64) -> (Case, Options) {
+    let mut random = Pcg64Mcg::seed_from_u64(!seed);
+    // The last two periods are for recovering, which can take a restart, a takeover and a handback.
+    let is_suitable = |(case, options): &(Case, Options)| {
+        case.sites().len() >= Group::LEAST_HOSTS && options.period >= Duration::from_secs(20)
+    };
+    let mut scenarios = std::iter::repeat_with(|| small_scenario(random.random()));
+    let (case, options) = scenarios.find(is_suitable).expect("the scenarios never end");
+    let machines = Some(random.random_range(Group::LEAST_HOSTS..=case.sites().len()));
+    (case, Options { seed, machines, failover: true, ..options })
+}
+
 /// Takes out of a failing run's script every fault that it can do without and still fail.
 pub fn shrink(case: &Case, options: &Options) -> Result<Options, Error> {
-    let mut script = options.script(case);
+    let mut script = options.script(case)?;
     let with = |script| Options { faults: Faults::Scripted(script), ..options.clone() };
     for index in (0..script.faults.len()).rev() {
         let mut shorter = script.clone();

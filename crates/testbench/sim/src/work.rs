@@ -14,6 +14,8 @@ pub struct Work {
     pub votes: u64,
     /// The datagrams sent, with every copy.
     pub datagrams: u64,
+    /// With standbys, the bytes that machines sent each other for leases and copies, with every header.
+    pub failover_bytes: u64,
 }
 
 impl Work {
@@ -23,6 +25,7 @@ impl Work {
             solves: operation(self.solves, other.solves),
             votes: operation(self.votes, other.votes),
             datagrams: operation(self.datagrams, other.datagrams),
+            failover_bytes: operation(self.failover_bytes, other.failover_bytes),
         }
     }
 }

@@ -7,6 +7,7 @@ mod rotation;
 mod tests;
 
 pub use hosts::Host;
+pub use partition::{failover_groups, partition};
 pub use rotation::{RotationStep, rotate_keys};
 
 use anyhow::{Context, Result, ensure};

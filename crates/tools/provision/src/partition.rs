@@ -4,7 +4,10 @@
 //! runs of equal expected traffic. A run is a stretch of a main line with the laterals that hang from it, so few
 //! links join different nodes, and any number of nodes from one to one for each bus can be balanced.
 
+use feederwide_failover::Group;
 use feederwide_grid::Network;
+use feederwide_model::HostId;
+use std::collections::BTreeSet;
 
 /// A bus on a path of at least this share of its tree's diameter is taken to be urgent.
 const URGENT_PATH_SHARE: f64 = 0.75;
@@ -33,6 +36,17 @@ pub fn partition(network: &Network, nodes: usize) -> Vec<usize> {
         unassigned -= weights[bus];
     }
     assignment
+}
+
+/// The failover group of each node, given the node of each bus. Node `k` is `HostId(k)`.
+///
+/// Groups are made of nodes that are close in depth-first order, and so nearly always close in the tree.
+pub fn failover_groups(network: &Network, node_of: &[usize]) -> Vec<Group> {
+    let mut seen = BTreeSet::new();
+    let in_order = largest_last(network).into_iter().map(|bus| HostId(node_of[bus] as u32));
+    let mut groups = Group::plan(&Vec::from_iter(in_order.filter(|&host| seen.insert(host))));
+    groups.sort_by_key(|group| group.home);
+    groups
 }
 
 /// A bus's traffic grows with its links, and with the repeats that a long path through it calls for.

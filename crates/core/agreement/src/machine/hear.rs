@@ -144,11 +144,11 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    /// The centre is told no number: its vote is the candidate, and the only vote without a summary.
+    /// The centre is told no number: its vote is the candidate.
     fn find_chosen(&self, commit: Commit, chosen: Option<VoteId>) -> Option<&Vote<P::Summary, P::Setpoints>> {
         match chosen {
             Some(id) => self.votes.find(commit.session, id),
-            None => self.votes.find(commit.session, commit.candidate).filter(|vote| vote.summary.is_none()),
+            None => self.votes.find(commit.session, commit.candidate).filter(|vote| vote.is_decision),
         }
     }
 

@@ -20,11 +20,21 @@ pub(super) struct Claimant {
 
 impl Claimant {
     pub fn new(number: u32, least_epoch: Epoch, now: Instant) -> Self {
-        Self { number, began: now, epoch: least_epoch, has_chosen: false, stamps: BTreeMap::new(), renewed: None }
+        Self {
+            number,
+            began: now,
+            epoch: least_epoch,
+            has_chosen: false,
+            stamps: BTreeMap::new(),
+            renewed: None,
+        }
     }
 
     pub fn claim(&self) -> Claim {
-        Claim { number: self.number, stage: if self.has_chosen { Stage::Chosen(self.epoch) } else { Stage::Asking } }
+        Claim {
+            number: self.number,
+            stage: if self.has_chosen { Stage::Chosen(self.epoch) } else { Stage::Asking },
+        }
     }
 
     /// Takes a member's grant.

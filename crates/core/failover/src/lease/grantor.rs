@@ -25,9 +25,12 @@ impl Grantor {
         if let Stage::Chosen(epoch) = claim.stage {
             self.learn_of(epoch);
         }
-        let before = self.granted.filter(|(process, known, _)| (*process, known.number) == (from, claim.number));
+        let before =
+            self.granted.filter(|(process, known, _)| (*process, known.number) == (from, claim.number));
         self.bound_until = match (before, claim.stage) {
-            (Some((_, Claim { stage: Stage::Released, .. }, _)), _) | (None, Stage::Released) => return false,
+            (Some((_, Claim { stage: Stage::Released, .. }, _)), _) | (None, Stage::Released) => {
+                return false;
+            }
             (Some(_), Stage::Released) => self.bound_until.min(now),
             (Some((_, known, newest)), stage) if (stamp, stage) <= (newest, known.stage) => return false,
             (None, _) if now < self.bound_until => return false,

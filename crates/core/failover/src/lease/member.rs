@@ -118,7 +118,12 @@ impl Member {
     ///
     /// `is_up` tells whether another host has been heard lately, and is past its own first [`Timing::grant`]. A new
     /// claim gets at least `least_epoch`.
-    pub fn poll(&mut self, is_up: impl Fn(HostId) -> bool, least_epoch: Epoch, now: Instant) -> Option<Instant> {
+    pub fn poll(
+        &mut self,
+        is_up: impl Fn(HostId) -> bool,
+        least_epoch: Epoch,
+        now: Instant,
+    ) -> Option<Instant> {
         self.release_if_over(now);
         if self.claimant.is_none() {
             let due = self.claim_due(is_up)?;
@@ -148,7 +153,8 @@ impl Member {
             self.released_at.map(|released_at| released_at + self.timing.stagger),
             self.rival.map(|(_, heard_at)| heard_at + self.timing.grant),
         ];
-        let free_from = free_from.into_iter().flatten().max().filter(|_| reachable >= self.group.majority())?;
+        let free_from =
+            free_from.into_iter().flatten().max().filter(|_| reachable >= self.group.majority())?;
         Some(free_from + self.timing.stagger * preferred as u32)
     }
 

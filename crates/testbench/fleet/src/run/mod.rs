@@ -95,6 +95,7 @@ impl<'a> Run<'a> {
         let case = self.division.case();
         let sessions = case.sessions().len() as u32;
         Layout {
+            has_standbys: false,
             sites: case.sites(),
             machines: self.division.host_of(),
             centres: &self.centres,

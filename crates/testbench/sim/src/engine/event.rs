@@ -1,16 +1,18 @@
 //! Things that are due to happen at a bus, and the one order in which they do.
 
-use feederwide_controller::Ticket;
+use super::Agenda;
+use crate::host::Notice;
+use feederwide_controller::{Order, Ticket};
 use feederwide_model::{Forecast, Instant};
 use std::cmp::Ordering;
 
-/// One input to one host.
+/// One input to one actor.
 #[derive(Debug)]
 pub(crate) struct Event {
     pub at: Instant,
-    /// The host it is for.
-    pub host: u32,
-    /// The host that caused it, and how many events that host had caused before. Together they break ties in a
+    /// The actor it is for.
+    pub actor: u32,
+    /// The actor that caused it, and how many events that actor had caused before. Together they break ties in a
     /// way that does not depend on threads or regions.
     pub cause: (u32, u64),
     pub input: Input,
@@ -35,15 +37,45 @@ pub(crate) enum Input {
         incarnation: u32,
         ticket: Ticket,
     },
+    /// A standby's order has reached the devices. They confirm it to that actor.
+    RemoteOrder {
+        order: Box<Order>,
+        from: u32,
+        incarnation: u32,
+        ticket: Ticket,
+    },
+    Notice(Box<Notice>),
     /// One of the host's strikes begins.
     FaultBegins(usize),
     /// One of the host's strikes ends.
     FaultEnds(usize),
 }
 
+/// An actor as the cause of events.
+pub(crate) struct Origin {
+    pub actor: u32,
+    caused: u64,
+}
+
+impl Origin {
+    pub fn new(actor: u32) -> Self {
+        Self { actor, caused: 0 }
+    }
+
+    pub fn post(&mut self, at: Instant, to: u32, input: Input, agenda: &mut Agenda) {
+        self.caused += 1;
+        agenda.post(Event { at, actor: to, cause: (self.actor, self.caused), input });
+    }
+
+    /// Posts an event to the actor itself.
+    pub fn schedule(&mut self, at: Instant, input: Input, agenda: &mut Agenda) {
+        self.post(at, self.actor, input, agenda);
+    }
+}
+
 impl Event {
     fn key(&self) -> (Instant, u32, (u32, u64)) {
-        (self.at, self.host, self.cause)
+        (self.at, self.actor, self.cause)
     }
 }
 

@@ -1,18 +1,18 @@
 //! Conservative parallel discrete-event simulation, without a global clock.
 //!
-//! The hosts are cut into regions. Nothing crosses a link in less than the *lookahead*, so a region may run up
+//! The actors are cut into regions. Nothing crosses a link in less than the *lookahead*, so a region may run up
 //! to the least time that the regions next to it have reached, plus the lookahead (Chandy, Misra and Bryant). A
 //! region that can move is a task for any idle thread. No thread waits at a barrier, so one that the operating
 //! system sets aside holds up only its surroundings, and those only bit by bit.
 //!
-//! Every host sees its events in the order of [`Event`], whatever the regions and threads. So one seed gives one
+//! Every actor sees its events in the order of [`Event`], whatever the regions and threads. So one seed gives one
 //! record.
 
 mod event;
 mod region;
 
-pub(crate) use event::{Event, Input};
-pub(crate) use region::Agenda;
+pub(crate) use event::{Event, Input, Origin};
+pub(crate) use region::{Actor, Agenda};
 
 use crate::Work;
 use crate::host::Host;
@@ -28,7 +28,8 @@ use std::time::Duration;
 
 pub(crate) struct Engine {
     cells: Vec<Cell>,
-    hosts_per_region: usize,
+    /// By actor.
+    region_of: Vec<usize>,
     lookahead: Duration,
     now: Instant,
 }
@@ -46,23 +47,26 @@ struct Cell {
 }
 
 impl Engine {
-    /// Hosts that are close in the tree should be close in `hosts`.
-    pub fn new(hosts: Vec<Host>, hosts_per_region: usize, lookahead: Duration) -> Self {
-        let count = hosts.len().div_ceil(hosts_per_region);
-        let mut hosts = hosts.into_iter();
-        let cells = (0..count).map(|index| {
-            let own: Vec<Host> = hosts.by_ref().take(hosts_per_region).collect();
-            let regions = own.iter().flat_map(Host::peers).map(|peer| peer as usize / hosts_per_region);
+    /// Actors are numbered in the order given. Those that are close in the tree should be close in it.
+    pub fn new(regions: Vec<Vec<Actor>>, lookahead: Duration) -> Self {
+        let region_of: Vec<usize> = regions
+            .iter()
+            .enumerate()
+            .flat_map(|(index, actors)| std::iter::repeat_n(index, actors.len()))
+            .collect();
+        let cells = regions.into_iter().enumerate().map(|(index, actors)| {
+            let regions = actors.iter().flat_map(Actor::peers).map(|peer| region_of[peer as usize]);
             let adjacent: BTreeSet<usize> = regions.filter(|&other| other != index).collect();
+            let first = region_of.partition_point(|&region| region < index);
             Cell {
-                region: Mutex::new(Region::new((index * hosts_per_region) as u32, own)),
+                region: Mutex::new(Region::new(first as u32, actors)),
                 inbox: Mutex::default(),
                 reached: AtomicU64::new(0),
                 claimed: AtomicBool::new(false),
                 adjacent: adjacent.into_iter().collect(),
             }
         });
-        Self { cells: cells.collect(), hosts_per_region, lookahead, now: Instant::default() }
+        Self { cells: cells.collect(), region_of, lookahead, now: Instant::default() }
     }
 
     /// Every event before this time has been handled.
@@ -71,7 +75,8 @@ impl Engine {
     }
 
     pub fn hosts(&mut self) -> impl Iterator<Item = &Host> {
-        self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().hosts)
+        let actors = self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors);
+        actors.filter_map(|actor| if let Actor::Host(host) = actor { Some(&**host) } else { None })
     }
 
     /// All that the hosts have done so far.
@@ -79,11 +84,11 @@ impl Engine {
         self.cells.iter_mut().fold(Work::default(), |sum, cell| sum + cell.region.get_mut().agenda.work)
     }
 
-    /// Acts on every host, between two runs.
-    pub fn visit(&mut self, act: impl Fn(&mut Host, &mut Agenda) + Sync) {
+    /// Acts on every actor, between two runs.
+    pub fn visit(&mut self, act: impl Fn(&mut Actor, &mut Agenda) + Sync) {
         self.cells.par_iter_mut().for_each(|cell| {
             let region = cell.region.get_mut();
-            region.hosts.iter_mut().for_each(|host| act(host, &mut region.agenda));
+            region.actors.iter_mut().for_each(|actor| act(actor, &mut region.agenda));
         });
         self.cells.iter().for_each(|cell| self.post(&mut cell.region.lock().agenda));
     }
@@ -137,7 +142,7 @@ impl Engine {
 
     fn post(&self, agenda: &mut Agenda) {
         for event in agenda.outbox.drain(..) {
-            self.cells[event.host as usize / self.hosts_per_region].inbox.lock().push(event);
+            self.cells[self.region_of[event.actor as usize]].inbox.lock().push(event);
         }
     }
 }

@@ -1,16 +1,52 @@
 //! A few dozen hosts that one thread at a time moves through virtual time.
 
-use super::Event;
+use super::{Event, Input};
 use crate::Work;
-use crate::host::Host;
+use crate::host::{Host, Machine};
 use crate::log::Entry;
 use feederwide_controller::Action;
 use feederwide_model::Instant;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+/// Whatever events are delivered to.
+pub(crate) enum Actor {
+    Host(Box<Host>),
+    Machine(Box<Machine>),
+}
+
+impl Actor {
+    /// The actors of other machines that it can cause events for.
+    pub fn peers(&self) -> Vec<u32> {
+        let (wires, candidates) = match self {
+            Self::Host(host) => (host.wires(), host.candidates()),
+            Self::Machine(machine) => (machine.wires(), &[][..]),
+        };
+        wires
+            .iter()
+            .flat_map(|wire| &wire.ends)
+            .map(|&(_, actor)| actor)
+            .chain(candidates.iter().copied())
+            .collect()
+    }
+
+    fn take(&mut self, now: Instant, input: Input, agenda: &mut Agenda) {
+        match self {
+            Self::Host(host) => host.take(now, input, agenda),
+            Self::Machine(machine) => machine.take(now, input, agenda),
+        }
+    }
+
+    fn react(&mut self, now: Instant, agenda: &mut Agenda) {
+        match self {
+            Self::Host(host) => host.react(now, agenda),
+            Self::Machine(machine) => machine.react(now, agenda),
+        }
+    }
+}
+
 pub(crate) struct Region {
-    pub hosts: Vec<Host>,
+    pub actors: Vec<Actor>,
     pub agenda: Agenda,
 }
 
@@ -29,14 +65,14 @@ pub(crate) struct Agenda {
 
 impl Agenda {
     pub fn post(&mut self, event: Event) {
-        if self.own.contains(&event.host) { self.due.push(event) } else { self.outbox.push(event) }
+        if self.own.contains(&event.actor) { self.due.push(event) } else { self.outbox.push(event) }
     }
 }
 
 impl Region {
-    /// `hosts` are numbered from `first`.
-    pub fn new(first: u32, hosts: Vec<Host>) -> Self {
-        let own = first..first + hosts.len() as u32;
+    /// `actors` are numbered from `first`.
+    pub fn new(first: u32, actors: Vec<Actor>) -> Self {
+        let own = first..first + actors.len() as u32;
         let agenda = Agenda {
             own,
             due: BinaryHeap::new(),
@@ -45,17 +81,17 @@ impl Region {
             work: Work::default(),
             actions: Vec::new(),
         };
-        Self { hosts, agenda }
+        Self { actors, agenda }
     }
 
     /// Handles every event before `horizon`.
     pub fn run(&mut self, horizon: Instant) {
         while self.agenda.due.peek().is_some_and(|next| next.at < horizon) {
-            let Event { at, host, input, .. } = self.agenda.due.pop().expect("it was just seen");
-            let own = &mut self.hosts[(host - self.agenda.own.start) as usize];
+            let Event { at, actor, input, .. } = self.agenda.due.pop().expect("it was just seen");
+            let own = &mut self.actors[(actor - self.agenda.own.start) as usize];
             self.agenda.work.events += 1;
             own.take(at, input, &mut self.agenda);
-            if self.agenda.due.peek().is_none_or(|next| (next.at, next.host) != (at, host)) {
+            if self.agenda.due.peek().is_none_or(|next| (next.at, next.actor) != (at, actor)) {
                 own.react(at, &mut self.agenda);
             }
         }

@@ -47,6 +47,11 @@ impl Disk {
         self.waiting.push_back((ticket, slot, record));
     }
 
+    /// Keeps a record that no controller waits for.
+    pub fn put(&mut self, slot: Slot, record: Vec<u8>) {
+        self.durable.insert(slot, record);
+    }
+
     /// Begins a sync of all that waits, unless nothing does or one is under way.
     pub fn begin_sync(&mut self) -> bool {
         let begins = self.syncing == 0 && !self.waiting.is_empty();

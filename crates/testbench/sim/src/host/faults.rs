@@ -1,15 +1,17 @@
 //! How faults begin and end at a host.
 //!
-//! Every fault belongs to one bus and is set off by the clock or by that bus's own events, so faults need no
-//! contact between regions.
+//! Every fault belongs to one bus or one machine, and is set off by the clock or by that bus's own events, so faults
+//! need no contact between regions.
 
-use super::{Detour, HANDLING, Host};
-use crate::engine::{Agenda, Input};
+use super::wire::Detour;
+use super::{HANDLING, Host, Wire};
+use crate::engine::{Agenda, Input, Origin};
 use crate::log::{HostEvent, Outage};
+use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, Strike, Trigger};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Forecast, Instant, Session};
+use feederwide_model::{BusId, Forecast, Instant, Session};
 use rand::Rng;
 use std::time::Duration;
 
@@ -27,7 +29,7 @@ pub(super) struct Faults {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
+pub(super) enum Stage {
     Dormant,
     /// Its trigger sets it off until this time.
     Armed(Instant),
@@ -48,6 +50,93 @@ pub(super) struct Conditions {
 }
 
 impl Faults {
+    pub fn new(strikes: &[Strike]) -> Self {
+        Self { strikes: strikes.iter().map(|&strike| (strike, Stage::Dormant)).collect(), ..Self::default() }
+    }
+
+    pub fn strike(&self, index: usize) -> Strike {
+        self.strikes[index].0
+    }
+
+    /// Arms the strikes that wait for an event of `session`. Returns those that wait for a time, with that time.
+    pub fn arm(&mut self, session: Session, now: Instant) -> Vec<(usize, Instant)> {
+        let mut timed = Vec::new();
+        for (index, (strike, stage)) in self.strikes.iter_mut().enumerate() {
+            match strike.on {
+                _ if strike.session != session || matches!(strike.effect, Effect::Forecast { .. }) => {}
+                Trigger::Start => timed.push((index, now + strike.after)),
+                _ => *stage = Stage::Armed(now + DEADLINE),
+            }
+        }
+        timed
+    }
+
+    /// After what waits the forecast of `session` arrives: usually once, at once.
+    fn forecast_waits(&self, session: Session) -> Vec<Duration> {
+        let mut waits = vec![Duration::ZERO];
+        for (strike, _) in self.strikes.iter().filter(|(strike, _)| strike.session == session) {
+            match strike.effect {
+                Effect::Forecast { delivery: Delivery::Late } => waits = Vec::from_iter(strike.lasts),
+                Effect::Forecast { delivery: Delivery::Twice } => {
+                    waits.push(strike.lasts.unwrap_or_default())
+                }
+                Effect::Forecast { delivery: Delivery::Never } => waits.clear(),
+                _ => {}
+            }
+        }
+        waits
+    }
+
+    /// Moves a strike on.
+    pub fn enter(&mut self, index: usize, stage: Stage) {
+        self.strikes[index].1 = stage;
+        self.now = self.conditions();
+    }
+
+    /// Brings a wire into line with the active faults. It leads to the bus `other`, or else to a machine.
+    pub fn impair(&self, wire: &mut Wire, other: Option<BusId>, links: Profile) {
+        let mut loss = links.loss();
+        (wire.deaf, wire.detour) = (false, Detour::default());
+        let is_spared = wire.is_internal;
+        for strike in self.active().filter(|strike| !(is_spared && strike.is_machine_wide())) {
+            match strike.effect {
+                Effect::Loss { share } => loss = loss.max(share),
+                Effect::Cut { neighbour, direction } if neighbour.is_none() || neighbour == other => {
+                    wire.deaf |= direction != Direction::Out;
+                    loss = if direction == Direction::In { loss } else { 1.0 };
+                }
+                Effect::Delay { neighbour, by_s, jitter_s } if neighbour.is_none() || neighbour == other => {
+                    wire.detour.least_s += by_s;
+                    wire.detour.jitter_s += jitter_s;
+                }
+                _ => {}
+            }
+        }
+        wire.channel.set_loss(loss);
+    }
+
+    /// Once the recording has ended, delivers it all again, some time after `earliest`.
+    pub fn replay(
+        &mut self,
+        earliest: Instant,
+        random: &mut impl Rng,
+        origin: &mut Origin,
+        agenda: &mut Agenda,
+    ) {
+        if self.now.recording {
+            return;
+        }
+        for (actor, port, bytes) in std::mem::take(&mut self.recording) {
+            let delay = HANDLING + Duration::from_millis(random.random_range(0..2000));
+            origin.post(earliest + delay, actor, Input::Datagram { port, bytes }, agenda);
+        }
+    }
+
+    /// How long something takes that a healthy machine does in the time given.
+    pub fn slowed(&self, healthy: Duration) -> Duration {
+        self.now.slowdown.map_or(healthy, |factor| healthy.mul_f64(factor))
+    }
+
     /// Notes a datagram that is on its way to `host`.
     pub fn overhear(&mut self, host: u32, port: u32, bytes: &[u8]) {
         if self.now.recording && self.recording.len() < RECORDING_DATAGRAMS {
@@ -55,14 +144,14 @@ impl Faults {
         }
     }
 
-    fn active(&self) -> impl Iterator<Item = Effect> {
-        self.strikes.iter().filter(|(_, stage)| *stage == Stage::Active).map(|(strike, _)| strike.effect)
+    fn active(&self) -> impl Iterator<Item = Strike> {
+        self.strikes.iter().filter(|(_, stage)| *stage == Stage::Active).map(|&(strike, _)| strike)
     }
 
     fn conditions(&self) -> Conditions {
         let mut all = Conditions::default();
-        for effect in self.active() {
-            match effect {
+        for strike in self.active() {
+            match strike.effect {
                 Effect::Kill { .. } => all.dead = true,
                 Effect::Pause {} => all.paused = true,
                 Effect::Straggle { factor } => all.slowdown = Some(factor),
@@ -83,7 +172,7 @@ impl Faults {
 }
 
 impl Conditions {
-    fn outage(&self) -> Option<Outage> {
+    pub fn outage(&self) -> Option<Outage> {
         self.dead.then_some(Outage::Kill).or(self.paused.then_some(Outage::Pause))
     }
 }
@@ -93,32 +182,29 @@ impl Host {
         if strikes.iter().any(|strike| strike.effect == Effect::Kill { disk: DiskDamage::Old }) {
             self.disk.keep_backups();
         }
-        if !strikes.iter().any(|strike| matches!(strike.effect, Effect::Kill { .. })) {
+        if self.candidacy.is_none()
+            && !strikes.iter().any(|strike| matches!(strike.effect, Effect::Kill { .. }))
+        {
             self.disk.make_write_only();
         }
-        self.faults.strikes = strikes.iter().map(|&strike| (strike, Stage::Dormant)).collect();
+        self.faults = Faults::new(strikes);
     }
 
-    /// Sends a session's forecast on its way, and sets off the faults that wait for the session.
-    pub fn start_session(&mut self, forecast: &Forecast, now: Instant, agenda: &mut Agenda) {
-        let mut waits = vec![Duration::ZERO];
-        for index in 0..self.faults.strikes.len() {
-            let (strike, _) = self.faults.strikes[index];
-            match strike.effect {
-                _ if strike.session != forecast.session => {}
-                Effect::Forecast { delivery: Delivery::Late } => waits = Vec::from_iter(strike.lasts),
-                Effect::Forecast { delivery: Delivery::Twice } => {
-                    waits.push(strike.lasts.unwrap_or_default())
-                }
-                Effect::Forecast { delivery: Delivery::Never } => waits.clear(),
-                _ if strike.on == Trigger::Start => {
-                    self.schedule(now + strike.after, Input::FaultBegins(index), agenda)
-                }
-                _ => self.faults.strikes[index].1 = Stage::Armed(now + DEADLINE),
-            }
+    /// Sets off the faults that begin with a session, and arms those that wait for an event of it.
+    pub fn start_session(&mut self, session: Session, now: Instant, agenda: &mut Agenda) {
+        for (index, at) in self.faults.arm(session, now) {
+            self.schedule(at, Input::FaultBegins(index), agenda);
         }
-        for wait in waits {
-            self.schedule(now + wait, Input::Forecast(Box::new(forecast.clone()), now), agenda);
+    }
+
+    /// Sends a session's forecast on its way to every machine that can run the bus.
+    pub fn send_forecast(&mut self, forecast: &Forecast, now: Instant, agenda: &mut Agenda) {
+        let actors =
+            if self.candidacy.is_some() { self.candidates().to_vec() } else { vec![self.place.actor] };
+        for wait in self.faults.forecast_waits(forecast.session) {
+            for &actor in &actors {
+                self.origin.post(now + wait, actor, Input::Forecast(Box::new(forecast.clone()), now), agenda);
+            }
         }
     }
 
@@ -133,10 +219,18 @@ impl Host {
         let Some(trigger) = Trigger::pulled_by(kind) else { return };
         for index in 0..self.faults.strikes.len() {
             let (strike, stage) = self.faults.strikes[index];
-            if (strike.on, strike.session) == (trigger, session)
+            if (strike.bus, strike.on, strike.session) == (self.place.bus, trigger, session)
                 && matches!(stage, Stage::Armed(until) if now <= until)
             {
                 self.faults.strikes[index].1 = Stage::Dormant;
+                let machine = self
+                    .candidacy
+                    .as_ref()
+                    .filter(|_| strike.is_machine_wide())
+                    .map(|own| own.machine.clone());
+                for actor in machine.unwrap_or_default().filter(|&actor| actor != self.place.actor) {
+                    self.origin.post(now + strike.after, actor, Input::FaultBegins(index), agenda);
+                }
                 if strike.after.is_zero() {
                     self.begin_fault(index, now, agenda);
                 } else {
@@ -161,16 +255,14 @@ impl Host {
 
     pub(super) fn end_fault(&mut self, index: usize, now: Instant, agenda: &mut Agenda) {
         self.enter(index, Stage::Dormant, now, agenda);
-        if !self.faults.now.recording {
-            self.replay(now, agenda);
-        }
+        self.faults.replay(now + self.place.links.floor(), &mut self.random, &mut self.origin, agenda);
         if self.controller.is_none() && !self.faults.now.dead {
-            self.boot(now, agenda);
+            self.power_on(now, agenda);
         }
         self.begin_sync(now, agenda);
     }
 
-    fn kill(&mut self, damage: DiskDamage) {
+    pub(super) fn kill(&mut self, damage: DiskDamage) {
         self.controller = None;
         self.incarnation += 1;
         self.timer = None;
@@ -181,46 +273,16 @@ impl Host {
     /// Moves a strike on, and brings the host into line with the faults that are active then.
     fn enter(&mut self, index: usize, stage: Stage, now: Instant, agenda: &mut Agenda) {
         let before = self.faults.now;
-        self.faults.strikes[index].1 = stage;
-        self.faults.now = self.faults.conditions();
+        self.faults.enter(index, stage);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
-        self.impair_wires();
-        if before.outage() != self.faults.now.outage() {
+        for (wire, &other) in self.wires.iter_mut().zip(&self.config.site.neighbours) {
+            self.faults.impair(wire, Some(other), self.place.links);
+        }
+        if self.candidacy.is_some() {
+            self.follow_lease(now, agenda);
+        } else if before.outage() != self.faults.now.outage() {
             let changes = [before.outage().map(HostEvent::Up), self.faults.now.outage().map(HostEvent::Down)];
             changes.into_iter().flatten().for_each(|change| self.log(now, change, agenda));
-        }
-    }
-
-    fn impair_wires(&mut self) {
-        for (wire, &other) in self.wires.iter_mut().zip(&self.config.site.neighbours) {
-            let mut loss = self.place.links.loss();
-            (wire.deaf, wire.detour) = (false, Detour::default());
-            for effect in self.faults.active() {
-                match effect {
-                    Effect::Loss { share } => loss = loss.max(share),
-                    Effect::Cut { neighbour, direction } if neighbour.is_none_or(|only| only == other) => {
-                        wire.deaf |= direction != Direction::Out;
-                        loss = if direction == Direction::In { loss } else { 1.0 };
-                    }
-                    Effect::Delay { neighbour, by_s, jitter_s }
-                        if neighbour.is_none_or(|only| only == other) =>
-                    {
-                        wire.detour.least_s += by_s;
-                        wire.detour.jitter_s += jitter_s;
-                    }
-                    _ => {}
-                }
-            }
-            wire.channel.set_loss(loss);
-        }
-    }
-
-    fn replay(&mut self, now: Instant, agenda: &mut Agenda) {
-        for (host, port, bytes) in std::mem::take(&mut self.faults.recording) {
-            let delay = self.place.links.floor()
-                + HANDLING
-                + Duration::from_millis(self.random.random_range(0..2000));
-            self.cause(now + delay, host, Input::Datagram { port, bytes }, agenda);
         }
     }
 }

@@ -1,29 +1,33 @@
 //! The simulated machine around one controller: its clock, disk, links and devices.
 
+mod candidacy;
 mod clock;
 mod disk;
 mod faults;
+mod machine;
 mod wire;
 mod witness;
 
-pub(crate) use wire::{Detour, Wire};
+pub(crate) use candidacy::{Candidacy, Notice};
+pub(crate) use machine::Machine;
+pub(crate) use wire::Wire;
 pub(crate) use witness::IterateDigest;
 
 use crate::Bug;
-use crate::engine::{Agenda, Event, Input};
+use crate::engine::{Agenda, Input, Origin};
 use crate::log::{Entry, HostEvent};
 use clock::Clock;
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{Action, Config, Controller, EventKind, Status};
-use feederwide_model::{Epoch, Forecast, Instant, Port, Session, Train};
+use feederwide_controller::{Action, Config, Controller, EventKind, Order, Status, Ticket};
+use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Train};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::time::Duration;
-use witness::Witness;
+use witness::{SavedIterates, Witness};
 
 /// What a healthy host takes to handle a datagram. It is added to every link's delay, so that `lan` has one too.
 pub(crate) const HANDLING: Duration = Duration::from_micros(100);
@@ -63,22 +67,33 @@ pub(crate) struct Host {
     /// Only runs with faults have one, since it costs time.
     witness: Option<Box<Witness>>,
     random: Pcg64Mcg,
-    events_caused: u64,
+    origin: Origin,
+    /// Only runs with standbys have one.
+    candidacy: Option<Candidacy>,
     config: Config,
 }
 
 /// Which host this is, in what kind of world.
 #[derive(Clone, Copy)]
 pub(crate) struct Place {
+    /// Its number in the engine.
+    pub actor: u32,
     /// Its bus's index in the case.
-    pub host: u32,
+    pub bus: usize,
     pub links: Profile,
     pub bug: Option<Bug>,
     pub is_witnessed: bool,
 }
 
 impl Host {
-    pub fn new(place: Place, config: Config, wires: Vec<Wire>, meter: Meter, random: Pcg64Mcg) -> Self {
+    pub fn new(
+        place: Place,
+        config: Config,
+        wires: Vec<Wire>,
+        meter: Meter,
+        random: Pcg64Mcg,
+        candidacy: Option<Candidacy>,
+    ) -> Self {
         Self {
             place,
             controller: None,
@@ -96,21 +111,36 @@ impl Host {
             faults: Faults::default(),
             witness: place.is_witnessed.then(Box::default),
             random,
-            events_caused: 0,
+            origin: Origin::new(place.actor),
+            candidacy,
             config,
         }
     }
 
     pub fn bus(&self) -> usize {
-        self.place.host as usize
+        self.place.bus
     }
 
     pub fn wires(&self) -> &[Wire] {
         &self.wires
     }
 
-    pub fn peers(&self) -> impl Iterator<Item = u32> {
-        self.wires.iter().map(|wire| wire.peer)
+    /// With standbys, all the actors of its bus.
+    pub fn candidates(&self) -> &[u32] {
+        self.candidacy.as_ref().map_or(&[], |candidacy| &candidacy.candidates)
+    }
+
+    /// Lets it check a boot from an iterate that another of its bus's actors has saved.
+    pub fn share_saved_iterates(&mut self, saved: &SavedIterates) {
+        self.witness.iter_mut().for_each(|witness| witness.saved = saved.clone());
+    }
+
+    /// Boots a controller, unless that has to wait for a lease.
+    pub fn power_on(&mut self, now: Instant, agenda: &mut Agenda) {
+        if self.candidacy.is_none() {
+            self.config.epoch = Epoch((now.as_micros() / 1000).max(self.config.epoch.0 + 1));
+            self.boot(now, agenda);
+        }
     }
 
     /// What a status client would see, if the controller is running.
@@ -120,14 +150,13 @@ impl Host {
     }
 
     /// Starts an incarnation of the controller, on a clock that has nothing to do with that of the last.
-    pub fn boot(&mut self, now: Instant, agenda: &mut Agenda) {
+    fn boot(&mut self, now: Instant, agenda: &mut Agenda) {
         self.clock = Clock::showing(Instant::from_micros(self.random.random_range(0..1 << 36)), now);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         let mut saved = self.disk.contents();
         if let Some(Bug::Boot(tamper)) = self.place.bug {
             tamper(&mut saved);
         }
-        self.config.epoch = Epoch((now.as_micros() / 1000).max(self.config.epoch.0 + 1));
         let controller =
             Controller::boot(self.config.clone(), saved, self.random.random(), self.clock.read(now));
         if let Some(witness) = &mut self.witness {
@@ -159,7 +188,7 @@ impl Host {
             Input::FaultEnds(strike) => self.end_fault(strike, now, agenda),
             Input::Datagram { port, .. } if self.wires[port as usize].deaf => {}
             Input::Datagram { port, ref bytes } => {
-                self.faults.overhear(self.place.host, port, bytes);
+                self.faults.overhear(self.place.actor, port, bytes);
                 self.offer(now, input, agenda);
             }
             Input::Forecast(ref forecast, issued) => {
@@ -167,6 +196,12 @@ impl Host {
                     self.forecast = Some((forecast.clone(), issued));
                 }
                 self.offer(now, input, agenda);
+            }
+            Input::Notice(notice) => self.take_notice(*notice, now, agenda),
+            Input::RemoteOrder { order, from, incarnation, ticket } => {
+                self.tell_devices(*order, now, agenda);
+                let confirmed = Input::Confirmed { incarnation, ticket };
+                self.origin.post(now + DEVICE_ROUND_TRIP + self.remote_delay(), from, confirmed, agenda);
             }
             Input::Synced { incarnation } | Input::Confirmed { incarnation, .. }
                 if incarnation != self.incarnation => {}
@@ -176,6 +211,7 @@ impl Host {
 
     /// Lets the controller act on its inputs and its timer, if it can.
     pub fn react(&mut self, now: Instant, agenda: &mut Agenda) {
+        self.follow_lease(now, agenda);
         self.run_controller(now, agenda);
         let observations = self.witness.as_mut().map(|witness| std::mem::take(&mut witness.observations));
         observations
@@ -202,7 +238,7 @@ impl Host {
     }
 
     pub fn schedule(&mut self, at: Instant, input: Input, agenda: &mut Agenda) {
-        self.cause(at, self.place.host, input, agenda);
+        self.origin.schedule(at, input, agenda);
     }
 
     fn offer(&mut self, now: Instant, input: Input, agenda: &mut Agenda) {
@@ -238,9 +274,7 @@ impl Host {
                 self.disk.finish_sync(&mut self.random, |ticket| controller.on_saved(reading, ticket));
                 self.begin_sync(now, agenda);
             }
-            Input::Wake | Input::FaultBegins(_) | Input::FaultEnds(_) => {
-                unreachable!("these are for the host")
-            }
+            other => unreachable!("{other:?} is for the host"),
         }
     }
 
@@ -269,6 +303,7 @@ impl Host {
             }
         }
         agenda.actions = actions;
+        self.brief_machine(now, agenda);
         self.begin_sync(now, agenda);
         if let Some(factor) = self.faults.now.slowdown {
             self.faults.busy_until = now + HANDLING.mul_f64(factor);
@@ -277,18 +312,16 @@ impl Host {
 
     fn perform(&mut self, now: Instant, action: Action, agenda: &mut Agenda) {
         match action {
-            Action::Transmit { port, datagram, copies, gap, .. } => {
+            Action::Transmit { port, datagram, copies, gap, host } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 agenda.work.datagrams += u64::from(copies);
-                self.transmit(now, port, datagram, train, agenda);
+                self.transmit(now, (port, host), datagram, train, agenda);
             }
-            Action::Save { ticket, slot, record } => self.disk.save(ticket, slot, record),
-            Action::Command { ticket, order } => {
-                self.meter.order(now.as_secs_f64(), order.setpoints());
-                self.log(now, HostEvent::Told(order), agenda);
-                let confirmed = Input::Confirmed { incarnation: self.incarnation, ticket };
-                self.schedule(now + self.slowed(DEVICE_ROUND_TRIP), confirmed, agenda);
+            Action::Save { ticket, slot, record } => {
+                self.copy(slot, &record, now, agenda);
+                self.disk.save(ticket, slot, record);
             }
+            Action::Command { ticket, order } => self.command(order, ticket, now, agenda),
             Action::Report(event) => {
                 let (kind, session) = (event.kind, event.session);
                 agenda.work.votes += u64::from(kind == EventKind::Converged);
@@ -298,36 +331,50 @@ impl Host {
         }
     }
 
-    /// Every copy is charged and drawn, but only the first to arrive is delivered unless a fault asks for all.
-    fn transmit(&mut self, now: Instant, port: Port, bytes: Vec<u8>, train: Train, agenda: &mut Agenda) {
-        let handling = self.slowed(HANDLING) + self.wires[port].detour.draw(&mut self.random);
-        let wire = &mut self.wires[port];
-        let (peer, port) = (wire.peer, wire.peer_port);
-        wire.sent_bytes += train.wire_bytes();
-        self.faults.overhear(peer, port, &bytes);
-        if self.faults.now.duplicating {
-            let mut arrivals = Vec::new();
-            wire.channel.send_each(now, train, |at| arrivals.push(at));
-            for at in arrivals {
-                for delay in [handling, handling + Duration::from_millis(self.random.random_range(0..3000))] {
-                    self.cause(at + delay, peer, Input::Datagram { port, bytes: bytes.clone() }, agenda);
-                }
+    fn command(&mut self, order: Order, ticket: Ticket, now: Instant, agenda: &mut Agenda) {
+        let incarnation = self.incarnation;
+        if self.is_home() {
+            self.tell_devices(order, now, agenda);
+            let confirmed = Input::Confirmed { incarnation, ticket };
+            self.schedule(now + self.faults.slowed(DEVICE_ROUND_TRIP), confirmed, agenda);
+        } else {
+            let order =
+                Input::RemoteOrder { order: Box::new(order), from: self.place.actor, incarnation, ticket };
+            self.origin.post(now + self.remote_delay(), self.devices_actor(), order, agenda);
+        }
+    }
+
+    fn tell_devices(&mut self, order: Order, now: Instant, agenda: &mut Agenda) {
+        self.meter.order(now.as_secs_f64(), order.setpoints());
+        self.log(now, HostEvent::Told(order), agenda);
+    }
+
+    /// Sends to the neighbour on the machine named, or else on every machine that can run it.
+    fn transmit(
+        &mut self,
+        now: Instant,
+        (port, host): (Port, Option<HostId>),
+        mut bytes: Vec<u8>,
+        train: Train,
+        agenda: &mut Agenda,
+    ) {
+        let (wire, origin) = (&mut self.wires[port], &mut self.origin);
+        for index in 0..wire.ends.len() {
+            let (machine, peer) = wire.ends[index];
+            if host.is_none_or(|host| host == machine) {
+                let bytes = if host.is_some() { std::mem::take(&mut bytes) } else { bytes.clone() };
+                let arrives = |at, input| origin.post(at, peer, input, agenda);
+                wire.send(now, (peer, bytes, train), (&mut self.faults, &mut self.random), arrives);
             }
-        } else if let Some(at) = wire.channel.send(now, train) {
-            self.cause(at + handling, peer, Input::Datagram { port, bytes }, agenda);
         }
     }
 
     fn begin_sync(&mut self, now: Instant, agenda: &mut Agenda) {
         if !self.faults.now.disk_full && self.disk.begin_sync() {
             let healthy = Duration::from_micros(self.random.random_range(SYNC_MICROS));
-            let takes = self.slowed(healthy).max(self.faults.now.sync);
+            let takes = self.faults.slowed(healthy).max(self.faults.now.sync);
             self.schedule(now + takes, Input::Synced { incarnation: self.incarnation }, agenda);
         }
-    }
-
-    fn slowed(&self, healthy: Duration) -> Duration {
-        self.faults.now.slowdown.map_or(healthy, |factor| healthy.mul_f64(factor))
     }
 
     fn set_alarm(&mut self, at: Instant, agenda: &mut Agenda) {
@@ -335,11 +382,6 @@ impl Host {
             self.alarm = Some(at);
             self.schedule(at, Input::Wake, agenda);
         }
-    }
-
-    fn cause(&mut self, at: Instant, host: u32, input: Input, agenda: &mut Agenda) {
-        self.events_caused += 1;
-        agenda.post(Event { at, host, cause: (self.place.host, self.events_caused), input });
     }
 
     fn log(&self, at: Instant, what: HostEvent, agenda: &mut Agenda) {

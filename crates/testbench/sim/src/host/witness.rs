@@ -3,17 +3,22 @@
 use crate::log::Observation;
 use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Slot};
 use feederwide_model::{Estimate, Port, Session};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
 /// An iterate on a link: its session, and a digest of its values.
 pub(crate) type IterateDigest = (Session, u64);
 
+/// What a bus's controller held when it saved each iterate, by a digest of the saved bytes. A standby reads an entry
+/// only after the copy has reached it, so sharing this between threads cannot change a run.
+pub(super) type SavedIterates = Arc<Mutex<BTreeMap<u64, (Session, Estimate)>>>;
+
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
 pub(super) struct Witness {
-    /// What the controller held when it saved each iterate, by a digest of the saved bytes.
-    saved: BTreeMap<u64, (Session, Estimate)>,
+    pub saved: SavedIterates,
     /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
     /// The newest session that this incarnation has resumed or asked to save.
@@ -29,7 +34,7 @@ impl Witness {
     /// A controller must resume from exactly the iterate on its disk, or from none if that is damaged.
     pub fn booted(&mut self, controller: &Controller, disk: &[(Slot, Vec<u8>)], ports: usize) {
         let on_disk = disk.iter().find(|(slot, _)| *slot == ITERATE_SLOT);
-        let expected = on_disk.and_then(|(_, bytes)| self.saved.get(&digest(bytes))).copied();
+        let expected = on_disk.and_then(|(_, bytes)| self.saved.lock().get(&digest(bytes)).copied());
         let (session, solver) = controller.iterate();
         if expected.map_or(session != Session(0), |expected| expected != (session, solver.estimate())) {
             let saved = expected.map_or(Session(0), |(session, _)| session);
@@ -66,7 +71,7 @@ impl Witness {
         for action in actions {
             match action {
                 Action::Save { slot: ITERATE_SLOT, record, .. } => {
-                    self.saved.insert(digest(record), (session, solver.estimate()));
+                    self.saved.lock().insert(digest(record), (session, solver.estimate()));
                     self.saved_session = session;
                 }
                 Action::Report(vote)

@@ -36,7 +36,7 @@ impl<'a> Devices<'a> {
             {
                 self.certified[tree].insert(event.session);
             }
-            HostEvent::Down(Outage::Kill) => self.buses[bus].has_died = true,
+            HostEvent::Down(Outage::Kill) | HostEvent::LeaseGained { .. } => self.buses[bus].has_died = true,
             HostEvent::Told(Order::Release) => return self.release(tree, bus),
             HostEvent::Told(Order::Apply { session, .. }) => return self.apply(tree, bus, *session),
             _ => {}

@@ -153,7 +153,7 @@ fn no_promise_depends_on_the_time_scale() {
             "[[fault]]\nwho = {{ share = 0.1 }}\nafter_s = {after_s}\nfor_s = 1.5\n\
              do = {{ kind = 'delay', by_s = {by_s}, jitter_s = {by_s} }}"
         );
-        let mut script = options.script(&case);
+        let mut script = options.script(&case)?;
         script.faults.extend(delays.parse::<Script>().unwrap().faults);
         let trial =
             trial(&case, &Options { links: Profile::Lan, faults: Faults::Scripted(script), ..options })?;

@@ -1,0 +1,46 @@
+//! How often shards changed machines, and how long their buses had no controller.
+
+use crate::log::{Entry, HostEvent};
+use feederwide_model::{HostId, Instant};
+use serde::Serialize;
+use std::collections::BTreeMap;
+
+/// A machine started the controllers of a shard, which is the set of buses provisioned on one machine.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Takeover {
+    /// When, from the first forecast.
+    pub time_s: f64,
+    /// The shard's home machine.
+    pub home: HostId,
+    /// The machine that started them. If that is the home, this is a handback or a restart.
+    pub host: HostId,
+    /// The time since the former controllers died, froze or lost their lease.
+    pub gap_s: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct TakeoverLog {
+    pub takeovers: Vec<Takeover>,
+    /// By bus.
+    down_since: BTreeMap<usize, Instant>,
+}
+
+impl TakeoverLog {
+    pub fn see(&mut self, entry: &Entry) {
+        match entry.what {
+            HostEvent::Down(_) => _ = self.down_since.insert(entry.bus, entry.at),
+            HostEvent::LeaseGained { shard: home, host } => {
+                let gap = entry.at - self.down_since.remove(&entry.bus).unwrap_or(entry.at);
+                let takeover =
+                    Takeover { time_s: entry.at.as_secs_f64(), home, host, gap_s: gap.as_secs_f64() };
+                // Every bus of the shard says so, in the same instant.
+                let mut same_instant =
+                    self.takeovers.iter().rev().take_while(|known| known.time_s == takeover.time_s);
+                if !same_instant.any(|known| known.home == home) {
+                    self.takeovers.push(takeover);
+                }
+            }
+            _ => {}
+        }
+    }
+}
