@@ -8,7 +8,7 @@ const STANDBYS: usize = 2;
 /// The other members of a group, as steps from its home in the list of hosts, with the standbys first.
 ///
 /// Half lie on each side, so a cut through the network leaves every home with a majority on its own side.
-const STEPS: [isize; 6] = [1, -2, -1, 2, 3, -3];
+const STEPS: [isize; 6] = [1, -2, 3, -3, -1, 2];
 
 /// Adjacent machines often fail together, so in a large enough fleet a step skips one.
 const STRIDE: isize = 2;
@@ -31,8 +31,8 @@ impl Group {
 
     /// One group for each of `hosts`, which must be listed so that hosts near each other in the tree are adjacent.
     ///
-    /// For example, in a list of 100 the standbys of host 50 are hosts 52 and 46, and its witnesses are 48, 54, 56
-    /// and 44. Near an end of the list, steps that would leave it are replaced by longer ones the other way.
+    /// For example, in a list of 100 the standbys of host 50 are hosts 52 and 46, and its witnesses are 56, 44, 48
+    /// and 54. Near an end of the list, steps that would leave it are replaced by longer ones the other way.
     pub fn plan(hosts: &[HostId]) -> Vec<Self> {
         let count = hosts.len().cast_signed();
         let stride = if count >= STRIDE * (STEPS.len().cast_signed() + 1) { STRIDE } else { 1 };
