@@ -46,7 +46,7 @@ pub fn config(bus: usize) -> Config {
     let line = (bus > 0).then_some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(2.0) });
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
     let keys = vec![Key(KEY).into(); neighbours.len()];
-    let site = Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, devices: vec![battery] };
+    let site = Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, devices: vec![battery], wiring: None };
     Config { site, method: Method::Curvature, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
 }
 
@@ -86,7 +86,7 @@ fn check_setpoints(setpoints: &[Option<Power>]) {
 
 pub fn forecast(session: u32) -> Forecast {
     let (energy_price, load) = (50.0 + f64::from(session), Power { p: 0.3, q: 0.1 });
-    Forecast { session: Session(session), energy_price, loss_price: 20.0, load, ranges: vec![RANGE] }
+    Forecast { session: Session(session), energy_price, loss_price: 20.0, load, ranges: vec![RANGE], phase_loads: Default::default() }
 }
 
 fn record() -> Recording {

@@ -50,7 +50,7 @@ deadline_needed_s  an estimate of the deadline that these links allow 99% of war
 within_reach       whether that is within 60 s: yes, marginal, no, or impossible for any method";
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
-    let (case, hops) = (Case::read(&args.case)?, args.links.map(Hops::of));
+    let (case, hops) = (Case::read_balanced(&args.case)?, args.links.map(Hops::of));
     let outlook = |tree| hops.as_ref().map(|hops| hops.outlook(case.network(), tree));
     let rows = case.network().trees().iter().map(|tree| describe(&case, tree, outlook(tree)));
     output::print(&rows.collect::<Vec<_>>(), args.format)?;

@@ -44,7 +44,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read(&args.case)?;
+    let case = Case::read_balanced(&args.case)?;
     let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
     if fs::read_dir(&args.out).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(bad_input(anyhow!(

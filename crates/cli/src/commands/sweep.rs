@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let given = args.case.as_deref().map(Case::read).transpose()?;
+    let given = args.case.as_deref().map(Case::read_balanced).transpose()?;
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
     name_the_seed_that_panics(args.clone());
     let bar = ProgressBar::new(args.seeds);

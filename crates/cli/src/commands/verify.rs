@@ -44,7 +44,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     let &Args { faults, hop_floor_ms, clock_error_s, .. } = args;
     let allowances = Allowances { faults, hop_floor_s: hop_floor_ms / 1000.0, clock_error_s };
-    let verdict = verify_folder(&Case::read(&args.case)?, &args.record, &allowances)?;
+    let verdict = verify_folder(&Case::read_balanced(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
     if args.format == Format::Json {
         let Verdict { sessions, breaches, longest_changeover_s } = &verdict;

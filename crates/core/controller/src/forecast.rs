@@ -26,7 +26,7 @@ pub enum ForecastError {
 
 /// Checks that `forecast` fits the site and holds no impossible value.
 pub(crate) fn validate(site: &Site, forecast: &Forecast) -> Result<(), String> {
-    let Forecast { session, energy_price, loss_price, load, ref ranges } = *forecast;
+    let Forecast { session, energy_price, loss_price, load, ref ranges, .. } = *forecast;
     if session == Session(0) {
         return Err("sessions count from 1".to_owned());
     }

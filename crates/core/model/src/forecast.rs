@@ -1,6 +1,6 @@
 //! What a bus is told about one session.
 
-use crate::Session;
+use crate::{Connection, Session};
 use serde::{Deserialize, Serialize};
 
 /// Real and reactive power, in MW and Mvar: a load, a flow or a device's setpoint.
@@ -10,6 +10,13 @@ pub struct Power {
     pub p: f64,
     /// Reactive power.
     pub q: f64,
+}
+
+impl Power {
+    /// The sum of the loads on several connections.
+    pub fn total(loads: &[(Connection, Self)]) -> Self {
+        loads.iter().fold(Self::default(), |sum, (_, load)| Self { p: sum.p + load.p, q: sum.q + load.q })
+    }
 }
 
 /// One bus's share of a session's forecast.
@@ -23,6 +30,8 @@ pub struct Forecast {
     pub loss_price: f64,
     /// The bus's fixed consumption.
     pub load: Power,
+    /// At an unbalanced bus, the parts of `load`, each with its connection. Otherwise empty.
+    pub phase_loads: Vec<(Connection, Power)>,
     /// One range for each of [`Site::devices`](crate::Site::devices), in the same order.
     pub ranges: Vec<DeviceRange>,
 }

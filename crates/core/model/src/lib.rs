@@ -18,17 +18,21 @@ mod datagram;
 mod estimate;
 mod forecast;
 mod ids;
+mod phases;
 mod site;
 mod time;
 pub mod tolerance;
+mod wiring;
 
 pub use charge::Charge;
 pub use datagram::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
 pub use estimate::Estimate;
 pub use forecast::{DeviceRange, Forecast, Power};
 pub use ids::{BusId, DeviceId, Epoch, HostId, Port, Session};
+pub use phases::{Connection, MOST_PHASES, PhaseError, Phases};
 pub use site::{Device, DeviceKind, Line, Site};
 pub use time::Instant;
+pub use wiring::{Branch, Complex, Leg, Legs, Phasors, Wiring};
 
 /// Files and the HTTP API count power in kW; the program counts it in MW.
 pub const KW_PER_MW: f64 = 1000.0;

@@ -1,6 +1,6 @@
 //! The part of the network that never changes and that one controller is told about.
 
-use crate::{BusId, DeviceId, DeviceRange, Port, Power};
+use crate::{BusId, DeviceId, DeviceRange, Port, Power, Wiring};
 use serde::{Deserialize, Serialize};
 
 /// A bus with its devices and the line that feeds it.
@@ -18,6 +18,9 @@ pub struct Site {
     pub v_max_pu: f64,
     /// The controllable devices at this bus.
     pub devices: Vec<Device>,
+    /// The circuit of its phases, if the feeder is unbalanced. The impedance in `line` is then only their mean.
+    #[serde(default)]
+    pub wiring: Option<Box<Wiring>>,
 }
 
 impl Site {

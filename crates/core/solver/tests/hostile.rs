@@ -17,7 +17,15 @@ fn site(bus: u64, line: Option<Line>) -> Site {
         fallback_mw: None,
     };
     let (v_min_pu, v_max_pu) = if line.is_some() { (0.95, 1.05) } else { (1.0, 1.0) };
-    Site { bus: BusId(bus), line, neighbours: vec![BusId(1 - bus)], v_min_pu, v_max_pu, devices: vec![solar] }
+    Site {
+        bus: BusId(bus),
+        line,
+        neighbours: vec![BusId(1 - bus)],
+        v_min_pu,
+        v_max_pu,
+        devices: vec![solar],
+        wiring: None,
+    }
 }
 
 fn started(site: &Site) -> Solver {
@@ -28,6 +36,7 @@ fn started(site: &Site) -> Solver {
         loss_price: 50.0,
         load: Power::default(),
         ranges,
+        phase_loads: Default::default(),
     };
     let mut solver = Solver::new(Method::Curvature, site);
     solver.set_forecast(&forecast, Instant::default());

@@ -8,7 +8,14 @@ use feederwide_solver::{Method, Solver};
 
 fn forecast(session: u32, energy_price: f64) -> Forecast {
     let ranges = vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 2.0 }];
-    Forecast { session: Session(session), energy_price, loss_price: 0.0, load: Power::default(), ranges }
+    Forecast {
+        session: Session(session),
+        energy_price,
+        loss_price: 0.0,
+        load: Power::default(),
+        ranges,
+        phase_loads: Default::default(),
+    }
 }
 
 /// The last bus's output when settled at a price of 60, and after its first step at 120.

@@ -171,6 +171,7 @@ fn assemble(trees: &[Draft], bus_id: impl Fn(usize) -> u64, device_id: impl Fn(u
                 v_min_pu: bus.band_pu.0,
                 v_max_pu: bus.band_pu.1,
                 devices: bus.units.iter().zip(units.len()..).map(identify).collect(),
+                phases: None,
             });
             units.extend(&bus.units);
         }
@@ -186,6 +187,7 @@ fn assemble(trees: &[Draft], bus_id: impl Fn(usize) -> u64, device_id: impl Fn(u
             loss_price,
             loads: buses.iter().map(|(_, bus)| bus.loads[session]).collect(),
             ranges: units.iter().map(|(_, unit)| unit.ranges[session]).collect(),
+            phase_loads: Default::default(),
         });
     Case::new(network, conditions.collect())
 }

@@ -147,6 +147,7 @@ mod tests {
             v_min_pu: 1.0,
             v_max_pu: 1.0,
             devices: Vec::new(),
+            wiring: None,
         };
         let sites = [site(4, 9), site(9, 4)];
         for (seed, period_s) in (0..600).zip([20, 90, 300].into_iter().cycle()) {

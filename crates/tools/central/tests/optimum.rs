@@ -19,13 +19,15 @@ fn one_line(line: Line, load_mw: f64, loss_price: f64) -> Option<Optimum> {
         cost_qq: 0.0,
         fallback_mw: None,
     };
-    let source = BusSpec { bus: BusId(0), feed: None, v_min_pu: 1.0, v_max_pu: 1.0, devices: vec![] };
+    let source =
+        BusSpec { bus: BusId(0), feed: None, v_min_pu: 1.0, v_max_pu: 1.0, devices: vec![], phases: None };
     let far = BusSpec {
         bus: BusId(1),
         feed: Some((BusId(0), line)),
         v_min_pu: 0.95,
         v_max_pu: 1.05,
         devices: vec![solar],
+        phases: None,
     };
     let network = Network::new(vec![source, far]).unwrap();
     let conditions = Conditions {
@@ -33,6 +35,7 @@ fn one_line(line: Line, load_mw: f64, loss_price: f64) -> Option<Optimum> {
         loss_price,
         loads: vec![Power::default(), Power { p: load_mw, q: 0.0 }],
         ranges: vec![DeviceRange { p_ref: 1.0, p_min: 0.0, p_max: 1.0 }],
+        phase_loads: Default::default(),
     };
     optimum(&Problem::new(&network, &network.trees()[0], &conditions)).unwrap()
 }

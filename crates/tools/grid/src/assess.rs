@@ -109,11 +109,10 @@ impl Problem<'_> {
     }
 
     fn cost(&self, setpoints: &[Power], state: &PowerFlow) -> f64 {
-        let losses: f64 = self.lines().map(|(bus, _, line)| line.r_pu * state.l[bus]).sum();
         let devices =
             self.devices().zip(setpoints).map(|((_, device, range), &at)| device.cost(range.p_ref, at));
         self.energy_price() * (state.flow[0].p + self.solar_available_mw())
-            + self.loss_price() * losses
+            + self.loss_price() * state.losses_mw
             + devices.sum::<f64>()
     }
 }

@@ -10,7 +10,7 @@
 //!
 //! Starting from no losses, the sweeps reach the high-voltage solution if there is one.
 
-use crate::Problem;
+use crate::{PhaseState, Problem};
 use feederwide_model::Power;
 
 const MOST_SWEEPS: usize = 500;
@@ -18,12 +18,16 @@ const MOST_SWEEPS: usize = 500;
 /// The state of a tree, by the tree's own bus indices.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PowerFlow {
-    /// The flow into each bus's line at its parent. At the source, the power drawn from it.
+    /// The flow into each bus's line at its parent, over all phases. At the source, the power drawn from it.
     pub flow: Vec<Power>,
-    /// The squared current in each bus's line; 0 at the source.
+    /// The squared current in each bus's line, on its most loaded phase; 0 at the source.
     pub l: Vec<f64>,
-    /// The squared voltage at each bus.
+    /// The squared voltage at each bus. Of several, the one that has the least room within the bus's limits.
     pub v: Vec<f64>,
+    /// The real power that is lost in all the lines.
+    pub losses_mw: f64,
+    /// The phasors at each bus of an unbalanced tree. Otherwise empty.
+    pub phases: Vec<PhaseState>,
 }
 
 impl Problem<'_> {
@@ -32,6 +36,9 @@ impl Problem<'_> {
     /// # Panics
     /// If there is not one setpoint for each device of the tree.
     pub fn power_flow(&self, setpoints: &[Power]) -> Option<PowerFlow> {
+        if self.is_unbalanced() {
+            return self.unbalanced_flow(setpoints);
+        }
         let demand = self.net_demand(setpoints);
         let lines: Vec<_> = self.lines().collect();
         let (mut flow, mut l) = (demand.clone(), vec![0.0; demand.len()]);
@@ -56,7 +63,8 @@ impl Problem<'_> {
                 l[bus] = current;
             }
             if settled {
-                return Some(PowerFlow { flow, l, v });
+                let losses_mw = lines.iter().map(|(bus, _, line)| line.r_pu * l[*bus]).sum();
+                return Some(PowerFlow { flow, l, v, losses_mw, phases: Vec::new() });
             }
         }
         None

@@ -1,6 +1,7 @@
 //! The radial network: its buses in depth-first order, and the shape of each tree.
 
-use feederwide_model::{BusId, Device, DeviceId, Line, Port, Site};
+use crate::{PhaseSpec, WiringError};
+use feederwide_model::{BusId, Device, DeviceId, Line, Port, Site, Wiring};
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -17,6 +18,8 @@ pub struct BusSpec {
     pub v_max_pu: f64,
     /// The devices at this bus.
     pub devices: Vec<Device>,
+    /// Its phases, in an unbalanced tree. The line in `feed` is then [`PhaseSpec::mean_line`].
+    pub phases: Option<PhaseSpec>,
 }
 
 /// Why some buses do not make a radial network.
@@ -34,6 +37,9 @@ pub enum NetworkError {
     /// The first bus is among its own ancestors, by way of its parent, the second.
     #[error("the parent of bus {0} is `{1}`, which closes a loop")]
     Loop(BusId, BusId),
+    /// This bus's phases do not fit its parent's, or its devices.
+    #[error("bus {0} {1}")]
+    Wiring(BusId, WiringError),
 }
 
 /// One source and all that it feeds.
@@ -57,6 +63,7 @@ pub struct Tree {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Network {
     sites: Vec<Site>,
+    phase_specs: Vec<Option<PhaseSpec>>,
     /// For each bus and port, the bus at the far end and its port for the same link.
     links: Vec<Vec<(usize, Port)>>,
     depths: Vec<usize>,
@@ -111,6 +118,8 @@ impl Network {
             self.devices.push((index, *device));
         }
         let parent = spec.feed.map(|(parent, _)| self.bus_indices[&parent]);
+        let wiring = self.wire(spec, parent).map_err(|error| NetworkError::Wiring(spec.bus, error))?;
+        self.phase_specs.push(spec.phases.clone());
         self.links.push(parent.map(|parent| (parent, self.links[parent].len())).into_iter().collect());
         self.depths.push(parent.map_or(0, |parent| self.depths[parent] + 1));
         if let Some(parent) = parent {
@@ -125,8 +134,21 @@ impl Network {
             v_min_pu: spec.v_min_pu,
             v_max_pu: spec.v_max_pu,
             devices,
+            wiring: wiring.map(Box::new),
         });
         Ok(())
+    }
+
+    fn wire(&mut self, spec: &BusSpec, parent: Option<usize>) -> Result<Option<Wiring>, WiringError> {
+        let wiring = match (&spec.phases, parent.map(|parent| &mut self.sites[parent].wiring)) {
+            (None, None | Some(None)) => return Ok(None),
+            (Some(own), None) => own.as_source(spec.v_max_pu)?,
+            (Some(own), Some(Some(parent))) => own.fed_by(parent)?,
+            _ => return Err(WiringError::Mixed),
+        };
+        let is_placed =
+            |device: &Device| wiring.connections.get(&device.id).is_some_and(|at| wiring.phases.has(*at));
+        if spec.devices.iter().all(is_placed) { Ok(Some(wiring)) } else { Err(WiringError::Device) }
     }
 
     fn measure(&self, buses: Range<usize>, devices: Range<usize>) -> Tree {
@@ -163,6 +185,11 @@ impl Network {
     /// What each bus's controller is told, by bus index.
     pub fn sites(&self) -> &[Site] {
         &self.sites
+    }
+
+    /// Whether any tree's buses have phases.
+    pub fn is_unbalanced(&self) -> bool {
+        self.trees.iter().any(|tree| self.phase_specs[tree.buses.start].is_some())
     }
 
     /// The trees, in the order of their sources' ids.
@@ -212,14 +239,15 @@ impl Network {
 
     /// The descriptions from which [`Self::new`] builds this network again, by bus index.
     pub fn specs(&self) -> Vec<BusSpec> {
-        let describe = |site: &Site| BusSpec {
+        let describe = |(site, phases): (&Site, &Option<PhaseSpec>)| BusSpec {
             bus: site.bus,
             feed: site.line.map(|line| (site.neighbours[0], line)),
             v_min_pu: site.v_min_pu,
             v_max_pu: site.v_max_pu,
             devices: site.devices.clone(),
+            phases: phases.clone(),
         };
-        self.sites.iter().map(describe).collect()
+        self.sites.iter().zip(&self.phase_specs).map(describe).collect()
     }
 }
 

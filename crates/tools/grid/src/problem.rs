@@ -1,7 +1,7 @@
 //! One tree in one session.
 
 use crate::{Conditions, Network, Tree};
-use feederwide_model::{Device, DeviceKind, DeviceRange, Line, Power, Site, tolerance};
+use feederwide_model::{Connection, Device, DeviceKind, DeviceRange, Line, Power, Site, tolerance};
 
 /// What one session asks of one tree.
 ///
@@ -57,6 +57,16 @@ impl<'a> Problem<'a> {
     /// The fixed consumption of each bus.
     pub fn loads(&self) -> &'a [Power] {
         &self.conditions.loads[self.tree.buses.clone()]
+    }
+
+    /// Whether the buses have phases.
+    pub fn is_unbalanced(&self) -> bool {
+        self.sites()[0].wiring.is_some()
+    }
+
+    /// The parts of an unbalanced bus's fixed consumption.
+    pub fn phase_loads(&self, bus: usize) -> &'a [(Connection, Power)] {
+        self.conditions.phase_loads.get(&(self.tree.buses.start + bus)).map_or(&[], Vec::as_slice)
     }
 
     /// Each bus but the source, with its parent and the line between them. Parents come first.

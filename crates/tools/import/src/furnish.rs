@@ -77,7 +77,9 @@ pub fn furnish(radial: Radial, options: &Options) -> Result<Imported, String> {
     let (network, ranges) = equip(&bare, &buses, options);
     let loss_price = options.loss_price;
     let mut conditions = match options.schedule {
-        Schedule::Snapshot { energy_price } => vec![Conditions { energy_price, loss_price, loads, ranges }],
+        Schedule::Snapshot { energy_price } => {
+            vec![Conditions { energy_price, loss_price, loads, ranges, phase_loads: Default::default() }]
+        }
         Schedule::Day { start_hour, sessions } => {
             Day::new(&network, &loads, options.seed).sessions(start_hour, sessions, loss_price)
         }
@@ -135,6 +137,7 @@ fn describe(id: u64, Bus { node, referral, feed }: &Bus, options: &Options) -> R
         v_min_pu: v_min * referral,
         v_max_pu: v_max * referral,
         devices: Vec::new(),
+        phases: None,
     })
 }
 
@@ -146,8 +149,13 @@ fn base_voltages(bare: &Network, buses: &[&Bus]) -> Vec<Option<f64>> {
             let generation: Complex64 = node.units.iter().map(|unit| unit.output).sum();
             power(node.load + node.shunt * v_pu.unwrap_or(1.0).powi(2) - generation)
         });
-        let conditions =
-            Conditions { energy_price: 0.0, loss_price: 0.0, loads: demands.collect(), ranges: Vec::new() };
+        let conditions = Conditions {
+            energy_price: 0.0,
+            loss_price: 0.0,
+            loads: demands.collect(),
+            ranges: Vec::new(),
+            phase_loads: Default::default(),
+        };
         for tree in bare.trees() {
             let state = Problem::new(bare, tree, &conditions).power_flow(&[]);
             for (own, bus) in tree.buses.clone().enumerate() {

@@ -30,11 +30,13 @@ fn chain(lines: &[Line], load: Power, p: f64, available: f64) -> FrozenTree {
         v_min_pu: if bus == 0 { 1.0 } else { 0.9 },
         v_max_pu: if bus == 0 { 1.0 } else { 1.1 },
         devices: if bus == lines.len() { vec![inverter] } else { Vec::new() },
+        phases: None,
     };
     let mut loads = vec![Power::default(); lines.len() + 1];
     loads[1] = load;
     let ranges = vec![DeviceRange { p_ref: available, p_min: 0.0, p_max: available }];
-    let conditions = Conditions { energy_price: 60.0, loss_price: 50.0, loads, ranges };
+    let conditions =
+        Conditions { energy_price: 60.0, loss_price: 50.0, loads, ranges, phase_loads: Default::default() };
     let network = Network::new((0..=lines.len()).map(spec).collect()).unwrap();
     priced(FrozenTree::exact(Case::new(network, vec![conditions]), vec![Power { p, q: 0.0 }]).unwrap())
 }

@@ -58,6 +58,7 @@ fn unlimited_case(dice: &mut impl Rng, most_buses: usize) -> Case {
         devices: (0..(0..2).filter(|_| dice.random_bool(equipped)).count())
             .map(|slot| device(dice, 2 * bus + slot, own_sizes[bus]))
             .collect(),
+        phases: None,
     };
     let network = Network::new((0..count).map(spec).collect()).expect("it is a tree");
     let loads = (network.sites().iter())
@@ -70,6 +71,7 @@ fn unlimited_case(dice: &mut impl Rng, most_buses: usize) -> Case {
         loss_price: one_of(dice, &[50.0, 50.0, 5.0, 0.0]),
         loads: loads.into_iter().map(|p| Power { p, q: p * dice.random_range(-0.2..0.6) }).collect(),
         ranges: network.devices().iter().map(|(_, device)| range(dice, device)).collect(),
+        phase_loads: Default::default(),
     };
     Case::new(network, vec![conditions])
 }

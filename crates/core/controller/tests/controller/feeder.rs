@@ -48,6 +48,7 @@ fn site(bus: usize) -> Site {
         v_min_pu,
         v_max_pu,
         devices: vec![battery],
+        wiring: None,
     }
 }
 
@@ -58,6 +59,7 @@ pub fn forecast(session: u32) -> Forecast {
         loss_price: 20.0,
         load: Power { p: 0.3, q: 0.1 },
         ranges: vec![DeviceRange { p_ref: 0.0, p_min: -0.15, p_max: 0.15 }],
+        phase_loads: Default::default(),
     }
 }
 

@@ -24,6 +24,7 @@ pub fn chain<const BUSES: usize>(rating: Option<f64>) -> [Site; BUSES] {
             v_min_pu: 0.9,
             v_max_pu: 1.1,
             devices: vec![generator],
+            wiring: None,
         }
     })
 }

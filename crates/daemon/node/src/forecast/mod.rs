@@ -199,6 +199,7 @@ impl<'a> Draft<'a> {
             loss_price: submission.loss_price,
             load: self.load.unwrap_or_default(),
             ranges: ranges.collect::<Result<_, _>>()?,
+            phase_loads: Default::default(),
         })
     }
 }

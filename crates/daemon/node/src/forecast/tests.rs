@@ -24,6 +24,7 @@ fn sites() -> Vec<Site> {
         v_min_pu: 1.0,
         v_max_pu: 1.0,
         devices,
+        wiring: None,
     };
     vec![site(5, vec![solar]), site(6, Vec::new())]
 }

@@ -18,6 +18,7 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         v_min_pu: 1.0,
         v_max_pu: 1.0,
         devices: Vec::new(),
+        wiring: None,
     };
     let config = NodeConfig {
         version: crate::BUNDLE_VERSION,

@@ -1,5 +1,6 @@
 //! A case: a network and a run of forecasts, kept as a folder of four CSV files (see `docs/case-format.md`).
 
+mod phases;
 mod read;
 mod vary;
 mod write;
@@ -7,13 +8,16 @@ mod write;
 pub use vary::{Margin, MarginTooWide};
 
 use crate::{Network, Problem, Tree};
-use feederwide_model::{Charge, DeviceRange, Forecast, Power, Session, Site};
+use feederwide_model::{Charge, Connection, DeviceRange, Forecast, Power, Session, Site};
 use std::collections::BTreeMap;
 
 /// A file of a case and its columns.
 type Layout<const N: usize> = (&'static str, [&'static str; N]);
 
 const BUSES: Layout<7> = ("buses.csv", ["bus", "parent", "r_pu", "x_pu", "i_max_pu", "v_min_pu", "v_max_pu"]);
+/// The further columns of an unbalanced case: in `buses.csv`, and in both `devices.csv` and `forecast.csv`.
+const PHASE_COLUMNS: [&str; 5] = ["phases", "ratio", "g_pu", "b_pu", "angle_deg"];
+const CONNECTION: &str = "connection";
 const DEVICES: Layout<11> = (
     "devices.csv",
     [
@@ -45,8 +49,28 @@ pub struct Conditions {
     pub loss_price: f64,
     /// The fixed consumption, by bus index.
     pub loads: Vec<Power>,
+    /// For the unbalanced buses that have loads, by bus index, the parts that add up to their entries in `loads`.
+    pub phase_loads: BTreeMap<usize, Vec<(Connection, Power)>>,
     /// What each device may inject, by device index.
     pub ranges: Vec<DeviceRange>,
+}
+
+impl Conditions {
+    /// Adds a load on one connection of the unbalanced bus with this index.
+    pub fn add_phase_load(&mut self, bus: usize, connection: Connection, load: Power) {
+        let parts = self.phase_loads.entry(bus).or_default();
+        parts.push((connection, load));
+        self.loads[bus] = Power::total(parts);
+    }
+
+    /// Multiplies the fixed consumption of the bus with this index.
+    pub fn scale_load(&mut self, bus: usize, factor: f64) {
+        let scaled = |load: Power| Power { p: factor * load.p, q: factor * load.q };
+        self.loads[bus] = scaled(self.loads[bus]);
+        for (connection, load) in self.phase_loads.remove(&bus).unwrap_or_default() {
+            self.add_phase_load(bus, connection, scaled(load));
+        }
+    }
 }
 
 /// A network and the conditions of sessions 1, 2, 3 and so on.
@@ -140,6 +164,7 @@ impl Case {
             energy_price: conditions.energy_price,
             loss_price: conditions.loss_price,
             load: conditions.loads[bus],
+            phase_loads: conditions.phase_loads.get(&bus).cloned().unwrap_or_default(),
             ranges: conditions.ranges[self.network.devices_at(bus)].to_vec(),
         }
     }

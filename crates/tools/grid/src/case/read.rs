@@ -1,8 +1,11 @@
 //! Reading a case strictly. The first fault found is reported with its file, row and value.
 
-use super::{BUSES, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, SESSIONS};
+use super::phases::{read_connection, read_spec};
+use super::{
+    BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS, SESSIONS,
+};
 use crate::table::{Cell, InputError, Table};
-use crate::{BusSpec, Network, NetworkError};
+use crate::{BusSpec, Network, NetworkError, PhaseSpec};
 use feederwide_model::{BusId, Charge, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, Power};
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
@@ -17,6 +20,16 @@ impl Case {
         let prices = read_prices(&folder.join(SESSIONS.0))?;
         let conditions = read_forecast(&folder.join(FORECAST.0), &network, &prices)?;
         Ok(Self::new(network, conditions).with_charges(charges))
+    }
+
+    /// As [`read`](Self::read), for a use that has no meaning or no method for an unbalanced case.
+    pub fn read_balanced(folder: &Path) -> Result<Self, InputError> {
+        Some(Self::read(folder)?).filter(|case| !case.network.is_unbalanced()).ok_or_else(|| {
+            InputError::in_file(
+                &folder.join(BUSES.0),
+                "it has phases, and this command takes only balanced cases",
+            )
+        })
     }
 }
 
@@ -35,9 +48,9 @@ fn read_network(folder: &Path) -> Result<(Network, BTreeMap<usize, Charge>), Inp
     let network =
         Network::new(buses.values().map(|(_, spec)| spec.clone()).collect()).map_err(
             |error| match error {
-                NetworkError::UnknownParent(bus, _) | NetworkError::Loop(bus, _) => {
-                    InputError::in_row(&path, buses[&bus].0, error)
-                }
+                NetworkError::UnknownParent(bus, _)
+                | NetworkError::Loop(bus, _)
+                | NetworkError::Wiring(bus, _) => InputError::in_row(&path, buses[&bus].0, error),
                 NetworkError::RepeatedBus(_) | NetworkError::RepeatedDevice(_) => {
                     InputError::in_file(folder, error)
                 }
@@ -49,15 +62,23 @@ fn read_network(folder: &Path) -> Result<(Network, BTreeMap<usize, Charge>), Inp
 }
 
 fn read_buses(path: &Path) -> Result<Buses, InputError> {
-    let mut table = Table::open(path, BUSES.1)?;
+    let mut table = open(path, &BUSES.1, &PHASE_COLUMNS, &PHASE_COLUMNS)?;
     let mut buses = Buses::new();
-    while let Some([bus, parent, r, x, i_max, v_min, v_max]) = table.next_row()? {
+    while let Some([bus, parent, r, x, i_max, v_min, v_max, phases, ratio, g, b, angles]) =
+        table.next_row()?
+    {
+        let phases = if phases.is_empty() {
+            expect_blank(&[ratio, g, b, angles], "a bus without phases").map(|()| None)?
+        } else {
+            Some(read_spec([phases, r, x, ratio, g, b, angles])?)
+        };
         let spec = BusSpec {
             bus: BusId(bus.integer()?),
-            feed: read_feed(parent, [r, x, i_max])?,
+            feed: read_feed(parent, [r, x, i_max], phases.as_ref())?,
             v_min_pu: v_min.non_negative()?,
             v_max_pu: v_max.positive()?,
             devices: Vec::new(),
+            phases,
         };
         if spec.v_min_pu > spec.v_max_pu {
             return Err(v_min.error(format_args!("which is above v_max_pu, {}", spec.v_max_pu)));
@@ -75,21 +96,33 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
     Ok(buses)
 }
 
-fn read_feed(parent: Cell, line @ [r, x, i_max]: [Cell; 3]) -> Result<Option<(BusId, Line)>, InputError> {
+fn read_feed(
+    parent: Cell,
+    line @ [r, x, i_max]: [Cell; 3],
+    phases: Option<&PhaseSpec>,
+) -> Result<Option<(BusId, Line)>, InputError> {
     if parent.is_empty() {
         return expect_blank(&line, "a bus without a parent").map(|()| None);
     }
-    let line =
-        Line { r_pu: r.non_negative()?, x_pu: x.non_negative()?, i_max_pu: i_max.optional(Cell::positive)? };
+    let line = match phases {
+        Some(phases) => phases.mean_line(i_max.optional(Cell::positive)?),
+        None => Line {
+            r_pu: r.non_negative()?,
+            x_pu: x.non_negative()?,
+            i_max_pu: i_max.optional(Cell::positive)?,
+        },
+    };
     Ok(Some((BusId(parent.integer()?), line)))
 }
 
 /// Adds the devices to their buses, and returns the charges of those that have one.
 fn read_devices(path: &Path, buses: &mut Buses) -> Result<Vec<(DeviceId, Charge)>, InputError> {
-    let mut table = Table::open_with_optional(path, DEVICES.1, &DEVICES.1[FIRST_OPTIONAL_COLUMN..])?;
+    let optional = [&DEVICES.1[FIRST_OPTIONAL_COLUMN..], &[CONNECTION]].concat();
+    let mut table = open(path, &DEVICES.1, &[CONNECTION], &optional)?;
     let (mut rows, mut charges) = (HashMap::new(), Vec::new());
-    while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, fallback, capacity, soc]) =
-        table.next_row()?
+    while let Some(
+        [id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, fallback, capacity, soc, connection],
+    ) = table.next_row()?
     {
         let device = Device {
             id: DeviceId(id.integer()?),
@@ -111,6 +144,10 @@ fn read_devices(path: &Path, buses: &mut Buses) -> Result<Vec<(DeviceId, Charge)
         }
         let (_, spec) = buses.get_mut(&BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
         spec.devices.push(device);
+        let connection = read_connection(connection, spec.phases.as_ref().map(|own| &own.phases))?;
+        if let Some((own, connection)) = spec.phases.as_mut().zip(connection) {
+            own.connections.insert(device.id, connection);
+        }
         charges.extend(read_charge(device.kind, capacity, soc)?.map(|charge| (device.id, charge)));
     }
     Ok(charges)
@@ -157,10 +194,11 @@ fn read_forecast(
         energy_price,
         loss_price,
         loads: vec![Power { p: UNREAD, q: UNREAD }; network.sites().len()],
+        phase_loads: BTreeMap::new(),
         ranges: vec![DeviceRange { p_ref: UNREAD, p_min: UNREAD, p_max: UNREAD }; network.devices().len()],
     };
     let mut sessions: Vec<Conditions> = prices.iter().map(unread).collect();
-    let mut table = Table::open(path, FORECAST.1)?;
+    let mut table: Table<8> = open(path, &FORECAST.1, &[CONNECTION], &[CONNECTION])?;
     while let Some(row @ [session, ..]) = table.next_row()? {
         let position = session.integer::<usize>()?.wrapping_sub(1);
         read_forecast_row(
@@ -183,16 +221,21 @@ fn read_forecast(
 }
 
 fn read_forecast_row(
-    row: [Cell; 7],
+    row: [Cell; 8],
     network: &Network,
     conditions: &mut Conditions,
 ) -> Result<(), InputError> {
-    let [_, bus, device, p, q, p_min, p_max] = row;
+    let [_, bus, device, p, q, p_min, p_max, connection] = row;
     let megawatts = |cell: Cell| cell.number().map(|kw| kw / KW_PER_MW);
     let at = network.bus_index(BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
     if device.is_empty() {
         expect_blank(&[p_min, p_max], "a fixed load")?;
         let load = Power { p: megawatts(p)?, q: megawatts(q)? };
+        let phases = network.sites()[at].wiring.as_ref().map(|wiring| &wiring.phases);
+        if let Some(connection) = read_connection(connection, phases)? {
+            conditions.add_phase_load(at, connection, load);
+            return Ok(());
+        }
         let earlier = std::mem::replace(&mut conditions.loads[at], load);
         return if earlier.p.is_nan() {
             Ok(())
@@ -212,6 +255,17 @@ fn read_forecast_row(
     }
     let earlier = std::mem::replace(&mut conditions.ranges[index], range);
     if earlier.p_ref.is_nan() { Ok(()) } else { Err(device.error("which is repeated in this session")) }
+}
+
+/// Opens a file for the columns that every case has, followed by those of an unbalanced one.
+fn open<const N: usize>(
+    path: &Path,
+    common: &[&'static str],
+    unbalanced: &[&'static str],
+    optional: &[&str],
+) -> Result<Table<N>, InputError> {
+    let names = [common, unbalanced].concat().try_into().expect("a row has a cell for each column");
+    Table::open_with_optional(path, names, optional)
 }
 
 /// Cells that mean nothing for this kind of row must be empty or 0: anything else suggests a lost value.

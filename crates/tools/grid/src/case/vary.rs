@@ -3,7 +3,7 @@
 use super::{Case, Conditions};
 use crate::Network;
 use crate::generate::Dice;
-use feederwide_model::{BusId, DeviceKind, Power};
+use feederwide_model::{BusId, DeviceKind};
 use std::f64::consts::FRAC_1_SQRT_2;
 
 /// How far inside the true limits the controllers are to stay.
@@ -60,9 +60,8 @@ impl Case {
 
 fn mistake(conditions: &mut Conditions, network: &Network, sigma: f64, dice: &mut Dice) {
     let (demand, sun) = (dice.factor(sigma), dice.factor(sigma));
-    for load in &mut conditions.loads {
-        let factor = demand * dice.factor(sigma);
-        *load = Power { p: factor * load.p, q: factor * load.q };
+    for bus in 0..conditions.loads.len() {
+        conditions.scale_load(bus, demand * dice.factor(sigma));
     }
     let devices = network.devices().iter().zip(&mut conditions.ranges);
     for ((_, device), range) in devices.filter(|((_, device), _)| device.kind == DeviceKind::Solar) {

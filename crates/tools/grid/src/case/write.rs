@@ -1,7 +1,9 @@
 //! Writing a case.
 
-use super::{BUSES, Case, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, SESSIONS};
-use feederwide_model::{DeviceKind, KW_PER_MW, Power};
+use super::{
+    BUSES, CONNECTION, Case, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS, SESSIONS, phases,
+};
+use feederwide_model::{Connection, DeviceKind, KW_PER_MW, Line, Power};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -11,23 +13,39 @@ impl Case {
     /// Writes the four files into a folder, which is made if need be. Numbers keep nine significant digits.
     pub fn write(&self, folder: &Path) -> io::Result<()> {
         fs::create_dir_all(folder)?;
-        write_file(folder, BUSES, |out| self.write_buses(out))?;
+        write_file(folder, (BUSES.0, self.columns(&BUSES.1, &PHASE_COLUMNS)), |out| self.write_buses(out))?;
         let columns = &DEVICES.1[..FIRST_OPTIONAL_COLUMN + self.optional_device_columns()];
-        write_file(folder, (DEVICES.0, columns), |out| self.write_devices(out))?;
+        write_file(folder, (DEVICES.0, self.columns(columns, &[CONNECTION])), |out| self.write_devices(out))?;
         write_file(folder, SESSIONS, |out| self.write_sessions(out))?;
-        write_file(folder, FORECAST, |out| self.write_forecast(out))
+        write_file(folder, (FORECAST.0, self.columns(&FORECAST.1, &[CONNECTION])), |out| {
+            self.write_forecast(out)
+        })
+    }
+
+    fn columns(&self, common: &[&'static str], unbalanced: &[&'static str]) -> Vec<&'static str> {
+        [common, if self.network.is_unbalanced() { unbalanced } else { &[] }].concat()
+    }
+
+    /// Ends a row, with the cell for its connection if the file has that column.
+    fn end_row(&self, out: &mut impl Write, connection: Option<Connection>) -> io::Result<()> {
+        match connection {
+            Some(connection) => writeln!(out, ",{connection}"),
+            None => writeln!(out, "{}", if self.network.is_unbalanced() { "," } else { "" }),
+        }
     }
 
     fn write_buses(&self, out: &mut impl Write) -> io::Result<()> {
-        for site in self.sites() {
-            match site.line {
-                Some(line) => {
-                    let (r, x, i_max) = (number(line.r_pu), number(line.x_pu), Number(line.i_max_pu));
-                    write!(out, "{},{},{r},{x},{i_max}", site.bus, site.neighbours[0])?;
-                }
-                None => write!(out, "{},,,,", site.bus)?,
+        for spec in self.network.specs() {
+            let (parent, line) = spec.feed.unzip();
+            let [phases, r, x, rest @ ..] =
+                spec.phases.as_ref().map_or_else(|| balanced_cells(line), phases::cells);
+            let parent = parent.map(|parent| parent.to_string()).unwrap_or_default();
+            write!(out, "{},{parent},{r},{x},{}", spec.bus, Number(line.and_then(|line| line.i_max_pu)))?;
+            write!(out, ",{},{}", number(spec.v_min_pu), number(spec.v_max_pu))?;
+            if self.network.is_unbalanced() {
+                write!(out, ",{phases},{}", rest.join(","))?;
             }
-            writeln!(out, ",{},{}", number(site.v_min_pu), number(site.v_max_pu))?;
+            writeln!(out)?;
         }
         Ok(())
     }
@@ -46,8 +64,8 @@ impl Case {
                 DeviceKind::Battery => "battery",
                 DeviceKind::Flex => "flex",
             };
-            let (bus, s_max, q_per_p) =
-                (self.sites()[*bus].bus, kilo(device.s_max_mva), Number(device.q_per_p));
+            let site = &self.sites()[*bus];
+            let (bus, s_max, q_per_p) = (site.bus, kilo(device.s_max_mva), Number(device.q_per_p));
             let [cost_p, cost_pp, cost_qq] = [device.cost_p, device.cost_pp, device.cost_qq].map(number);
             write!(out, "{},{bus},{kind},{s_max},{q_per_p},{cost_p},{cost_pp},{cost_qq}", device.id)?;
             let charge = self.charge(index);
@@ -57,7 +75,7 @@ impl Case {
                 charge.map(|charge| charge.soc),
             ];
             optional[..optional_columns].iter().try_for_each(|&value| write!(out, ",{}", Number(value)))?;
-            writeln!(out)?;
+            self.end_row(out, site.wiring.as_ref().map(|wiring| wiring.connections[&device.id]))?;
         }
         Ok(())
     }
@@ -70,18 +88,32 @@ impl Case {
 
     fn write_forecast(&self, out: &mut impl Write) -> io::Result<()> {
         for (session, conditions) in self.sessions().zip(&self.conditions) {
-            for (site, load) in self.sites().iter().zip(&conditions.loads) {
-                if *load != Power::default() {
-                    writeln!(out, "{session},{},,{},{},,", site.bus, kilo(load.p), kilo(load.q))?;
+            for (bus, (site, &total)) in self.sites().iter().zip(&conditions.loads).enumerate() {
+                let parts = conditions.phase_loads.get(&bus).into_iter().flatten();
+                let whole = (site.wiring.is_none() && total != Power::default()).then_some((None, total));
+                for (connection, load) in
+                    parts.map(|&(connection, load)| (Some(connection), load)).chain(whole)
+                {
+                    write!(out, "{session},{},,{},{},,", site.bus, kilo(load.p), kilo(load.q))?;
+                    self.end_row(out, connection)?;
                 }
             }
             for ((bus, device), range) in self.network.devices().iter().zip(&conditions.ranges) {
                 let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
-                writeln!(out, "{session},{},{},{p_ref},,{p_min},{p_max}", self.sites()[*bus].bus, device.id)?;
+                write!(out, "{session},{},{},{p_ref},,{p_min},{p_max}", self.sites()[*bus].bus, device.id)?;
+                self.end_row(out, None)?;
             }
         }
         Ok(())
     }
+}
+
+/// What a balanced bus has in the cells of [`phases::cells`].
+fn balanced_cells(line: Option<Line>) -> [String; 7] {
+    let mut cells: [String; 7] = Default::default();
+    cells[1] = Number(line.map(|line| line.r_pu)).to_string();
+    cells[2] = Number(line.map(|line| line.x_pu)).to_string();
+    cells
 }
 
 fn write_file(

@@ -49,7 +49,13 @@ impl<'a> Day<'a> {
             DeviceKind::Flex => flex(device, demand(hour) * dice.factor(0.1)),
         });
         let half_hour = hour_of(slot - slot % (SLOTS_AN_HOUR / 2));
-        Conditions { energy_price: price(half_hour), loss_price, loads, ranges: ranges.collect() }
+        Conditions {
+            energy_price: price(half_hour),
+            loss_price,
+            loads,
+            ranges: ranges.collect(),
+            phase_loads: Default::default(),
+        }
     }
 
     /// The share of the sun that reaches a bus. Buses with near indices are near each other.

@@ -88,7 +88,7 @@ fn main() -> Result<()> {
 }
 
 fn study_case(folder: &Path, arguments: &Arguments) -> Result<(String, Vec<Score>)> {
-    let case = Case::read(folder)?;
+    let case = Case::read_balanced(folder)?;
     let name = folder.file_name().context("a case folder needs a name")?.to_string_lossy();
     let (mut line, mut scores) = (name.to_string(), Vec::new());
     for tree in case.network().trees() {

@@ -1,0 +1,163 @@
+//! The circuit of one bus of an unbalanced feeder.
+//!
+//! Bus `j` has one to three voltage phasors `V`. With `U` the phasors of its parent that its line is tied to, and `I`
+//! the current that arrives over that line:
+//!
+//! ```text
+//! V = N U - Z I           the line draws J = Nᵀ I from the parent
+//! I = Y V + the current of each leg + the J of each child
+//! ```
+//!
+//! A *leg* is a pair of terminals with loads or devices between them. At the voltage `u` it draws the current `i` for
+//! which `u conj(i)` is its net consumption. Per unit is 1 MVA for each phasor, and the bus's phase-to-ground voltage.
+
+use crate::{Connection, Device, DeviceId, Forecast, Phases, Power};
+use nalgebra::{DMatrix, DVector};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A phasor, a complex power or an impedance.
+pub type Complex = nalgebra::Complex<f64>;
+
+/// One complex number for each phase.
+pub type Phasors = DVector<Complex>;
+
+/// What a bus of an unbalanced feeder has beyond its [`Site`](crate::Site).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wiring {
+    /// Its phasors.
+    pub phases: Phases,
+    /// Its voltages when no current flows anywhere. A source is held at these.
+    pub no_load: Phasors,
+    /// `Y`, the admittance of its capacitors and of the charging and magnetising currents.
+    pub shunt: DMatrix<Complex>,
+    /// The line or transformer from the parent. A source has none.
+    pub branch: Option<Branch>,
+    /// For each child, in the order of the ports, the phases of this bus that its branch is tied to.
+    pub children: Vec<Phases>,
+    /// Where each device is connected.
+    pub connections: BTreeMap<DeviceId, Connection>,
+}
+
+/// A line, regulator or transformer with coupled phases: an ideal ratio, and then an impedance.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Branch {
+    /// The parent's phases that it is tied to.
+    pub parent_phases: Phases,
+    /// Their voltages when no current flows anywhere.
+    pub parent_no_load: Phasors,
+    /// `N`, with a row for each phase of the bus and a column for each of `parent_phases`.
+    pub ratio: DMatrix<f64>,
+    /// `Z`.
+    pub impedance: DMatrix<Complex>,
+}
+
+/// A pair of terminals at a bus, with all the fixed load between them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Leg {
+    /// The place of the first terminal among the bus's phasors.
+    pub from: usize,
+    /// The place of the second, unless it is the ground.
+    pub to: Option<usize>,
+    /// What the bus's voltage limits are multiplied by here: 1 to ground, √3 between phases, and 2 across a
+    /// 120/240 V service.
+    pub nominal: f64,
+    /// The fixed consumption.
+    pub load: Complex,
+}
+
+impl Leg {
+    /// The voltage across it.
+    pub fn voltage(&self, bus: &[Complex]) -> Complex {
+        bus[self.from] - self.to.map_or(Complex::ZERO, |to| bus[to])
+    }
+
+    /// The row that gives its voltage from `count` phasors. Its transpose spreads its current over them.
+    pub fn incidence(&self, count: usize) -> DMatrix<f64> {
+        DMatrix::from_fn(1, count, |_, at| f64::from(at == self.from) - f64::from(Some(at) == self.to))
+    }
+}
+
+/// The legs of one bus in one session.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Legs {
+    /// Every leg that has a load or a device.
+    pub all: Vec<Leg>,
+    /// For each device, the places in `all` of the legs that share its power equally.
+    pub of_device: Vec<Vec<usize>>,
+}
+
+impl Legs {
+    /// What each leg consumes when the devices inject `setpoints`.
+    pub fn net_consumption(&self, setpoints: &[Power]) -> Vec<Complex> {
+        let mut net: Vec<_> = self.all.iter().map(|leg| leg.load).collect();
+        for (legs, &setpoint) in self.of_device.iter().zip(setpoints) {
+            legs.iter().for_each(|&leg| net[leg] -= Complex::from(setpoint) / legs.len() as f64);
+        }
+        net
+    }
+}
+
+impl From<Power> for Complex {
+    fn from(Power { p, q }: Power) -> Self {
+        Self::new(p, q)
+    }
+}
+
+impl Wiring {
+    /// The legs that `devices` and the forecast's loads are on.
+    ///
+    /// # Panics
+    /// If a device has no connection, or a connection touches a phase that the bus does not have.
+    pub fn legs(&self, devices: &[Device], loads: &[(Connection, Power)]) -> Legs {
+        let mut all = Vec::new();
+        let of_device = devices.iter().map(|device| self.place(self.connections[&device.id], &mut all));
+        let of_device = of_device.collect();
+        for &(connection, load) in loads {
+            let legs = self.place(connection, &mut all);
+            legs.iter().for_each(|&leg| all[leg].load += Complex::from(load) / legs.len() as f64);
+        }
+        Legs { all, of_device }
+    }
+
+    /// Finds the legs of `connection` among `known`, and adds those that are missing.
+    fn place(&self, connection: Connection, known: &mut Vec<Leg>) -> Vec<usize> {
+        let position = |digit| self.phases.position(digit).expect("a connection is to the bus's own phases");
+        let place = |(from, to): (u8, Option<u8>)| {
+            let (from, to) = (position(from), to.map(position));
+            known.iter().position(|leg| (leg.from, leg.to) == (from, to)).unwrap_or_else(|| {
+                known.push(self.leg(from, to));
+                known.len() - 1
+            })
+        };
+        connection.legs().into_iter().map(place).collect()
+    }
+
+    fn leg(&self, from: usize, to: Option<usize>) -> Leg {
+        let direction = |at: usize| self.no_load[at].unscale(self.no_load[at].norm());
+        let are_opposed = |to| (direction(from) - direction(to)).norm() > 1.9;
+        let nominal = to.map_or(1.0, |to| if are_opposed(to) { 2.0 } else { 3f64.sqrt() });
+        Leg { from, to, nominal, load: Complex::ZERO }
+    }
+
+    /// The voltages that the bus's limits apply to: each phase to ground, and each of `legs` that is between phases.
+    pub fn limited(&self, legs: &Legs) -> Vec<Leg> {
+        let between_phases = legs.all.iter().filter(|leg| leg.to.is_some()).copied();
+        (0..self.phases.count()).map(|phase| self.leg(phase, None)).chain(between_phases).collect()
+    }
+
+    /// Checks that a forecast's loads are on this bus's phases, and add up to its total.
+    pub fn check_loads(&self, forecast: &Forecast) -> Result<(), String> {
+        if let Some((connection, _)) = forecast.phase_loads.iter().find(|(at, _)| !self.phases.has(*at)) {
+            return Err(format!("has phases {}, so it cannot have a load on {connection}", self.phases));
+        }
+        let adds_up = Power::total(&forecast.phase_loads) == forecast.load;
+        if adds_up {
+            Ok(())
+        } else {
+            Err("is unbalanced, so each of its loads needs a connection".to_owned())
+        }
+    }
+}

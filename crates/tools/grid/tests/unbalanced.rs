@@ -1,0 +1,65 @@
+//! Unbalanced cases: reading, writing and the power flow.
+
+use feederwide_grid::table::Table;
+use feederwide_grid::{Case, PowerFlow};
+use feederwide_model::{BusId, Complex, Session};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn ieee13() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/ieee13")
+}
+
+fn flow(case: &Case) -> PowerFlow {
+    case.problem(&case.network().trees()[0], Session(1)).power_flow(&[]).unwrap()
+}
+
+#[test]
+fn the_power_flow_matches_opendss() {
+    let case = Case::read(&ieee13()).unwrap();
+    let state = flow(&case);
+    let mut table = Table::open(&ieee13().join("opendss.csv"), ["bus", "phase", "re", "im"]).unwrap();
+    let mut compared = 0;
+    while let Some([bus, phase, re, im]) = table.next_row().unwrap() {
+        let bus = case.network().bus_index(BusId(bus.integer().unwrap())).unwrap();
+        let phases = &case.sites()[bus].wiring.as_ref().unwrap().phases;
+        let found = state.phases[bus].voltage[phases.position(phase.integer().unwrap()).unwrap()];
+        assert!((found - Complex::new(re.number().unwrap(), im.number().unwrap())).norm() < 1e-7);
+        compared += 1;
+    }
+    assert_eq!(compared, 41);
+}
+
+#[test]
+fn a_case_is_read_as_it_was_written() {
+    let (case, folder) = (Case::read(&ieee13()).unwrap(), tempfile::tempdir().unwrap());
+    case.write(folder.path()).unwrap();
+    let again = Case::read(folder.path()).unwrap();
+    assert_eq!(again.network(), case.network());
+    assert!((flow(&again).losses_mw - flow(&case).losses_mw).abs() < 1e-9);
+}
+
+#[test]
+fn faults_in_the_phases_are_named() {
+    let refusal = |buses: &str, load: &str| {
+        let folder = tempfile::tempdir().unwrap();
+        for file in ["devices.csv", "sessions.csv"] {
+            fs::copy(ieee13().join(file), folder.path().join(file)).unwrap();
+        }
+        let header = "bus,parent,phases,r_pu,x_pu,ratio,angle_deg,i_max_pu,v_min_pu,v_max_pu";
+        fs::write(
+            folder.path().join("buses.csv"),
+            format!("{header}\n0,,12,,,,0 -120,,1,1\n{buses},,0.9,1.1\n"),
+        )
+        .unwrap();
+        let header = "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw";
+        fs::write(folder.path().join("forecast.csv"), format!("{header}\n1,1,,{load},5,1,,\n")).unwrap();
+        Case::read(folder.path()).unwrap_err().problem
+    };
+    assert_eq!(refusal("1,0,3,0.1,0.1,,", "3"), "bus 1 has a phase that its parent does not feed");
+    assert_eq!(refusal("1,0,12,0.1,,,", "1"), "r_pu is `0.1`, but must have 4 numbers for the phases 12");
+    assert!(refusal("1,0,1,0.1,0.1,1,", "1").starts_with("bus 1 needs a ratio with a row for each"));
+    assert!(refusal("1,0,,0.1,0.1,,", "").starts_with("bus 1 has phases where its parent has none"));
+    assert_eq!(refusal("1,0,1,0.1,0.1,,", "12"), "connection is `12`, but its bus has the phases 1");
+    assert!(refusal("1,0,1,0.1,0.1,,", "").starts_with("connection is empty, but must be a phase"));
+}
