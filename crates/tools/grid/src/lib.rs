@@ -28,10 +28,10 @@ mod phase_flow;
 mod phase_spec;
 mod problem;
 pub mod statistics;
-pub mod table;
 
 pub use assess::{Assessment, Excess};
 pub use case::{Case, Conditions, Margin, MarginTooWide};
+pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};
 pub use phase_flow::PhaseState;

@@ -1,10 +1,16 @@
 //! A forecast sent as rows of `forecast.csv`, with the session and its prices in the query string.
 
 use super::{BadForecast, Row, Submission, at_row};
-use csv::{ReaderBuilder, StringRecord, Trim};
 use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_table::{Cell, Table};
 use serde::Deserialize;
+use std::path::Path;
 use std::str::FromStr;
+
+/// The columns that are read, with those that every body must have first.
+const COLUMNS: [&str; 9] =
+    ["bus", "p_kw", "session", "device", "q_kvar", "p_min_kw", "p_max_kw", "capacity_kwh", "soc"];
+const REQUIRED_COLUMNS: usize = 2;
 
 /// The query string that goes with a CSV body.
 #[derive(Clone, Debug, Deserialize)]
@@ -25,59 +31,48 @@ pub struct Heading {
 impl Submission {
     /// Reads a CSV body.
     pub fn from_csv(heading: &Heading, body: &[u8]) -> Result<Self, BadForecast> {
-        let mut reader = ReaderBuilder::new().trim(Trim::All).from_reader(body);
-        let header = reader.headers().map_err(|bad| BadForecast(format!("header: {bad}")))?.clone();
-        if let Some(missing) = ["bus", "p_kw"].into_iter().find(|name| !header.iter().any(|has| has == *name))
-        {
-            return Err(BadForecast(format!("header: the column {missing} is missing")));
+        let mut table = Table::from_reader(Path::new("body"), body, COLUMNS, &COLUMNS[REQUIRED_COLUMNS..])
+            .map_err(|bad| BadForecast(format!("header: {}", bad.problem)))?;
+        let mut rows = Vec::new();
+        while let Some(cells) = table.next_row().map_err(|bad| at_row(rows.len(), &bad.problem))? {
+            rows.push(row(cells, heading.session).map_err(|problem| at_row(rows.len(), &problem))?);
         }
-        let rows = reader.records().enumerate().map(|(index, record)| {
-            let record = record.map_err(|bad| bad.to_string());
-            let row = record.and_then(|record| Cells { header: &header, record }.row(heading.session));
-            row.map_err(|problem| at_row(index, &problem))
-        });
         Ok(Self {
             session: heading.session,
             energy_price: heading.energy_price,
             loss_price: heading.loss_price,
             issued_unix_s: heading.issued_unix_s,
             buses: heading.buses.as_deref().map(parse_buses).transpose().map_err(BadForecast)?,
-            rows: rows.collect::<Result<_, _>>()?,
+            rows,
         })
     }
 }
 
-struct Cells<'a> {
-    header: &'a StringRecord,
-    record: StringRecord,
+/// Only the form of each cell is checked here. Its value is checked afterwards, as for a JSON body.
+fn row(cells: [Cell<'_>; COLUMNS.len()], posted: Session) -> Result<Row, String> {
+    let [bus, p_kw, session, device, q_kvar, p_min_kw, p_max_kw, capacity_kwh, soc] = cells;
+    if let Some(other) = optional(session)?.map(Session).filter(|other| *other != posted) {
+        return Err(format!("session is {other} in a forecast for session {posted}"));
+    }
+    Ok(Row {
+        bus: BusId(required(bus)?),
+        device: optional(device)?.map(DeviceId),
+        p_kw: required(p_kw)?,
+        q_kvar: optional(q_kvar)?,
+        p_min_kw: optional(p_min_kw)?,
+        p_max_kw: optional(p_max_kw)?,
+        capacity_kwh: optional(capacity_kwh)?,
+        soc: optional(soc)?,
+    })
 }
 
-impl Cells<'_> {
-    fn row(&self, session: Session) -> Result<Row, String> {
-        if let Some(other) = self.optional("session")?.map(Session).filter(|other| *other != session) {
-            return Err(format!("session is {other} in a forecast for session {session}"));
-        }
-        Ok(Row {
-            bus: BusId(self.required("bus")?),
-            device: self.optional("device")?.map(DeviceId),
-            p_kw: self.required("p_kw")?,
-            q_kvar: self.optional("q_kvar")?,
-            p_min_kw: self.optional("p_min_kw")?,
-            p_max_kw: self.optional("p_max_kw")?,
-            capacity_kwh: self.optional("capacity_kwh")?,
-            soc: self.optional("soc")?,
-        })
-    }
+fn optional<T: FromStr>(cell: Cell<'_>) -> Result<Option<T>, String> {
+    let text = cell.optional(Cell::text).map_err(|bad| bad.problem)?;
+    text.map(|text| parse(cell.column(), text)).transpose()
+}
 
-    fn optional<T: FromStr>(&self, column: &str) -> Result<Option<T>, String> {
-        let cell =
-            self.header.iter().zip(&self.record).find(|(name, cell)| *name == column && !cell.is_empty());
-        cell.map(|(_, cell)| parse(column, cell)).transpose()
-    }
-
-    fn required<T: FromStr>(&self, column: &str) -> Result<T, String> {
-        self.optional(column)?.ok_or_else(|| format!("{column} is missing"))
-    }
+fn required<T: FromStr>(cell: Cell<'_>) -> Result<T, String> {
+    optional(cell)?.ok_or_else(|| format!("{} is missing", cell.column()))
 }
 
 fn parse_buses(list: &str) -> Result<Vec<BusId>, String> {

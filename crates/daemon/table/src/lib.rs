@@ -1,8 +1,11 @@
 //! Reading CSV files whose columns are found by name, with errors that name the file, row and value.
+//!
+//! Cases, records and the forecasts that are posted to a node are all read with this.
 
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use std::fmt;
 use std::fs::File;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 /// No quantity in a case comes near this, and squaring anything below it cannot overflow.
@@ -41,9 +44,9 @@ impl fmt::Display for InputError {
 }
 
 /// A CSV file being read for `N` of its columns. Other columns are ignored.
-pub struct Table<const N: usize> {
+pub struct Table<const N: usize, R = File> {
     path: PathBuf,
-    reader: Reader<File>,
+    reader: Reader<R>,
     record: ByteRecord,
     columns: [(&'static str, Option<usize>); N],
 }
@@ -60,9 +63,21 @@ impl<const N: usize> Table<N> {
         names: [&'static str; N],
         optional: &[&str],
     ) -> Result<Self, InputError> {
-        let unreadable = |error| InputError::in_file(path, error);
-        let mut reader = ReaderBuilder::new().buffer_capacity(1 << 16).from_path(path).map_err(unreadable)?;
-        let header = reader.byte_headers().map_err(unreadable)?;
+        let file = File::open(path).map_err(|error| InputError::in_file(path, error))?;
+        Self::from_reader(path, file, names, optional)
+    }
+}
+
+impl<const N: usize, R: Read> Table<N, R> {
+    /// Reads CSV from any source, which errors will call `path`. It may lack the `optional` columns.
+    pub fn from_reader(
+        path: &Path,
+        source: R,
+        names: [&'static str; N],
+        optional: &[&str],
+    ) -> Result<Self, InputError> {
+        let mut reader = ReaderBuilder::new().buffer_capacity(1 << 16).from_reader(source);
+        let header = reader.byte_headers().map_err(|error| InputError::in_file(path, error))?;
         let mut columns = names.map(|name| (name, None));
         for (name, position) in &mut columns {
             let mut matches = (0..header.len()).filter(|&at| header[at].trim_ascii() == name.as_bytes());
@@ -116,6 +131,11 @@ impl<'a> Cell<'a> {
     /// The row this is in.
     pub fn row(self) -> u64 {
         self.row
+    }
+
+    /// The name of the column this is in.
+    pub fn column(self) -> &'static str {
+        self.column
     }
 
     /// Whether nothing is written here.
