@@ -1,19 +1,15 @@
 //! A client of the nodes' HTTP API, as plain as curl.
 
-use anyhow::{Context, Result, bail};
-use feederwide_node::{Bundle, NodeStatus, Submission};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Bytes;
-use hyper::{Request, StatusCode, header};
-use hyper_util::rt::TokioIo;
+use anyhow::{Result, bail};
+use feederwide_node::{Bundle, NodeStatus, Submission, crypto_provider};
+use reqwest::header::CONNECTION;
+use reqwest::{Method, RequestBuilder, StatusCode, redirect};
+use rustls::RootCertStore;
 use serde::de::DeserializeOwned;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsConnector;
+use tokio::time::{Instant, sleep};
 
 /// Requests in flight from this process, which must leave descriptors for the plant.
 static SEATS: Semaphore = Semaphore::const_new(8192);
@@ -21,11 +17,47 @@ static SEATS: Semaphore = Semaphore::const_new(8192);
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
+/// How nodes are reached. One is shared by any number of [`Client`]s.
+#[derive(Clone)]
+pub(crate) struct Transport {
+    scheme: &'static str,
+    http: reqwest::Client,
+}
+
+impl Transport {
+    pub fn http() -> Self {
+        static HTTP: LazyLock<Transport> = LazyLock::new(|| {
+            Transport::new("http", RootCertStore::empty()).expect("these settings are valid")
+        });
+        HTTP.clone()
+    }
+
+    pub fn https(trusted: RootCertStore) -> Result<Self> {
+        Self::new("https", trusted)
+    }
+
+    /// A token must reach the node alone, so there is no proxy and no redirect. No connection is kept, because a
+    /// test bench talks to thousands of nodes.
+    fn new(scheme: &'static str, trusted: RootCertStore) -> Result<Self> {
+        let tls = rustls::ClientConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(trusted)
+            .with_no_client_auth();
+        let http = reqwest::Client::builder()
+            .tls_backend_preconfigured(tls)
+            .no_proxy()
+            .redirect(redirect::Policy::none())
+            .pool_max_idle_per_host(0)
+            .timeout(ANSWER_TIME);
+        Ok(Self { scheme, http: http.build()? })
+    }
+}
+
 /// Talks to one node.
 #[derive(Clone)]
 pub struct Client {
     address: Arc<str>,
-    tls: Option<TlsConnector>,
+    transport: Transport,
     token: Arc<str>,
 }
 
@@ -34,13 +66,13 @@ impl Client {
     pub fn of(bundle: &Bundle) -> Self {
         Self {
             token: bundle.token.as_str().into(),
-            ..Self::reading(&bundle.config.http.listen.to_string(), None)
+            ..Self::reading(&bundle.config.http.listen.to_string(), Transport::http())
         }
     }
 
     /// A client of `host:port` without the right to write.
-    pub(crate) fn reading(address: &str, tls: Option<TlsConnector>) -> Self {
-        Self { address: address.into(), tls, token: "".into() }
+    pub(crate) fn reading(address: &str, transport: Transport) -> Self {
+        Self { address: address.into(), transport, token: "".into() }
     }
 
     /// The node at a glance.
@@ -49,22 +81,17 @@ impl Client {
     }
 
     pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        let (_, body) = self.send(Request::get(path), Bytes::new()).await?;
-        Ok(serde_json::from_slice(&body)?)
+        let _seat = SEATS.acquire().await?;
+        Ok(self.request(Method::GET, path).send().await?.error_for_status()?.json().await?)
     }
 
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
     /// no error; one that the node finds wrong is.
     pub async fn deliver(&self, forecast: &Submission, until: Instant) -> Result<()> {
-        let body = Bytes::from(serde_json::to_vec(forecast)?);
         loop {
-            let request = Request::post("/v1/forecasts")
-                .header(header::CONTENT_TYPE, "application/json")
-                .header(header::AUTHORIZATION, format!("Bearer {}", self.token));
-            match self.send(request, body.clone()).await {
+            match self.post(forecast).await {
                 Ok((StatusCode::OK | StatusCode::CONFLICT, _)) => return Ok(()),
                 Ok((status, answer)) if status.is_client_error() => {
-                    let answer = String::from_utf8_lossy(&answer);
                     bail!("{} refused session {}: {status}: {answer}", self.address, forecast.session)
                 }
                 _ if Instant::now() >= until => return Ok(()),
@@ -73,28 +100,20 @@ impl Client {
         }
     }
 
-    async fn send(&self, request: hyper::http::request::Builder, body: Bytes) -> Result<(StatusCode, Bytes)> {
-        let request = request.header(header::HOST, &*self.address).header(header::CONNECTION, "close");
-        let request = request.body(Full::new(body))?;
+    async fn post(&self, forecast: &Submission) -> Result<(StatusCode, String)> {
         let _seat = SEATS.acquire().await?;
-        let connected = async {
-            let stream = TcpStream::connect(&*self.address).await?;
-            let Some(tls) = &self.tls else { return exchange(stream, request).await };
-            let host = self.address.rsplit_once(':').unwrap_or_default().0.trim_matches(['[', ']']);
-            exchange(tls.connect(host.to_owned().try_into()?, stream).await?, request).await
-        };
-        timeout(ANSWER_TIME, connected).await.context("no answer")?
+        let answer = self
+            .request(Method::POST, "/v1/forecasts")
+            .bearer_auth(&self.token)
+            .json(forecast)
+            .send()
+            .await?;
+        Ok((answer.status(), answer.text().await?))
     }
-}
 
-async fn exchange(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    request: Request<Full<Bytes>>,
-) -> Result<(StatusCode, Bytes)> {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-    let answer = async move {
-        let response = sender.send_request(request).await?;
-        Ok((response.status(), response.collect().await?.to_bytes()))
-    };
-    tokio::join!(answer, connection).0
+    /// The node is asked to close first, so that the closed connection ties up no port at this end.
+    fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        let Transport { scheme, http } = &self.transport;
+        http.request(method, format!("{scheme}://{}{path}", self.address)).header(CONNECTION, "close")
+    }
 }

@@ -1,21 +1,19 @@
 //! Asking running nodes how they are.
 
-use crate::client::Client;
+use crate::client::{Client, Transport};
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::Phase;
-use feederwide_node::{BusStatus, Endpoint, NodeStatus, crypto_provider};
+use feederwide_node::{BusStatus, Endpoint, NodeStatus};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use std::path::Path;
-use std::sync::Arc;
 use tokio::sync::Semaphore;
-use tokio_rustls::TlsConnector;
 
 /// Within the usual limit of 1,024 open files.
 static SEATS: Semaphore = Semaphore::const_new(512);
 
 /// A way to reach nodes.
-pub struct Inquiry(Option<TlsConnector>);
+pub struct Inquiry(Transport);
 
 /// All that one node says of itself.
 pub struct Snapshot {
@@ -28,8 +26,8 @@ pub struct Snapshot {
 impl Inquiry {
     /// Over HTTPS if given a PEM file of certificates to trust, and otherwise over HTTP.
     pub fn new(trusted: Option<&Path>) -> Result<Self> {
-        let connector = |path: &Path| tls_connector(path).with_context(|| path.display().to_string());
-        trusted.map(connector).transpose().map(Self)
+        let Some(path) = trusted else { return Ok(Self(Transport::http())) };
+        Transport::https(certificates(path).with_context(|| path.display().to_string())?).map(Self)
     }
 
     /// Asks all the hosts at once, and gives an answer or an error for each.
@@ -79,13 +77,11 @@ fn session_trouble(bus: &BusStatus) -> Option<String> {
     }
 }
 
-fn tls_connector(trusted: &Path) -> Result<TlsConnector> {
+fn certificates(trusted: &Path) -> Result<rustls::RootCertStore> {
     let mut roots = rustls::RootCertStore::empty();
     for certificate in CertificateDer::pem_file_iter(trusted)? {
         roots.add(certificate?)?;
     }
     ensure!(!roots.is_empty(), "it holds no certificate");
-    let builder = rustls::ClientConfig::builder_with_provider(crypto_provider());
-    let config = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
-    Ok(Arc::new(config.with_no_client_auth()).into())
+    Ok(roots)
 }
