@@ -40,6 +40,6 @@ pub use message::{Message, OfferedVote};
 pub use outcomes::{Commit, Failure, Outcomes, Reason};
 pub use recovery::RecoveryReply;
 pub use store::{CommitRecord, Record, SLOTS};
-pub use timing::{Link, Timing};
+pub use timing::{Link, PathDelay, Timing};
 pub use topology::Subtree;
 pub use votes::{Vote, VoteId, VoteRate, VoteRef};

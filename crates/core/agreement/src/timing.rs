@@ -55,7 +55,7 @@ impl Timing {
 
 /// The mean and variance of the time that news takes along a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct PathDelay {
+pub struct PathDelay {
     mean_us: u32,
     variance_ms2: u32,
 }
@@ -72,6 +72,11 @@ impl PathDelay {
             mean_us: crossing.mean_us.saturating_add(rest.mean_us),
             variance_ms2: crossing.variance_ms2.saturating_add(rest.variance_ms2),
         }
+    }
+
+    /// The one of these that a decision must allow the most for. A bus with no path beyond it has no delay.
+    pub fn longest(paths: impl IntoIterator<Item = Self>) -> Self {
+        paths.into_iter().max_by_key(|path| path.bound()).unwrap_or_default()
     }
 
     /// The time to allow for a decision.

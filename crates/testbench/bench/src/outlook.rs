@@ -4,7 +4,11 @@
 //! time of a hop is sampled from the link model itself, for three senders: an ideal one that repeats the smallest
 //! possible datagram without pause, and the controllers' trains of votes and of decisions. The last two are then
 //! played over the real tree, in to its centre and out again, since the slowest of all the paths sets the time.
+//!
+//! The centre commits only while enough time is left for its decision to reach every bus. That margin is not
+//! modelled here: it comes from the agreement's own [`PathDelay`], given the sampled delay of a decision.
 
+use feederwide_agreement::{Link, PathDelay};
 use feederwide_channel::{Channel, Profile};
 use feederwide_grid::generate::Dice;
 use feederwide_grid::statistics::percentile;
@@ -31,10 +35,6 @@ const SOLVING_SHARE: f64 = 0.4;
 
 /// Hops that every session needs whatever its diameter: a few iterations, the decision's witness, the releases.
 const FIXED_HOPS: f64 = 12.0;
-
-/// The centre commits only with a margin in hand: this much, and this share of the decision's journey.
-const MARGIN_S: f64 = 2.0;
-const MARGIN_SHARE: f64 = 0.1;
 
 /// Whether the deadline can be met.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -87,11 +87,12 @@ impl Hops {
     /// The prospects of a tree whose links are all of this kind.
     pub fn outlook(&self, network: &Network, tree: &Tree) -> Outlook {
         let (links, mut dice) = (outward_links(network, tree), Dice::new(0, 0));
+        let lead_s = lead(&links, &self.decisions).as_secs_f64();
         let trial = |_| {
             let inward_s = (1.0 + SOLVING_SHARE) * slowest_path(&links, &self.votes, &mut dice);
             let outward_s = slowest_path(&links, &self.decisions, &mut dice);
-            let session_s = inward_s + outward_s + FIXED_HOPS * mean(&self.votes);
-            (session_s, session_s + MARGIN_S + MARGIN_SHARE * outward_s)
+            let decided_s = inward_s + FIXED_HOPS * mean(&self.votes);
+            (decided_s + outward_s, decided_s + outward_s.max(lead_s))
         };
         let (sessions, needs): (Vec<f64>, Vec<f64>) = (0..TRIALS).map(trial).unzip();
         let (fastest_s, deadline_needed_s) =
@@ -135,6 +136,22 @@ fn outward_links(network: &Network, tree: &Tree) -> Vec<usize> {
         }
     }
     links
+}
+
+/// The time that the centre wants in hand when it commits, if every link has measured these `hops`.
+fn lead(links: &[usize], hops: &[f64]) -> Duration {
+    let mean_s = mean(hops);
+    let variance_s2 = mean(&Vec::from_iter(hops.iter().map(|hop| (hop - mean_s).powi(2))));
+    let link = Link {
+        mean: Duration::from_secs_f64(mean_s),
+        deviation: Duration::from_secs_f64(variance_s2.sqrt()),
+        ..Link::default()
+    };
+    let mut beyond = vec![PathDelay::default(); links.len() + 1];
+    for (k, &from) in links.iter().enumerate().rev() {
+        beyond[from] = PathDelay::longest([beyond[from], PathDelay::over(&link, beyond[k + 1])]);
+    }
+    beyond[0].lead()
 }
 
 fn slowest_path(links: &[usize], hops: &[f64], dice: &mut Dice) -> f64 {

@@ -1,5 +1,6 @@
 //! The benchmarks at a small size, and the outlook against the simulator.
 
+use feederwide_agreement::PathDelay;
 use feederwide_bench::outlook::{Hops, Verdict};
 use feederwide_bench::{Job, Run, Source, Suite, Target, plot, report, run_all, suite};
 use feederwide_channel::Profile;
@@ -74,6 +75,14 @@ fn the_outlook_is_near_what_the_simulator_measures() {
             run.links
         );
     }
+}
+
+#[test]
+fn the_deadline_needed_includes_the_margin_that_the_centre_keeps() {
+    let case = generate(&Recipe { buses: 30, depth: 5, sessions: 1, ..Recipe::default() }).unwrap();
+    let outlook = Hops::of(Profile::Lan).outlook(case.network(), &case.network().trees()[0]);
+    let least_margin_s = PathDelay::default().lead().as_secs_f64();
+    assert!((least_margin_s..least_margin_s + 1.0).contains(&outlook.deadline_needed_s), "{outlook:?}");
 }
 
 #[test]

@@ -165,6 +165,6 @@ impl<P: Payload> Agreement<P> {
     /// The path delay of the slowest path outward.
     fn path_delay(&self) -> PathDelay {
         let paths = self.outer_peers().map(|(_, peer)| PathDelay::over(&peer.link, peer.path_delay));
-        paths.max_by_key(|path_delay| path_delay.bound()).unwrap_or_default()
+        PathDelay::longest(paths)
     }
 }
