@@ -1,6 +1,8 @@
 //! What an operator sees: `status`, `validate`, the metrics and the log.
 
 use crate::support::{Bench, wait_until};
+use feederwide_controller::WIRE_VERSION;
+use feederwide_node::STORE_VERSION;
 use serde_json::Value;
 use std::net::UdpSocket;
 
@@ -91,12 +93,19 @@ fn a_neighbour_of_another_version_is_named() {
     let host = bench.provision(1, "--links lan").remove(0);
     let _node = bench.start_logged_node(&host, "log");
     let neighbour = host.get("/v1/buses/0")["links"][0]["neighbour"].as_u64().unwrap() as u8;
-    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[0x20, 0, neighbour, 9, 9], &host.address).unwrap();
+    let newer = WIRE_VERSION + 1;
+    UdpSocket::bind("127.0.0.1:0")
+        .unwrap()
+        .send_to(&[newer << 4, 0, neighbour, 9, 9], &host.address)
+        .unwrap();
     wait_until("it is counted", || {
         host.metrics()[r#"feederwide_datagrams_dropped_total{why="other_version"}"#] == 1.0
     });
     let line = bench.log("log").pop().unwrap();
-    assert!(line["neighbour"] == neighbour && line["theirs"] == 2 && line["ours"] == 1, "{line}");
+    assert!(
+        line["neighbour"] == neighbour && line["theirs"] == newer && line["ours"] == WIRE_VERSION,
+        "{line}"
+    );
 }
 
 #[test]
@@ -111,7 +120,10 @@ fn a_store_of_another_version_is_refused_and_left_alone() {
         .args(["-c", "import sqlite3, sys; sqlite3.connect(sys.argv[1]).execute('PRAGMA user_version = 9')"]);
     assert!(create.arg(&store).status().unwrap().success());
     let message = bench.refusal(&format!("feederwided run {} --data-dir elsewhere", host.bundle));
-    assert!(message.contains("the store has version 9, and this build reads 1"), "{message}");
+    assert!(
+        message.contains(&format!("the store has version 9, and this build reads {STORE_VERSION}")),
+        "{message}"
+    );
     assert_eq!(std::fs::read(store).unwrap()[USER_VERSION_BYTE], 9);
 }
 

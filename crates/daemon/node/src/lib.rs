@@ -32,5 +32,5 @@ pub use daemon::{NodeError, die_with_parent, run, validate};
 pub use forecast::{BadForecast, Heading, Row, Submission};
 pub use http::crypto_provider;
 pub use status::{AppliedSetpoints, BusStatus, NodeStatus, Setpoint};
-pub use store::{StoreCounters, StoreError};
+pub use store::{STORE_VERSION, StoreCounters, StoreError};
 pub use wire::WireCounters;

@@ -6,7 +6,7 @@
 mod database;
 
 pub(crate) use database::Saved;
-pub use database::StoreError;
+pub use database::{STORE_VERSION, StoreError};
 
 use database::{Changes, Database};
 use feederwide_controller::Slot;
