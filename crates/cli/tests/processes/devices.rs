@@ -29,7 +29,7 @@ impl Rig {
         let unit = |(device, port)| format!("{{ device = {device}, address = '{ip}:{port}', unit = 7 }}");
         let units = Vec::from_iter(inverters.ports.iter().enumerate().map(unit)).join(", ");
         let config = format!("{}/node.toml", host.bundle);
-        let driver = format!("'sunspec'\nrevert_s = {revert_s}\nunits = [{units}]");
+        let driver = format!("'sunspec'\nrevert_s = {revert_s}\nwrite_delay_s = 2\nunits = [{units}]");
         bench.write(&config, &bench.read(&config).replace("\"advisory\"", &driver));
         Self { node: Some(bench.start_node(&host)), bench, host, inverters }
     }
@@ -89,7 +89,7 @@ impl Rig {
 }
 
 /// A chain in which bus `n + 1` has device `n`. With four solar inverters, the voltage limit binds.
-fn write_case<'a>(bench: &Bench, kinds: impl Iterator<Item = &'a str>) {
+pub fn write_case<'a>(bench: &Bench, kinds: impl Iterator<Item = &'a str>) {
     let (mut buses, mut devices, mut forecast) = (BUSES.to_owned(), DEVICES.to_owned(), FORECAST.to_owned());
     for (device, kind) in kinds.enumerate() {
         let bus = device + 1;
@@ -198,6 +198,7 @@ fn every_device_must_have_a_unit_of_its_own() {
         ("device = 1", "device = 9", "device 9 is repeated or not on this node"),
         ("}, {", "}] # {", "device 1 is missing"),
         (&format!(":{}'", ports[1]), &format!(":{}'", ports[0]), "two devices are unit 7"),
+        ("write_delay_s = 2", "write_delay_s = 0", "write_delay_s is 0"),
         ("revert_s = 60", "revert_s = 0", "revert_s is 0"),
         ("revert_s = 60", "revert_s = 60\nretries = 3", "unknown field `retries`"),
     ] {

@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 
 fn start_all(bench: &Bench, hosts: &[Host]) -> Vec<Running> {
     let nodes = hosts.iter().map(|host| bench.start_node(host)).collect();
-    hosts.iter().for_each(|host| wait_until("it is ready", || host.get("/v1/status")["ready"] == true));
+    hosts.iter().for_each(Host::wait_until_ready);
     nodes
 }
 

@@ -23,6 +23,8 @@ pub struct Seen {
     pub renewals: u64,
     /// How often a timer has run out.
     pub reverts: u64,
+    /// How many writes it has carried out long after they came.
+    pub late_writes: u64,
 }
 
 impl Inverters {

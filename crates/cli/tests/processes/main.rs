@@ -2,6 +2,7 @@
 
 mod api;
 mod devices;
+mod fencing;
 mod hosts;
 mod inverters;
 mod operating;

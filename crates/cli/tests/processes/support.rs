@@ -106,6 +106,20 @@ impl Bench {
         addresses.into_iter().map(host).collect()
     }
 
+    /// A copy of a host's bundle, without its state, that listens on another address of the same block.
+    pub fn copy_host(&self, host: &Host, last_byte: u8) -> Host {
+        let (ip, port) = host.address.split_once(':').unwrap();
+        let address = format!("{}.{last_byte}:{port}", ip.rsplit_once('.').unwrap().0);
+        let bundle = format!("bundles/copy-{last_byte}");
+        fs::create_dir(self.path(&bundle)).unwrap();
+        for file in ["node.toml", "sites.json", "keys.json", "token"] {
+            fs::copy(self.path(&host.bundle).join(file), self.path(&bundle).join(file)).unwrap();
+        }
+        let config = format!("{bundle}/node.toml");
+        self.write(&config, &self.read(&config).replace(&host.address, &address));
+        Host { address, bundle, token: host.token.clone(), forecasts: host.forecasts.clone(), ..*host }
+    }
+
     /// Starts a host's node, and waits for its API.
     pub fn start_node(&self, host: &Host) -> Running {
         host.await_api(self.start(&format!("{} {}", host.program, host.bundle)))
@@ -186,6 +200,10 @@ impl Host {
 
     pub fn post_forecast(&self, session: usize) -> u16 {
         self.post("", "application/json", self.forecast(session)).0
+    }
+
+    pub fn wait_until_ready(&self) {
+        wait_until("it is ready", || self.get("/v1/status")["ready"] == true);
     }
 
     pub fn wait_until_applied(&self, session: usize) {

@@ -65,14 +65,15 @@ def words(data):
 
 class Inverter:
     """Moods: `well`; `gone`, off the network; `refusing` writes; `ignoring` them; `stuck`, refusing with a dead
-    timer; and `garbling` the length of its answers."""
+    timer; `garbling` the length of its answers; and `stalling-N`, which carries out the next write of a setpoint
+    N seconds late, as a gateway's queue would, and is then well."""
 
     def __init__(self, host, flavour):
         ratings, (number, settings), self.functions = FLAVOURS[flavour]
         zeros = {name: 0 for f in self.functions for name in [f.enable, f.timer, f.value, *f.mode]}
         self.controls = model(number, {**zeros, **settings})
         self.head = b"SunS" + model(1, {"Mn": "Test", "Md": flavour, "SN": "1"}).get_mb() + model(*ratings).get_mb()
-        self.mood, self.armed, self.renewals, self.reverts = "well", {}, 0, 0
+        self.mood, self.armed, self.renewals, self.reverts, self.late_writes = "well", {}, 0, 0, 0
         with socket.create_server((host, 0)) as probe:
             self.address = probe.getsockname()
 
@@ -103,9 +104,19 @@ class Inverter:
         registers[BASE - start : BASE - start + len(image)] = image
         if written and self.mood in ("refusing", "stuck"):
             return ExcCodes.DEVICE_FAILURE
-        if written and self.mood != "ignoring":
-            return self.write(address - BASE - len(self.head) // 2, written)
+        offset = address - BASE - len(self.head) // 2
+        is_setpoint = offset == self.controls.points[self.functions[0].value].offset
+        if written and is_setpoint and self.mood.startswith("stalling-"):
+            delay_s, self.mood = int(self.mood.removeprefix("stalling-")), "well"
+            asyncio.get_running_loop().call_later(delay_s, self.write_late, offset, list(written))
+            await asyncio.sleep(delay_s)
+        elif written and self.mood != "ignoring":
+            return self.write(offset, written)
         return None
+
+    def write_late(self, offset, written):
+        self.write(offset, written)
+        self.late_writes += 1
 
     def write(self, offset, written):
         point = next((point for point in self.controls.points.values() if point.offset == offset), None)
@@ -130,7 +141,7 @@ class Inverter:
     def look(self):
         self.run_timers()
         points = self.controls.points
-        seen = {"renewals": self.renewals, "reverts": self.reverts}
+        seen = {"renewals": self.renewals, "reverts": self.reverts, "late_writes": self.late_writes}
         for function in self.functions:
             if points[function.enable].value and all(points[name].value == to for name, to in function.mode.items()):
                 seen[function.quantity] = points[function.value].cvalue * function.worth / 1000

@@ -4,7 +4,7 @@
 //! logbook, so that none of those has to ship on a controller.
 
 use crate::BundleError;
-use crate::devices::Inbox;
+use crate::devices::Driver;
 use feederwide_controller::{Address, Event};
 use feederwide_model::{BusId, Instant, Train};
 use std::io;
@@ -14,8 +14,8 @@ use std::io;
 pub struct Extensions {
     /// Takes the place of sending every datagram as its controller asked.
     pub scheduler: Option<Box<dyn Scheduler>>,
-    /// Takes the place of the configured device driver. It is called once, and spawns the driver's task.
-    pub driver: Option<Box<dyn FnOnce(Inbox)>>,
+    /// Takes the place of the configured device driver.
+    pub driver: Option<Box<dyn Driver>>,
     /// Is told all that the controllers report.
     pub observer: Option<Box<dyn Observer>>,
 }

@@ -3,7 +3,7 @@
 use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
-use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session};
+use feederwide_model::{BusId, DeviceId, Epoch, KW_PER_MW, Power, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::iter::zip;
@@ -17,8 +17,13 @@ pub struct NodeStatus {
     pub version: String,
     /// The time since it started.
     pub uptime_s: f64,
-    /// Whether every bus has found the centre of its tree and caught up with its neighbours.
+    /// Whether every bus has found the centre of its tree and caught up with its neighbours, and no former copy of the
+    /// node can still be writing to its devices.
     pub ready: bool,
+    /// The epoch of its controllers. Of two copies of a node, the neighbours accept the one with the higher.
+    pub epoch: Epoch,
+    /// Whether a second copy of this node has been running at the same time as this process.
+    pub has_seen_second_copy: bool,
     /// The newest session of which any of its buses has a forecast.
     pub session: Session,
     /// The newest session of which all of them have one.

@@ -33,7 +33,7 @@ pub fn feed(bundle: &Bundle, bench: &BenchConfig, timetable: Timetable, say: &dy
     );
     let forecasts = read_forecasts(bundle)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        if let (Some(address), Some(dir)) = (bench.plant, &bench.record_dir) {
+        if let (Some(address), Some(dir)) = (bench.plant.map(|plant| plant.address), &bench.record_dir) {
             bank::start(address, &bundle.resolve(dir), &format!("{}-plant", bundle.config.name))?;
         }
         let (client, mut due) = (Client::of(bundle), timetable.start);

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use feederwide_node::Bundle;
+use feederwide_testnode::plant::PlantConfig;
 use feederwide_testnode::{BenchConfig, EmulationConfig};
 use rayon::prelude::*;
 use std::net::SocketAddr;
@@ -29,6 +30,7 @@ pub fn fit_for_bench(
 ) -> Result<()> {
     bundles.par_iter().try_for_each(|bundle| {
         let plant = plant.map(|place| place.address_for(bundle)).transpose()?;
+        let plant = plant.map(|address| PlantConfig { address, checks_epochs: true });
         let config = BenchConfig { record_dir: plant.map(|_| RECORD_DIR.into()), plant, emulation };
         Ok(config.add_to(&bundle.dir)?)
     })

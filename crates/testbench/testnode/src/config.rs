@@ -1,10 +1,10 @@
 //! The settings that a test bench adds to a bundle's `node.toml`.
 
+use crate::plant::PlantConfig;
 use feederwide_channel::Profile;
 use feederwide_node::{Bundle, BundleError, CONFIG_FILE, files};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use toml_edit::{DocumentMut, Table, value};
 
@@ -13,8 +13,8 @@ use toml_edit::{DocumentMut, Table, value};
 pub struct BenchConfig {
     /// Where to keep a logbook, if anywhere. A relative path starts at the bundle's folder.
     pub record_dir: Option<PathBuf>,
-    /// Where the simulated devices listen, if the node drives any.
-    pub plant: Option<SocketAddr>,
+    /// The simulated devices, if the node drives any.
+    pub plant: Option<PlantConfig>,
     /// Loss and delay to add to every link.
     pub emulation: Option<EmulationConfig>,
 }
@@ -56,7 +56,7 @@ impl BenchConfig {
         #[derive(Deserialize)]
         #[serde(deny_unknown_fields, tag = "driver", rename_all = "snake_case")]
         enum Driver {
-            Plant { address: SocketAddr },
+            Plant(PlantConfig),
         }
         let Settings { record_dir, emulation, devices } = toml::from_str(text)?;
         let mut rest: DocumentMut = text.parse()?;
@@ -64,8 +64,8 @@ impl BenchConfig {
         rest.remove("emulation");
         let mut plant = None;
         if let Some(devices) = devices.filter(|devices| devices.get("driver") == Some(&"plant".into())) {
-            let Driver::Plant { address } = devices.try_into()?;
-            plant = Some(address);
+            let Driver::Plant(config) = devices.try_into()?;
+            plant = Some(config);
             rest["devices"] = Table::from_iter([("driver", "advisory")]).into();
         }
         Ok((Self { record_dir, plant, emulation }, rest.to_string()))
@@ -76,9 +76,10 @@ impl BenchConfig {
         if let Some(dir) = &self.record_dir {
             settings["record_dir"] = value(dir.display().to_string());
         }
-        if let Some(address) = self.plant {
+        if let Some(PlantConfig { address, checks_epochs }) = self.plant {
             settings["devices"]["driver"] = value("plant");
             settings["devices"]["address"] = value(address.to_string());
+            settings["devices"]["checks_epochs"] = value(checks_epochs);
         }
         let emulation = self.emulation.map(|emulation| toml::to_string(&emulation)).transpose()?;
         Ok(emulation
@@ -96,7 +97,7 @@ mod tests {
     fn what_is_added_can_be_taken_out_again() {
         let config = BenchConfig {
             record_dir: Some("record".into()),
-            plant: Some("127.0.0.1:8400".parse().unwrap()),
+            plant: Some(PlantConfig { address: "127.0.0.1:8400".parse().unwrap(), checks_epochs: true }),
             emulation: Some(EmulationConfig { profile: Profile::Field, seed: 7 }),
         };
         for config in [config, BenchConfig::default()] {

@@ -30,8 +30,8 @@ pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
     if let Some(emulation) = config.emulation {
         extensions.scheduler = Some(Box::new(EmulatedLinks::new(emulation, dir)?));
     }
-    if let Some(address) = config.plant {
-        extensions.driver = Some(Box::new(move |inbox| drop(tokio::spawn(plant::drive(address, inbox)))));
+    if let Some(plant) = config.plant {
+        extensions.driver = Some(Box::new(plant));
     }
     if let Some(record_dir) = config.record_dir {
         extensions.observer = Some(Box::new(NodeLogbook::new(&bundle, &record_dir)));

@@ -14,6 +14,9 @@ pub const DEFAULT_PORT: u16 = 7400;
 /// A shorter timer could run out between two refreshes, and a longer one is of no use.
 const REVERT_S: RangeInclusive<u16> = 4..=3600;
 
+/// The kernel may go on repeating a frozen node's write for two seconds.
+const WRITE_DELAY_S: RangeInclusive<u16> = 2..=300;
+
 /// The settings of one node. Relative paths start at the bundle's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -88,8 +91,15 @@ pub enum DevicesConfig {
 pub struct SunSpecConfig {
     /// How long a device keeps a setpoint without hearing from the node.
     pub revert_s: u16,
+    /// The longest that a write can take to be carried out, as in a gateway's queue, after the node has sent it.
+    #[serde(default = "default_write_delay_s")]
+    pub write_delay_s: u16,
     /// One for each device of the node.
     pub units: Vec<SunSpecUnit>,
+}
+
+fn default_write_delay_s() -> u16 {
+    10
 }
 
 /// Where one device answers.
@@ -113,6 +123,12 @@ impl SunSpecConfig {
     pub(super) fn check(&self, sites: &[Site]) -> Result<(), String> {
         if !REVERT_S.contains(&self.revert_s) {
             return Err(format!("devices.revert_s is {}, and must be in {REVERT_S:?}", self.revert_s));
+        }
+        if !WRITE_DELAY_S.contains(&self.write_delay_s) {
+            return Err(format!(
+                "devices.write_delay_s is {}, and must be in {WRITE_DELAY_S:?}",
+                self.write_delay_s
+            ));
         }
         let mut unlisted: BTreeSet<_> =
             sites.iter().flat_map(|site| &site.devices).map(|device| device.id).collect();

@@ -1,22 +1,28 @@
 //! The seam between the controllers and their equipment.
 //!
-//! A driver is a task that takes [`Command`]s from an [`Inbox`], and confirms each once *all* of the bus's
-//! devices have taken it. It never confirms anything else: a neighbour applies a new session on the strength of
-//! a confirmed release. To add one, add a variant to [`DevicesConfig`] and an arm to `Devices::start`.
+//! A [`Driver`] takes [`Command`]s from an [`Inbox`], and confirms each once *all* of the bus's devices have taken it.
+//! It never confirms anything else: a neighbour applies a new session on the strength of a confirmed release. It writes
+//! to a bus's devices only as that bus's [`Lease`] allows. To add one, add a variant to [`DevicesConfig`] and an arm to
+//! `configured`.
 
+mod lease;
 mod statuses;
 mod sunspec;
 
+pub use lease::{Lease, Terms};
 pub(crate) use statuses::DeviceStatuses;
 pub use statuses::{DeviceState, DeviceStatus};
 
-use crate::DevicesConfig;
+use crate::{DevicesConfig, clock};
 use feederwide_controller::{Order, Ticket};
-use feederwide_model::{BusId, DeviceId, Site};
+use feederwide_model::{BusId, DeviceId, Epoch, Instant, Site};
+use lease::Signals;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
 
 /// An order to the devices of one bus.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +35,27 @@ pub struct Command {
     pub order: Order,
     /// The controller's name for this order.
     pub ticket: Ticket,
+    /// The controller's epoch. Devices that can check it refuse a lower one than they have seen.
+    #[serde(default)]
+    pub epoch: Epoch,
+}
+
+/// A way to reach devices.
+pub trait Driver {
+    /// For devices that obey anyone, and so need a lease: how long a write can be under way. `None` for devices that
+    /// refuse former incarnations by their epoch, or if nothing is driven.
+    fn write_delay(&self) -> Option<Duration>;
+
+    /// Spawns the tasks that serve one incarnation of the controllers of `sites`. They are aborted when that ends.
+    fn start(&self, sites: &[Site], inbox: Inbox, tasks: &mut JoinSet<()>);
+}
+
+/// The driver that a bundle names.
+pub(crate) fn configured(config: &DevicesConfig) -> Box<dyn Driver> {
+    match config {
+        DevicesConfig::Advisory {} => Box::new(Advisory),
+        DevicesConfig::Sunspec(config) => Box::new(config.clone()),
+    }
 }
 
 /// The orders that no driver has taken yet. A bus's newer order replaces its older one, which bounds them.
@@ -44,62 +71,80 @@ impl Waiting {
     }
 }
 
-/// The event loop's end of the seam.
+/// The event loop's end of the seam, for one incarnation of its controllers.
 pub struct Devices {
-    waiting: Arc<Waiting>,
-    statuses: DeviceStatuses,
+    inbox: Inbox,
     confirmed: mpsc::UnboundedReceiver<Vec<Command>>,
-    confirm: mpsc::UnboundedSender<Vec<Command>>,
+    tasks: JoinSet<()>,
 }
 
 /// A driver's end of the seam.
+#[derive(Clone)]
 pub struct Inbox {
     waiting: Arc<Waiting>,
+    leases: Arc<BTreeMap<BusId, Lease>>,
+    signals: Arc<Signals>,
     statuses: DeviceStatuses,
     confirm: mpsc::UnboundedSender<Vec<Command>>,
 }
 
+/// What a driver has to tell the event loop.
+#[derive(Debug, PartialEq)]
+pub enum Notice {
+    /// The devices have taken these orders.
+    Confirmed(Vec<Command>),
+    /// It is waiting for some lease to be extended.
+    LeaseWanted,
+}
+
 impl Devices {
-    /// Starts the configured driver on the current runtime, or `other` in its place.
-    pub fn start(config: &DevicesConfig, sites: &[Site], other: Option<Box<dyn FnOnce(Inbox)>>) -> Self {
-        let (devices, inbox) = Self::with_inbox();
-        if let Some(start) = other {
-            start(inbox);
-            return devices;
+    /// Starts `driver` on the current runtime. The buses of each of the `groups` share a lease, which starts on `terms`.
+    pub fn start(driver: &dyn Driver, sites: &[Site], groups: &[Vec<BusId>], terms: Terms) -> Self {
+        let signals = Arc::new(Signals::default());
+        let mut leases = BTreeMap::new();
+        for group in groups {
+            let lease = Lease::new(terms, Arc::clone(&signals));
+            leases.extend(group.iter().map(|&bus| (bus, lease.clone())));
         }
-        match config {
-            DevicesConfig::Advisory {} => tokio::spawn(confirm_everything(inbox)),
-            DevicesConfig::Sunspec(config) => tokio::spawn(sunspec::Driver::new(config, sites, inbox).run()),
-        };
-        devices
+        let (confirm, confirmed) = mpsc::unbounded_channel();
+        let (waiting, statuses) = Default::default();
+        let inbox = Inbox { waiting, leases: Arc::new(leases), signals, statuses, confirm };
+        let mut tasks = JoinSet::new();
+        driver.start(sites, inbox.clone(), &mut tasks);
+        Self { inbox, confirmed, tasks }
     }
 
-    /// Both ends, for a driver that is started by hand.
-    pub fn with_inbox() -> (Self, Inbox) {
-        let waiting = Arc::new(Waiting::default());
-        let (confirm, confirmed) = mpsc::unbounded_channel();
-        let statuses = DeviceStatuses::default();
-        let inbox =
-            Inbox { waiting: Arc::clone(&waiting), statuses: statuses.clone(), confirm: confirm.clone() };
-        (Self { waiting, statuses, confirmed, confirm }, inbox)
+    /// Ends every lease and the driver, which leaves the devices as they are.
+    pub(crate) fn stop(&mut self) {
+        self.inbox.leases.values().for_each(|lease| lease.set(Terms::ENDED));
+        self.tasks.abort_all();
+        self.inbox.statuses.clear();
     }
 
     /// A bus without devices has nobody to wait for.
     pub fn command(&self, command: Command) {
         if command.devices.is_empty() {
-            return self.confirm.send(vec![command]).expect("this end holds the receiver");
+            return self.inbox.confirm(vec![command]);
         }
-        self.waiting.commands().insert(command.bus, command);
-        self.waiting.arrived.notify_one();
+        self.inbox.waiting.commands().insert(command.bus, command);
+        self.inbox.waiting.arrived.notify_one();
+    }
+
+    /// The lease of one of the buses.
+    pub fn lease(&self, bus: BusId) -> &Lease {
+        self.inbox.lease(bus)
     }
 
     pub(crate) fn statuses(&self) -> &DeviceStatuses {
-        &self.statuses
+        &self.inbox.statuses
     }
 
-    /// Waits until the devices have taken some orders.
-    pub async fn confirmations(&mut self) -> Vec<Command> {
-        self.confirmed.recv().await.expect("this end holds a sender")
+    /// Waits until the driver has something to tell.
+    pub async fn notice(&mut self) -> Notice {
+        tokio::select! {
+            Some(commands) = self.confirmed.recv() => Notice::Confirmed(commands),
+            () = self.inbox.signals.wanted.notified() => Notice::LeaseWanted,
+        }
     }
 }
 
@@ -115,6 +160,34 @@ impl Inbox {
         }
     }
 
+    /// As [`take`](Self::take), for a driver that writes at once: it leaves the orders that must wait for their lease.
+    /// A release also waits until no former incarnation can undo it.
+    pub async fn take_leased(&self) -> Vec<Command> {
+        loop {
+            let (now, mut next) = (clock::now(), Instant::from_micros(u64::MAX));
+            let is_allowed = |bus: &BusId, command: &mut Command| {
+                let lease = self.lease(*bus);
+                match lease.terms().former_until {
+                    Some(until) if command.order == Order::Release && now < until => {
+                        next = next.min(until);
+                        false
+                    }
+                    until => until.is_some() && lease.check(),
+                }
+            };
+            let commands: Vec<_> =
+                self.waiting.commands().extract_if(.., is_allowed).map(|(_, command)| command).collect();
+            if !commands.is_empty() {
+                return commands;
+            }
+            tokio::select! {
+                () = self.waiting.arrived.notified() => {}
+                () = self.signals.changed.notified() => {}
+                () = tokio::time::sleep(next - now) => {}
+            }
+        }
+    }
+
     /// Returns orders that could not be carried out, to be taken again unless newer ones have come.
     pub fn put_back(&self, commands: Vec<Command>) {
         let mut waiting = self.waiting.commands();
@@ -123,20 +196,36 @@ impl Inbox {
         }
     }
 
+    /// The lease of one of the buses.
+    pub fn lease(&self, bus: BusId) -> &Lease {
+        &self.leases[&bus]
+    }
+
     pub(crate) fn statuses(&self) -> DeviceStatuses {
         self.statuses.clone()
     }
 
     /// Says that the devices have taken these orders.
     pub fn confirm(&self, commands: Vec<Command>) {
-        // Nobody listens once the node is shutting down.
+        // Nobody listens once the incarnation has ended.
         let _ = self.confirm.send(commands);
     }
 }
 
-async fn confirm_everything(inbox: Inbox) {
-    loop {
-        inbox.confirm(inbox.take().await);
+/// Drives nothing, and confirms everything.
+struct Advisory;
+
+impl Driver for Advisory {
+    fn write_delay(&self) -> Option<Duration> {
+        None
+    }
+
+    fn start(&self, _sites: &[Site], inbox: Inbox, tasks: &mut JoinSet<()>) {
+        tasks.spawn(async move {
+            loop {
+                inbox.confirm(inbox.take().await);
+            }
+        });
     }
 }
 
@@ -144,23 +233,52 @@ async fn confirm_everything(inbox: Inbox) {
 mod tests {
     use super::*;
 
-    fn release(bus: u64, ticket: u64) -> Command {
-        Command {
-            bus: BusId(bus),
-            devices: vec![DeviceId(bus)],
-            order: Order::Release,
-            ticket: Ticket(ticket),
+    /// Leaves the inbox to the test.
+    struct Idle;
+
+    impl Driver for Idle {
+        fn write_delay(&self) -> Option<Duration> {
+            None
         }
+
+        fn start(&self, _: &[Site], _: Inbox, _: &mut JoinSet<()>) {}
+    }
+
+    /// Buses 1 and 2, with a lease each.
+    fn seam(terms: Terms) -> (Devices, Inbox) {
+        let devices = Devices::start(&Idle, &[], &[vec![BusId(1)], vec![BusId(2)]], terms);
+        let inbox = devices.inbox.clone();
+        (devices, inbox)
+    }
+
+    fn release(bus: u64, ticket: u64) -> Command {
+        let (bus, devices) = (BusId(bus), vec![DeviceId(bus)]);
+        Command { bus, devices, order: Order::Release, ticket: Ticket(ticket), epoch: Epoch(1) }
     }
 
     #[tokio::test]
     async fn an_order_that_failed_never_overtakes_a_newer_one() {
-        let (devices, inbox) = Devices::with_inbox();
+        let (devices, inbox) = seam(Terms::UNLIMITED);
         devices.command(release(1, 1));
         devices.command(release(2, 1));
         let failed = inbox.take().await;
         devices.command(release(1, 2));
         inbox.put_back(failed);
         assert_eq!(inbox.take().await, [release(1, 2), release(2, 1)]);
+    }
+
+    #[tokio::test]
+    async fn an_order_waits_for_its_own_lease_and_a_release_for_the_end_of_the_former_one() {
+        let (mut devices, inbox) = seam(Terms::UNLIMITED);
+        devices.lease(BusId(1)).set(Terms { change_until: clock::now(), ..Terms::UNLIMITED });
+        devices.command(release(1, 1));
+        devices.command(release(2, 1));
+        assert_eq!(inbox.take_leased().await, [release(2, 1)]);
+        assert_eq!(devices.notice().await, Notice::LeaseWanted);
+
+        let former_until = clock::now() + Duration::from_millis(50);
+        devices.lease(BusId(1)).set(Terms { former_until: Some(former_until), ..Terms::UNLIMITED });
+        assert_eq!(inbox.take_leased().await, [release(1, 1)]);
+        assert!(clock::now() >= former_until);
     }
 }

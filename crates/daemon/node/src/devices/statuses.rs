@@ -1,6 +1,7 @@
 //! What a driver knows of each real device, for the status.
 
-use feederwide_model::DeviceId;
+use crate::clock;
+use feederwide_model::{DeviceId, Instant};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -26,7 +27,7 @@ pub enum DeviceState {
     Following,
     /// It has read back that it is under local control.
     Released,
-    /// It has not taken its newest order, and may still hold a setpoint. A release waits for it.
+    /// It has not taken its newest order, or an earlier write may still be under way. A release waits for it.
     Unconfirmed,
     /// It has not taken its newest order, but any revert timer has run out, so it is under local control.
     Lapsed,
@@ -39,22 +40,28 @@ pub struct DeviceStatus {
     pub device: DeviceId,
     /// How the last visit left it.
     pub state: DeviceState,
+    /// The time since that visit. A device that something else has changed since is only found at the next.
+    pub age_s: f64,
     /// What went wrong at the last visit.
     pub problem: Option<String>,
     /// The visits that went wrong in this incarnation.
     pub failures: u64,
 }
 
+/// Each device's status, and the time of its last visit.
+type Visits = BTreeMap<DeviceId, (DeviceStatus, Instant)>;
+
 /// Shared between a driver and the event loop.
 #[derive(Clone, Default)]
-pub(crate) struct DeviceStatuses(Arc<Mutex<BTreeMap<DeviceId, DeviceStatus>>>);
+pub(crate) struct DeviceStatuses(Arc<Mutex<Visits>>);
 
 impl DeviceStatuses {
     /// Records a visit. Only a change is logged, so that a dead device cannot fill a log.
     pub fn note(&self, device: DeviceId, state: DeviceState, problem: Option<String>) {
         let mut devices = self.devices();
-        let status =
-            devices.entry(device).or_insert(DeviceStatus { device, state, problem: None, failures: 0 });
+        let first = DeviceStatus { device, state, age_s: 0.0, problem: None, failures: 0 };
+        let (status, visited_at) = devices.entry(device).or_insert((first, Instant::default()));
+        *visited_at = clock::now();
         let is_change = status.state != state || status.problem.is_none();
         match &problem {
             Some(problem) if is_change => {
@@ -72,10 +79,19 @@ impl DeviceStatuses {
     /// Those of these devices that a driver watches.
     pub fn of(&self, devices: &[DeviceId]) -> Vec<DeviceStatus> {
         let all = self.devices();
-        devices.iter().filter_map(|device| all.get(device).cloned()).collect()
+        let aged = |(status, visited_at): &(DeviceStatus, Instant)| DeviceStatus {
+            age_s: (clock::now() - *visited_at).as_secs_f64(),
+            ..status.clone()
+        };
+        devices.iter().filter_map(|device| all.get(device)).map(aged).collect()
     }
 
-    fn devices(&self) -> MutexGuard<'_, BTreeMap<DeviceId, DeviceStatus>> {
+    /// Forgets all devices, when their driver stops.
+    pub fn clear(&self) {
+        self.devices().clear();
+    }
+
+    fn devices(&self) -> MutexGuard<'_, Visits> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

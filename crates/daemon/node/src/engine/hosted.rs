@@ -24,8 +24,7 @@ pub(super) struct Hosted {
 }
 
 impl Hosted {
-    pub fn boot(bundle: &Bundle, mut saved: Saved) -> Result<Self, NodeError> {
-        let epoch = Epoch(clock::unix_micros() / 1000);
+    pub fn boot(bundle: &Bundle, mut saved: Saved, epoch: Epoch) -> Result<Self, NodeError> {
         let mut hosted_buses = Vec::with_capacity(bundle.part.sites.len());
         for site in &bundle.part.sites {
             let config = Config {
@@ -98,6 +97,10 @@ impl Hosted {
 
     pub fn next_timer(&self) -> Option<Instant> {
         self.timers.first().map(|&(time, _)| time)
+    }
+
+    pub fn controller(&self, place: usize) -> &Controller {
+        &self.hosted_buses[place].controller
     }
 
     pub fn hosted_bus(&self, place: usize) -> &HostedBus {

@@ -1,13 +1,14 @@
 //! The event loop: gives the controllers their inputs, and carries out what they ask for.
 
 mod event_log;
+mod fence;
 mod handle;
 mod hosted;
 
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Alarm};
-use crate::devices::{Command, Devices};
+use crate::devices::{self, Command, Devices, Driver, Notice};
 use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{End, Wire};
@@ -15,6 +16,7 @@ use crate::{Bundle, BundleError, Keyring, NodeError, NodeStatus};
 use event_log::EventLog;
 use feederwide_controller::{Action, Phase, Ticket};
 use feederwide_model::{BusId, Forecast, Instant, Session, Train};
+use fence::{Fence, Lineage};
 use handle::{Refusals, Request};
 use hosted::Hosted;
 use std::collections::BTreeMap;
@@ -42,7 +44,9 @@ pub(crate) struct Engine {
     hosted: Hosted,
     wire: Wire,
     store: Store<Receipt>,
+    driver: Box<dyn Driver>,
     devices: Devices,
+    fence: Fence,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -55,13 +59,17 @@ impl Engine {
         let wire = Wire::bind(bundle, extensions.scheduler)?;
         let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
         let (handle, requests) = Handle::new();
+        let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
+        let (fence, devices) = Fence::start(Lineage::new(), &bundle.part.sites, &*driver);
         let mut engine = Self {
             bundle: bundle.clone(),
             started: clock::now(),
-            hosted: Hosted::boot(bundle, saved)?,
+            hosted: Hosted::boot(bundle, saved, fence.epoch())?,
             wire,
             store,
-            devices: Devices::start(&bundle.config.devices, &bundle.part.sites, extensions.driver),
+            driver,
+            devices,
+            fence,
             event_log: EventLog::default(),
             observer: extensions.observer,
             requests,
@@ -86,7 +94,11 @@ impl Engine {
         let mut alarm = Alarm::new()?;
         loop {
             self.turn();
-            let next = [self.hosted.next_timer(), self.wire.next_due()].into_iter().flatten().min();
+            if self.replace_if_displaced().map_err(io::Error::other)? {
+                continue;
+            }
+            let timers = [self.hosted.next_timer(), self.wire.next_due(), self.fence.next_timer()];
+            let next = timers.into_iter().flatten().min();
             // A busy engine must not starve the runtime's other tasks, nor keep it from noticing input.
             tokio::task::coop::consume_budget().await;
             let hosted = &mut self.hosted;
@@ -94,7 +106,7 @@ impl Engine {
                 outcome = self.wire.receive(|end, datagram| deliver(hosted, end, datagram)) => outcome?,
                 outcome = alarm.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
                 receipts = self.store.receipts() => receipts.into_iter().for_each(|receipt| self.saved(receipt)),
-                commands = self.devices.confirmations() => self.confirmed(commands),
+                notice = self.devices.notice() => self.take_notice(notice),
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
@@ -105,6 +117,7 @@ impl Engine {
         let now = clock::now();
         self.wire.dispatch(now, |end, datagram| deliver(&mut self.hosted, end, datagram));
         self.hosted.wake(now);
+        self.fence.probe_if_due(now, &mut self.hosted);
         self.poll_dirty();
         if let Some(observer) = &mut self.observer {
             observer.flush();
@@ -112,10 +125,21 @@ impl Engine {
         self.store.submit();
     }
 
+    /// Boots the controllers anew from the store, if they have been displaced and may try again. Returns whether it did.
+    fn replace_if_displaced(&mut self) -> Result<bool, NodeError> {
+        let Some(lineage) = self.fence.successor() else { return Ok(false) };
+        let Some(saved) = self.store.contents() else { return Ok(false) };
+        tracing::warn!(epoch = lineage.epoch.0, "starting the controllers again with a higher epoch");
+        (self.fence, self.devices) = Fence::start(lineage, &self.bundle.part.sites, &*self.driver);
+        self.hosted = Hosted::boot(&self.bundle, saved, lineage.epoch)?;
+        Ok(true)
+    }
+
     fn poll_dirty(&mut self) {
         let mut actions = std::mem::take(&mut self.actions);
         while let Some(place) = self.hosted.poll_next(clock::now(), &mut actions) {
             actions.drain(..).for_each(|action| self.carry_out(place, action));
+            self.fence.review(place, &mut self.hosted, &mut self.devices);
         }
         self.actions = actions;
     }
@@ -132,8 +156,8 @@ impl Engine {
                 self.store.ask_receipt(Receipt::Controller(place, ticket));
             }
             Action::Command { ticket, order } => {
-                let devices = hosted_bus.devices.clone();
-                self.devices.command(Command { bus: hosted_bus.bus, devices, order, ticket });
+                let (devices, epoch) = (hosted_bus.devices.clone(), self.fence.epoch());
+                self.devices.command(Command { bus: hosted_bus.bus, devices, order, ticket, epoch });
             }
             Action::Report(event) => {
                 self.event_log.note(hosted_bus.bus, &event);
@@ -159,6 +183,13 @@ impl Engine {
             reply(posting.answer, posting.refusals);
         } else {
             self.store.ask_receipt(Receipt::Client(posting));
+        }
+    }
+
+    fn take_notice(&mut self, notice: Notice) {
+        match notice {
+            Notice::Confirmed(commands) => self.confirmed(commands),
+            Notice::LeaseWanted => self.fence.probe_wanted(&mut self.hosted, &self.devices),
         }
     }
 
@@ -218,7 +249,9 @@ impl Engine {
             name: self.bundle.config.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: (clock::now() - self.started).as_secs_f64(),
-            ready: !phases.contains_key(&Phase::Joining),
+            ready: !phases.contains_key(&Phase::Joining) && self.fence.is_ready(clock::now()),
+            epoch: self.fence.epoch(),
+            has_seen_second_copy: self.fence.has_seen_second_copy(),
             session: buses.iter().map(|bus| bus.forecast).max().unwrap_or_default(),
             oldest_session: buses.iter().map(|bus| bus.forecast).min().unwrap_or_default(),
             phases,
@@ -242,6 +275,7 @@ impl Engine {
                 .enumerate()
                 .for_each(|(port, keys)| self.hosted.mark_dirty(place).set_keys(port, keys));
         }
+        self.bundle.keys = keyring;
         Ok(())
     }
 }

@@ -41,6 +41,12 @@ impl Page {
         let labels = [("node", node.name.clone()), ("version", node.version.clone())];
         self.0.register("build", "The node and its program", Info::new(labels));
         self.gauge("uptime_seconds", "The time since the node started", [node.uptime_s]);
+        let has_seen = f64::from(u8::from(node.has_seen_second_copy));
+        self.gauge(
+            "second_copy_seen",
+            "1 if a second copy of the node has run beside this process",
+            [has_seen],
+        );
     }
 
     fn sessions(&mut self, node: &NodeStatus, buses: &[BusStatus]) {

@@ -119,12 +119,14 @@ components:
         soc: { type: number, minimum: 0, maximum: 1, description: Its state of charge when the forecast was issued. }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, session, oldest_session, phases, devices, links_down, events, reason, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, links_down, events, reason, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
         uptime_s: { type: number }
-        ready: { type: boolean, description: No bus is still joining. }
+        ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
+        epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }
+        has_seen_second_copy: { type: boolean, description: A second copy of this node has been running at the same time as this process. }
         session: { type: integer, description: The newest session of which any bus has a forecast. }
         oldest_session: { type: integer, description: The newest session of which every bus has one. }
         phases: { type: object, propertyNames: { $ref: "#/components/schemas/Phase" }, additionalProperties: { type: integer } }
@@ -183,11 +185,12 @@ components:
         q_kvar: { type: number }
     Device:
       type: object
-      required: [device, state, problem, failures]
+      required: [device, state, age_s, problem, failures]
       properties:
         device: { type: integer }
         state: { $ref: "#/components/schemas/DeviceState" }
         problem: { type: [string, "null"], description: What went wrong at the last visit. }
+        age_s: { type: number, description: The time since the visit that found this state. }
         failures: { type: integer }
     Link:
       type: object

@@ -37,11 +37,21 @@ pub struct StoreCounters {
 struct Batch<R> {
     changes: Changes,
     receipts: Vec<R>,
+    /// Asks for all that the store holds, with the number of records that have been written so far.
+    read_after: Option<u64>,
+}
+
+/// What the thread reports after each attempt.
+struct Progress<R> {
+    receipts: Vec<R>,
+    counters: StoreCounters,
+    /// The answer to `read_after`.
+    contents: Option<(u64, Saved)>,
 }
 
 impl<R> Batch<R> {
     fn new() -> Self {
-        Self { changes: Changes::new(), receipts: Vec::new() }
+        Self { changes: Changes::new(), receipts: Vec::new(), read_after: None }
     }
 }
 
@@ -49,8 +59,11 @@ impl<R> Batch<R> {
 pub(crate) struct Store<R> {
     open: Batch<R>,
     batches: Sender<Batch<R>>,
-    durable: UnboundedReceiver<(Vec<R>, StoreCounters)>,
+    durable: UnboundedReceiver<Progress<R>>,
     counters: StoreCounters,
+    written: u64,
+    is_reading: bool,
+    contents: Option<(u64, Saved)>,
 }
 
 impl<R: Send + 'static> Store<R> {
@@ -63,12 +76,25 @@ impl<R: Send + 'static> Store<R> {
             .name("store".to_owned())
             .spawn(move || commit_groups(database, &queue, &confirm))
             .map_err(|error| StoreError::Disk { path: dir.to_owned(), problem: error.to_string() })?;
-        Ok((Self { open: Batch::new(), batches, durable, counters: StoreCounters::default() }, saved))
+        let (open, counters) = (Batch::new(), StoreCounters::default());
+        Ok((Self { open, batches, durable, counters, written: 0, is_reading: false, contents: None }, saved))
     }
 
     /// Adds one record to the next batch.
     pub fn write(&mut self, bus: BusId, slot: Slot, record: Vec<u8>) {
         self.open.changes.insert((bus, slot), record);
+        self.written += 1;
+    }
+
+    /// All that has been written, once it is durable and has been read back. Until then, call this again after each
+    /// return of [`receipts`](Self::receipts).
+    pub fn contents(&mut self) -> Option<Saved> {
+        let current = self.contents.take().filter(|&(written, _)| written == self.written);
+        if current.is_none() && !std::mem::replace(&mut self.is_reading, true) {
+            self.open.read_after = Some(self.written);
+            self.submit();
+        }
+        current.map(|(_, saved)| saved)
     }
 
     /// Asks to get `receipt` back once everything written so far is durable.
@@ -78,7 +104,7 @@ impl<R: Send + 'static> Store<R> {
 
     /// Hands the batch to the disk.
     pub fn submit(&mut self) {
-        if !self.open.receipts.is_empty() {
+        if !self.open.receipts.is_empty() || self.open.read_after.is_some() {
             let batch = std::mem::replace(&mut self.open, Batch::new());
             self.batches.send(batch).expect("the store's thread runs as long as the store");
         }
@@ -86,9 +112,12 @@ impl<R: Send + 'static> Store<R> {
 
     /// Waits for the next attempt to commit, and returns the receipts that it made good, in order.
     pub async fn receipts(&mut self) -> Vec<R> {
-        let (receipts, counters) =
+        let Progress { receipts, counters, contents } =
             self.durable.recv().await.expect("the store's thread runs as long as the store");
         self.counters = counters;
+        if contents.is_some() {
+            (self.contents, self.is_reading) = (contents, false);
+        }
         receipts
     }
 
@@ -101,7 +130,7 @@ impl<R: Send + 'static> Store<R> {
 fn commit_groups<R>(
     mut database: Database,
     queue: &Receiver<Batch<R>>,
-    confirm: &UnboundedSender<(Vec<R>, StoreCounters)>,
+    confirm: &UnboundedSender<Progress<R>>,
 ) {
     let mut counters = StoreCounters::default();
     while let Ok(mut group) = queue.recv() {
@@ -109,22 +138,32 @@ fn commit_groups<R>(
             for batch in queue.try_iter() {
                 group.changes.extend(batch.changes);
                 group.receipts.extend(batch.receipts);
+                group.read_after = group.read_after.or(batch.read_after);
             }
             if attempt(&mut database, &group.changes, &mut counters) {
                 break;
             }
-            if confirm.send((Vec::new(), counters)).is_err() {
+            if confirm.send(Progress { receipts: Vec::new(), counters, contents: None }).is_err() {
                 return;
             }
             thread::sleep(RETRY_AFTER);
         }
-        if confirm.send((group.receipts, counters)).is_err() {
+        let contents = group.read_after.map(|written| (written, read_back(&mut database)));
+        if confirm.send(Progress { receipts: group.receipts, counters, contents }).is_err() {
             return;
         }
         if let Err(error) = database.sweep_if_due() {
             tracing::warn!(%error, "cannot sweep the store");
         }
     }
+}
+
+/// A store that cannot be read counts as empty, as it would at a restart.
+fn read_back(database: &mut Database) -> Saved {
+    database
+        .read_all()
+        .inspect_err(|error| tracing::error!(%error, "cannot read the store"))
+        .unwrap_or_default()
 }
 
 fn attempt(database: &mut Database, changes: &Changes, counters: &mut StoreCounters) -> bool {

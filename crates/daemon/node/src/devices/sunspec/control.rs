@@ -1,7 +1,9 @@
 //! One controlled quantity of one device, real or reactive power, whichever model it comes from.
 
 use super::Fault;
-use super::modbus::{Connection, Register};
+use super::modbus::{Connection, Permit, Register};
+use crate::clock;
+use feederwide_model::Instant;
 use std::ops::RangeInclusive;
 
 pub(super) const DISABLED: i32 = 0;
@@ -63,33 +65,49 @@ impl Control {
     pub async fn prepare(&self, device: &Connection, quantity: f64, revert_s: i32) -> Result<(), Fault> {
         let counts = self.scale.counts_of(quantity);
         let counts = counts.ok_or(Fault::OutOfRange { point: self.value.name, wanted: quantity })?;
-        device.set(self.timer, revert_s).await?;
+        self.set_timer(device, revert_s).await?;
         for &(register, setting) in &self.settings {
-            device.set(register, setting).await?;
+            device.set(register, setting, Permit::Change).await?;
         }
-        device.set(self.value, counts).await
+        device.set(self.value, counts, Permit::Change).await
     }
 
-    pub async fn enable(&self, device: &Connection) -> Result<(), Fault> {
-        device.set(self.enable, ENABLED).await
+    pub async fn timer_s(&self, device: &Connection) -> Result<i32, Fault> {
+        device.read(self.timer).await
+    }
+
+    pub async fn set_timer(&self, device: &Connection, timer_s: i32) -> Result<(), Fault> {
+        device.set(self.timer, timer_s, Permit::Change).await
+    }
+
+    pub async fn enable(&self, device: &Connection, permit: Permit) -> Result<(), Fault> {
+        device.set(self.enable, ENABLED, permit).await
     }
 
     pub async fn disable(&self, device: &Connection) -> Result<(), Fault> {
-        device.set(self.enable, DISABLED).await
+        device.set(self.enable, DISABLED, Permit::Change).await
     }
 
     pub async fn is_enabled(&self, device: &Connection) -> Result<bool, Fault> {
         Ok(device.read(self.enable).await? != DISABLED)
     }
 
-    /// The quantity in force, if it is set up as we would have left it.
-    pub async fn held(&self, device: &Connection) -> Result<Option<f64>, Fault> {
-        let mut is_ours = self.is_enabled(device).await? && device.read(self.timer).await? > 0;
-        for &(register, setting) in &self.settings {
-            is_ours &= device.read(register).await? == setting;
+    /// The quantity in force, if it is set up as we would have left it, and when the switch was asked for. That is read
+    /// last, so that a renewal can follow at once.
+    pub async fn held(&self, device: &Connection, timer_s: i32) -> Result<Option<(f64, Instant)>, Fault> {
+        for &(register, setting) in [(self.timer, timer_s)].iter().chain(&self.settings) {
+            if device.read(register).await? != setting {
+                return Ok(None);
+            }
         }
-        let counts = device.read(self.value).await?;
-        Ok(is_ours.then_some(f64::from(counts) * self.scale.per_count))
+        let quantity = f64::from(device.read(self.value).await?) * self.scale.per_count;
+        let read_at = clock::now();
+        Ok(self.is_enabled(device).await?.then_some((quantity, read_at)))
+    }
+
+    /// Whether writing `wanted` would leave the register as it is with `held`.
+    pub fn is_same(&self, held: f64, wanted: f64) -> bool {
+        self.scale.counts_of(wanted) == Some((held / self.scale.per_count).round() as i32)
     }
 }
 

@@ -12,14 +12,15 @@ mod discovery;
 mod modbus;
 mod supervisor;
 
-use super::{Command, Inbox};
+use super::{Command, Driver, Inbox};
 use crate::SunSpecConfig;
 use feederwide_controller::{Order, Ticket};
-use feederwide_model::{BusId, Device, DeviceId, Site};
+use feederwide_model::{BusId, DeviceId, Site};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use supervisor::{Goal, Supervisor};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
 /// What a device is to do, and the order that says so.
 #[derive(Clone, Copy)]
@@ -29,8 +30,30 @@ struct Assignment {
     goal: Goal,
 }
 
+impl Driver for SunSpecConfig {
+    fn write_delay(&self) -> Option<Duration> {
+        Some(Duration::from_secs(self.write_delay_s.into()))
+    }
+
+    /// Starts a supervisor for each device, so that one that is slow holds up no other.
+    fn start(&self, sites: &[Site], inbox: Inbox, tasks: &mut JoinSet<()>) {
+        let (report, done) = mpsc::unbounded_channel();
+        let mut supervisors = BTreeMap::new();
+        for site in sites {
+            for device in &site.devices {
+                let (order, assignments) = watch::channel(None);
+                let supervisor =
+                    Supervisor::new(*device, self, inbox.lease(site.bus).clone(), inbox.statuses());
+                tasks.spawn(supervisor.run(assignments, report.clone()));
+                supervisors.insert(device.id, order);
+            }
+        }
+        tasks.spawn(Dispatcher { inbox, supervisors, done, open: BTreeMap::new() }.run());
+    }
+}
+
 /// Hands each bus's orders to the supervisors of its devices, and confirms those that all of them have met.
-pub(super) struct Driver {
+struct Dispatcher {
     inbox: Inbox,
     supervisors: BTreeMap<DeviceId, watch::Sender<Option<Assignment>>>,
     done: mpsc::UnboundedReceiver<(DeviceId, Assignment)>,
@@ -38,23 +61,8 @@ pub(super) struct Driver {
     open: BTreeMap<BusId, (Command, BTreeSet<DeviceId>)>,
 }
 
-impl Driver {
-    /// Starts a supervisor for each device, so that one that is slow holds up no other.
-    pub fn new(config: &SunSpecConfig, sites: &[Site], inbox: Inbox) -> Self {
-        let (report, done) = mpsc::unbounded_channel();
-        let revert = Duration::from_secs(config.revert_s.into());
-        let start = |device: &Device| {
-            let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
-            let (order, assignments) = watch::channel(None);
-            let supervisor = Supervisor::new(*device, unit, revert, inbox.statuses());
-            tokio::spawn(supervisor.run(assignments, report.clone()));
-            (device.id, order)
-        };
-        let supervisors = sites.iter().flat_map(|site| &site.devices).map(start).collect();
-        Self { inbox, supervisors, done, open: BTreeMap::new() }
-    }
-
-    pub async fn run(mut self) {
+impl Dispatcher {
+    async fn run(mut self) {
         loop {
             tokio::select! {
                 commands = self.inbox.take() => commands.into_iter().for_each(|command| self.hand_out(command)),
@@ -64,6 +72,8 @@ impl Driver {
     }
 
     fn hand_out(&mut self, command: Command) {
+        // If the lease must be extended, that can happen while the supervisors connect.
+        self.inbox.lease(command.bus).check();
         for (index, device) in command.devices.iter().enumerate() {
             let goal = match &command.order {
                 Order::Release => Goal::Release,
@@ -98,6 +108,12 @@ enum Fault {
     Unreachable(#[from] std::io::Error),
     #[error("no answer in time")]
     Silent,
+    #[error("this node may not change it, since no neighbouring node confirms that it has not been replaced")]
+    NoLease,
+    #[error(
+        "it no longer did as it was told: it has restarted or reverted, or something else has written to it"
+    )]
+    Changed,
     #[error("cannot read its SunSpec models: {0}")]
     Discovery(String),
     #[error("cannot be driven safely: it lacks {0}")]

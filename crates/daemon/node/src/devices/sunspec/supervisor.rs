@@ -1,38 +1,52 @@
 //! Holds one device to its newest order.
 //!
-//! Every setpoint is written with a revert timer, and so is a *lease*: left alone, the device falls back on local
-//! control by a known time. A release is met when the device reads back as released, or when it cannot be read and
-//! its lease is over. A device that has been seen to outstay its lease gets no such benefit of the doubt.
+//! Every setpoint is written with a revert timer, so a device that is left alone falls back on local control by a
+//! known time. A release is met when the device reads back as released, or when it cannot be read and its timer has run
+//! out. A device that has been seen to outstay its timer gets no such benefit of the doubt.
+//!
+//! Three things could undo a release after it was confirmed, and each has its defence:
+//!
+//! | what could write | defence |
+//! | --- | --- |
+//! | a write of ours that got no answer, as in a gateway's queue | it counts as under way for the write delay |
+//! | a former incarnation that changes the device | it needs a lease, which we wait out, with the write delay |
+//! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops if the setpoint or the timer's length is not its own. We *claim* the device by changing that length |
 
 use super::discovery::{Controls, discover};
-use super::modbus::Connection;
+use super::modbus::{ANSWER_TIME, Connection, LEASE_WAIT, Permit};
 use super::{Assignment, Fault};
-use crate::SunSpecUnit;
-use crate::devices::{DeviceState, DeviceStatuses};
-use feederwide_model::{Device, DeviceId, Power};
+use crate::devices::{DeviceState, DeviceStatuses, Lease};
+use crate::{SunSpecConfig, SunSpecUnit, clock};
+use feederwide_model::{Device, DeviceId, Instant, Power};
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const WATTS_PER_MEGAWATT: f64 = 1e6;
 
 /// One visit: connecting, discovery, and all its reads and writes.
 const VISIT_TIME: Duration = Duration::from_secs(20);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
-/// A write that we have given up on, as in a gateway's queue, is assumed to land within this time or never.
-const STRAGGLE_TIME: Duration = Duration::from_secs(2);
+/// Renewals for each length of the revert timer, so that one or two can fail.
+const RENEWALS_PER_TIMER: u32 = 4;
 
-/// Visits for each length of the revert timer, so that one or two can fail.
-const VISITS_PER_LEASE: u32 = 4;
+/// A write can land later than the write delay allows for. So after one that may be under way, the device is read again
+/// every second, and then after this share of the time since. A write that is 40 s late is found within 5 s.
+const WATCH_SHARE: f64 = 0.125;
+const CLOSEST_WATCH: Duration = Duration::from_secs(1);
 
 /// How much slower than ours a device's clock may run.
 const SLOW_CLOCK: f64 = 1.05;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Goal {
-    /// Keep up whatever a former incarnation of the node left in force. The device knows that better than a disk that
-    /// may be old.
+    /// Find what a former incarnation of the node left in force. The device knows that better than a disk that may be old.
     Adopt,
+    /// Renew this adopted setpoint for as long as the device holds it. It is never written, since it may be stale.
+    Keep(Power),
+    /// There is nothing to keep, and no order yet.
+    Leave,
     Hold(Power),
     Release,
 }
@@ -41,31 +55,55 @@ pub(super) struct Supervisor {
     device: Device,
     unit: SunSpecUnit,
     revert: Duration,
+    write_delay: Duration,
+    lease: Lease,
     statuses: DeviceStatuses,
     goal: Goal,
-    /// When the timer has surely run out, unless the device is known to be released.
-    lease_ends: Option<Instant>,
+    /// Whether the device has met the goal before, so that a difference is someone else's doing.
+    has_met_goal: bool,
+    /// When it was found changed, until that has been put right. Nothing is renewed meanwhile.
+    changed_at: Option<Instant>,
+    /// The length that its timer has while its setpoint is ours.
+    timer_s: i32,
+    /// The length that it has from the claim on, once that is chosen.
+    claiming_s: Option<i32>,
+    is_claimed: bool,
+    /// Until when a write that we did not see land may still be sent or be under way.
+    unsettled_until: Instant,
+    /// When the last such write was sent, or the start.
+    doubted_at: Instant,
+    /// The latest time at which our writes may have started its timer, unless it is known to have been released since.
+    timer_started_by: Option<Instant>,
+    renewal_due: Instant,
     /// Whether this visit has written anything that may restart the timer.
     has_renewed: bool,
     has_outstayed: bool,
 }
 
 impl Supervisor {
-    pub fn new(device: Device, unit: SunSpecUnit, revert: Duration, statuses: DeviceStatuses) -> Self {
+    pub fn new(device: Device, config: &SunSpecConfig, lease: Lease, statuses: DeviceStatuses) -> Self {
         statuses.note(device.id, DeviceState::Unconfirmed, None);
-        let mut supervisor = Self {
+        let now = clock::now();
+        Self {
             device,
-            unit,
-            revert,
+            unit: config.unit_of(device.id).expect("a checked bundle has a unit for each device"),
+            revert: Duration::from_secs(config.revert_s.into()),
+            write_delay: Duration::from_secs(config.write_delay_s.into()),
+            lease,
             statuses,
             goal: Goal::Adopt,
-            lease_ends: None,
+            has_met_goal: false,
+            changed_at: None,
+            timer_s: config.revert_s.into(),
+            claiming_s: None,
+            is_claimed: false,
+            unsettled_until: now,
+            doubted_at: now,
+            timer_started_by: Some(now),
+            renewal_due: now,
             has_renewed: false,
             has_outstayed: false,
-        };
-        // A former incarnation may have written just before it ended.
-        supervisor.extend_lease();
-        supervisor
+        }
     }
 
     /// A visit is never cut short by a new order, so that writes land in the order given.
@@ -78,92 +116,260 @@ impl Supervisor {
         loop {
             if assignments.has_changed().unwrap_or(false) {
                 unmet = *assignments.borrow_and_update();
-                self.goal = unmet.map_or(self.goal, |assignment| assignment.goal);
+                (self.goal, self.has_met_goal) =
+                    (unmet.map_or(self.goal, |assignment| assignment.goal), false);
             }
-            let began = Instant::now();
-            let outcome = timeout(VISIT_TIME, self.visit()).await.unwrap_or(Err(Fault::Silent));
-            if std::mem::take(&mut self.has_renewed) {
-                self.extend_lease();
-            }
+            let (began, had_begun) = (clock::now(), self.lease.terms().former_until.is_some());
+            let outcome = self.visit().await;
             let state = self.state_after(&outcome, began);
             self.statuses.note(self.device.id, state, outcome.as_ref().err().map(Fault::to_string));
-            if outcome.is_ok() || (self.goal == Goal::Release && state == DeviceState::Lapsed) {
+            if self.is_met_by(state) {
+                self.has_met_goal = outcome.is_ok();
                 // Nobody listens once the node is shutting down.
                 let _ = unmet.take().map(|assignment| done.send((self.device.id, assignment)));
             }
             if outcome.is_err() {
-                sleep(STRAGGLE_TIME).await;
-            } else if let Ok(changed) = timeout(self.revert / VISITS_PER_LEASE, assignments.changed()).await {
-                let Ok(()) = changed else { return };
-                assignments.mark_changed();
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
+            tokio::select! {
+                changed = assignments.changed() => {
+                    let Ok(()) = changed else { return };
+                    assignments.mark_changed();
+                }
+                () = self.lease.begun(), if !had_begun => {}
+                () = sleep(self.pause(began)) => {}
             }
         }
     }
 
-    fn state_after(&self, outcome: &Result<(), Fault>, began: Instant) -> DeviceState {
-        match outcome {
-            Ok(()) if self.goal == Goal::Release => DeviceState::Released,
-            Ok(()) => DeviceState::Following,
-            Err(_) if self.is_lease_over(began) && !self.has_outstayed => DeviceState::Lapsed,
+    /// The time to the next visit, after one that `began` then and went well.
+    fn pause(&self, began: Instant) -> Duration {
+        let now = clock::now();
+        let watch = (now - self.doubted_at).mul_f64(WATCH_SHARE).max(CLOSEST_WATCH);
+        let renewal = matches!(self.goal, Goal::Keep(_) | Goal::Hold(_)).then_some(self.renewal_due);
+        let settled = self.settled_at().filter(|&settled_at| settled_at > began);
+        let due = [renewal, settled].into_iter().flatten().map(|time| time - now);
+        due.fold(watch.min(self.revert / RENEWALS_PER_TIMER), Duration::min)
+    }
+
+    fn state_after(&mut self, outcome: &Result<DeviceState, Fault>, began: Instant) -> DeviceState {
+        let is_settled = self.settled_at().is_some_and(|settled_at| settled_at <= began);
+        match *outcome {
+            Ok(DeviceState::Released) if is_settled => {
+                (self.timer_started_by, self.has_outstayed) = (None, false);
+                DeviceState::Released
+            }
+            Ok(DeviceState::Released) if self.goal == Goal::Release => DeviceState::Unconfirmed,
+            Ok(state) => state,
+            Err(Fault::NoLease) => DeviceState::Unconfirmed,
+            Err(_) if is_settled && self.is_timer_out(began) && !self.has_outstayed => DeviceState::Lapsed,
             Err(_) => DeviceState::Unconfirmed,
         }
     }
 
-    fn extend_lease(&mut self) {
-        self.lease_ends = Some(Instant::now() + STRAGGLE_TIME + self.revert.mul_f64(SLOW_CLOCK));
+    fn is_met_by(&self, state: DeviceState) -> bool {
+        match self.goal {
+            Goal::Release => matches!(state, DeviceState::Released | DeviceState::Lapsed),
+            _ => state == DeviceState::Following,
+        }
     }
 
-    fn is_lease_over(&self, now: Instant) -> bool {
-        self.lease_ends.is_none_or(|end| end <= now)
+    /// When the last write of any former incarnation will have landed, once that is known.
+    fn formers_settled_at(&self) -> Option<Instant> {
+        self.lease.terms().former_until.map(|until| until + self.write_delay)
+    }
+
+    /// From when a reading of the device can be relied on, because no write is under way.
+    fn settled_at(&self) -> Option<Instant> {
+        self.formers_settled_at().map(|formers| formers.max(self.unsettled_until))
+    }
+
+    fn is_timer_out(&self, now: Instant) -> bool {
+        let is_out = |started: Instant| started + self.revert.mul_f64(SLOW_CLOCK) <= now;
+        self.timer_started_by
+            .is_none_or(|ours| self.formers_settled_at().is_some_and(|formers| is_out(ours.max(formers))))
     }
 
     /// Each visit connects and discovers afresh: scale factors can change, and so can the device behind an address.
-    async fn visit(&mut self) -> Result<(), Fault> {
-        let connection = Connection::open(self.unit).await?;
-        let controls = discover(&connection, self.unit.unit, &self.device).await?;
-        if self.goal == Goal::Adopt {
-            self.goal = held(&connection, &controls).await?.map_or(Goal::Release, Goal::Hold);
+    async fn visit(&mut self) -> Result<DeviceState, Fault> {
+        let connection = Connection::open(self.unit, self.lease.clone()).await?;
+        let outcome = timeout(VISIT_TIME, self.pursue_goal(&connection)).await.unwrap_or(Err(Fault::Silent));
+        // The connection is reset as it is dropped, so from now on the kernel repeats nothing.
+        let mut landed_by = clock::now();
+        if connection.has_write_in_doubt() {
+            (self.doubted_at, landed_by) = (landed_by, landed_by + self.write_delay);
+            self.unsettled_until = self.unsettled_until.max(landed_by);
         }
+        if std::mem::take(&mut self.has_renewed) && connection.has_written() {
+            self.timer_started_by = self.timer_started_by.max(Some(landed_by));
+        }
+        outcome
+    }
+
+    async fn pursue_goal(&mut self, device: &Connection) -> Result<DeviceState, Fault> {
+        let controls = discover(device, self.unit.unit, &self.device).await?;
+        if self.goal == Goal::Adopt {
+            self.adopt(device, &controls).await?;
+        }
+        if self.goal == Goal::Release {
+            self.release(device, &controls).await?;
+        }
+        self.claim_if_due(device, &controls).await?;
         match self.goal {
-            Goal::Hold(setpoint) => self.hold(&connection, &controls, setpoint).await,
-            _ => self.release(&connection, &controls).await,
+            Goal::Hold(setpoint) => self.hold(device, &controls, setpoint).await,
+            Goal::Release => Ok(DeviceState::Released),
+            Goal::Keep(setpoint) => self.keep(device, &controls, setpoint).await,
+            Goal::Adopt | Goal::Leave => look(device, &controls).await,
         }
     }
 
-    async fn hold(&mut self, device: &Connection, controls: &Controls, setpoint: Power) -> Result<(), Fault> {
-        self.has_renewed = true;
-        for (control, megawatts) in controls.all().zip([setpoint.p, setpoint.q]) {
-            control.prepare(device, megawatts * WATTS_PER_MEGAWATT, self.revert.as_secs() as i32).await?;
+    async fn keep(
+        &mut self,
+        device: &Connection,
+        controls: &Controls,
+        setpoint: Power,
+    ) -> Result<DeviceState, Fault> {
+        if self.renew(device, controls, setpoint).await? {
+            return Ok(DeviceState::Following);
         }
-        for control in controls.all() {
-            control.enable(device).await?;
+        self.goal = Goal::Leave;
+        look(device, controls).await
+    }
+
+    async fn adopt(&mut self, device: &Connection, controls: &Controls) -> Result<(), Fault> {
+        let timer_s = controls.real.timer_s(device).await?;
+        let mut held = [Some(0.0); 2];
+        for (control, held) in controls.all().zip(&mut held) {
+            *held = control.held(device, timer_s).await?.map(|(quantity, _)| quantity / WATTS_PER_MEGAWATT);
+        }
+        self.goal = Goal::Leave;
+        if let ([Some(p), Some(q)], 1..) = (held, timer_s) {
+            (self.goal, self.timer_s) = (Goal::Keep(Power { p, q }), timer_s);
         }
         Ok(())
+    }
+
+    /// Gives the timer a length that a former incarnation does not know as its own: `revert_s`, or a second less.
+    async fn claim_if_due(&mut self, device: &Connection, controls: &Controls) -> Result<(), Fault> {
+        let terms = self.lease.terms();
+        if self.is_claimed || terms.former_until.is_none() || !terms.renews_for_ever() {
+            return Ok(());
+        }
+        let (revert_s, found_s) = (self.revert.as_secs() as i32, controls.real.timer_s(device).await?);
+        let timer_s = *self.claiming_s.get_or_insert(revert_s - i32::from(found_s == revert_s));
+        if is_any_enabled(device, controls).await? {
+            // A node that is cut off must still get to its renewal.
+            if !self.lease.acquire(LEASE_WAIT).await {
+                return Ok(());
+            }
+            self.has_renewed = true;
+            for control in controls.all() {
+                control.set_timer(device, timer_s).await?;
+            }
+        }
+        (self.timer_s, self.is_claimed) = (timer_s, true);
+        // A former incarnation may have read the device just before.
+        self.unsettled_until = self.unsettled_until.max(clock::now() + ANSWER_TIME + self.write_delay);
+        Ok(())
+    }
+
+    /// Whether the device holds `setpoint`. If so, and if it is time, its timer is restarted.
+    async fn renew(
+        &mut self,
+        device: &Connection,
+        controls: &Controls,
+        setpoint: Power,
+    ) -> Result<bool, Fault> {
+        let began = clock::now();
+        for (control, megawatts) in controls.all().zip([setpoint.p, setpoint.q]) {
+            let held = control.held(device, self.timer_s).await?;
+            let Some((_, read_at)) =
+                held.filter(|&(held, _)| control.is_same(held, megawatts * WATTS_PER_MEGAWATT))
+            else {
+                return Ok(false);
+            };
+            if self.renewal_due <= began {
+                self.has_renewed = true;
+                control.enable(device, Permit::Renewal { read_at }).await?;
+            }
+        }
+        if self.renewal_due <= began {
+            self.renewal_due = began + self.revert / RENEWALS_PER_TIMER;
+        }
+        Ok(true)
+    }
+
+    async fn hold(
+        &mut self,
+        device: &Connection,
+        controls: &Controls,
+        setpoint: Power,
+    ) -> Result<DeviceState, Fault> {
+        if self.changed_at.is_none() {
+            if self.renew(device, controls, setpoint).await? {
+                return Ok(DeviceState::Following);
+            }
+            if self.has_met_goal {
+                self.note_change();
+            }
+        }
+        self.rule_out_successor().await?;
+        self.has_renewed = true;
+        for (control, megawatts) in controls.all().zip([setpoint.p, setpoint.q]) {
+            control.prepare(device, megawatts * WATTS_PER_MEGAWATT, self.timer_s).await?;
+        }
+        let began = clock::now();
+        for control in controls.all() {
+            control.enable(device, Permit::Change).await?;
+        }
+        (self.changed_at, self.renewal_due) = (None, began + self.revert / RENEWALS_PER_TIMER);
+        Ok(DeviceState::Following)
     }
 
     /// Only what is in force is written to, so a device that refuses writes is released once it has reverted.
     async fn release(&mut self, device: &Connection, controls: &Controls) -> Result<(), Fault> {
         let mut outcome = Ok(());
         for control in controls.all() {
-            let asked = Instant::now();
+            let asked = clock::now();
             if control.is_enabled(device).await? {
-                self.has_outstayed |= self.is_lease_over(asked);
+                if self.has_met_goal && self.changed_at.is_none() {
+                    self.note_change();
+                }
+                self.has_outstayed |= self.is_timer_out(asked);
+                self.rule_out_successor().await?;
                 outcome = outcome.and(control.disable(device).await);
             }
         }
-        if outcome.is_ok() {
-            (self.lease_ends, self.has_outstayed) = (None, false);
-        }
+        self.changed_at = self.changed_at.filter(|_| outcome.is_err());
         outcome
+    }
+
+    async fn rule_out_successor(&self) -> Result<(), Fault> {
+        match self.changed_at {
+            Some(changed_at) if !self.lease.acquire_since(changed_at, LEASE_WAIT).await => {
+                Err(Fault::NoLease)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn note_change(&mut self) {
+        self.changed_at = Some(clock::now());
+        self.statuses.note(self.device.id, DeviceState::Unconfirmed, Some(Fault::Changed.to_string()));
     }
 }
 
-/// The setpoint in force, if the whole of one is.
-async fn held(device: &Connection, controls: &Controls) -> Result<Option<Power>, Fault> {
-    let watts = controls.real.held(device).await?;
-    let vars = match &controls.reactive {
-        Some(control) => control.held(device).await?,
-        None => Some(0.0),
-    };
-    Ok(watts.zip(vars).map(|(p, q)| Power { p: p / WATTS_PER_MEGAWATT, q: q / WATTS_PER_MEGAWATT }))
+/// The state of a device for which we have no setpoint.
+async fn look(device: &Connection, controls: &Controls) -> Result<DeviceState, Fault> {
+    Ok(if is_any_enabled(device, controls).await? { DeviceState::Unconfirmed } else { DeviceState::Released })
+}
+
+async fn is_any_enabled(device: &Connection, controls: &Controls) -> Result<bool, Fault> {
+    for control in controls.all() {
+        if control.is_enabled(device).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
