@@ -68,7 +68,7 @@ impl Group {
 
     /// How many members must grant a lease.
     pub fn majority(&self) -> usize {
-        self.members().count() / 2 + 1
+        (1 + self.standbys.len() + self.witnesses.len()) / 2 + 1
     }
 }
 

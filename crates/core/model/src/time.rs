@@ -30,6 +30,7 @@ impl Instant {
 impl Add<Duration> for Instant {
     type Output = Self;
 
+    #[inline]
     fn add(self, later_by: Duration) -> Self {
         Self { micros: self.micros.saturating_add(later_by.as_micros().try_into().unwrap_or(u64::MAX)) }
     }
@@ -39,6 +40,7 @@ impl Add<Duration> for Instant {
 impl Sub for Instant {
     type Output = Duration;
 
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_micros(self.micros.saturating_sub(earlier.micros))
     }

@@ -2,7 +2,6 @@
 
 use super::{Claim, Grant, Lease, Stage};
 use feederwide_model::{Epoch, HostId, Instant};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -12,22 +11,15 @@ pub(super) struct Claimant {
     /// The epoch that this claim will have, unless a member knows of one as high.
     epoch: Epoch,
     has_chosen: bool,
-    /// The newest stamp that each member has granted in this round.
-    stamps: BTreeMap<HostId, Instant>,
+    /// The newest stamp that each member has granted in this round, the newest first.
+    stamps: Vec<(Instant, HostId)>,
     /// The newest stamp that a majority has granted in the second round.
     renewed: Option<Instant>,
 }
 
 impl Claimant {
     pub fn new(number: u32, least_epoch: Epoch, now: Instant) -> Self {
-        Self {
-            number,
-            began: now,
-            epoch: least_epoch,
-            has_chosen: false,
-            stamps: BTreeMap::new(),
-            renewed: None,
-        }
+        Self { number, began: now, epoch: least_epoch, has_chosen: false, stamps: Vec::new(), renewed: None }
     }
 
     pub fn claim(&self) -> Claim {
@@ -46,15 +38,14 @@ impl Claimant {
         if let Some(Epoch(highest)) = grant.highest {
             self.epoch = self.epoch.max(Epoch(highest.saturating_add(1)));
         }
-        let stamp = self.stamps.entry(from).or_insert(grant.stamp);
-        *stamp = grant.stamp.max(*stamp);
-        if self.stamps.len() < majority {
-            return;
+        match self.stamps.iter_mut().find(|(_, host)| *host == from) {
+            Some((stamp, _)) => *stamp = grant.stamp.max(*stamp),
+            None => self.stamps.push((grant.stamp, from)),
         }
+        self.stamps.sort_unstable_by(|a, b| b.cmp(a));
+        let Some(&(granted_by_majority, _)) = self.stamps.get(majority - 1) else { return };
         if self.has_chosen {
-            let is_granted_by_majority =
-                |stamp: &&Instant| self.stamps.values().filter(|other| other >= stamp).count() >= majority;
-            self.renewed = self.stamps.values().filter(is_granted_by_majority).max().copied();
+            self.renewed = Some(granted_by_majority);
         } else {
             self.has_chosen = true;
             self.stamps.clear();

@@ -126,7 +126,7 @@ impl Member {
     ) -> Option<Instant> {
         self.release_if_over(now);
         if self.claimant.is_none() {
-            let due = self.claim_due(is_up)?;
+            let due = self.claim_due(is_up, now)?;
             if now < due {
                 return Some(due);
             }
@@ -144,18 +144,20 @@ impl Member {
     }
 
     /// A host that cannot hear a majority must not claim: the members that hear *it* would be bound for nothing.
-    fn claim_due(&self, is_up: impl Fn(HostId) -> bool) -> Option<Instant> {
+    fn claim_due(&self, is_up: impl Fn(HostId) -> bool, now: Instant) -> Option<Instant> {
         let rank = self.group.rank_of(self.own.host)?;
-        let reachable = self.group.members().filter(|&host| host == self.own.host || is_up(host)).count();
-        let preferred = self.group.candidates().take(rank).filter(|&host| is_up(host)).count();
         let free_from = [
             Some(self.grantor.bound_until()),
             self.released_at.map(|released_at| released_at + self.timing.stagger),
             self.rival.map(|(_, heard_at)| heard_at + self.timing.grant),
         ];
-        let free_from =
-            free_from.into_iter().flatten().max().filter(|_| reachable >= self.group.majority())?;
-        Some(free_from + self.timing.stagger * preferred as u32)
+        let free_from = free_from.into_iter().flatten().max()?;
+        if now < free_from {
+            return Some(free_from);
+        }
+        let reachable = self.group.members().filter(|&host| host == self.own.host || is_up(host)).count();
+        let preferred = self.group.candidates().take(rank).filter(|&host| is_up(host)).count();
+        (reachable >= self.group.majority()).then(|| free_from + self.timing.stagger * preferred as u32)
     }
 
     fn grant_to_self(&mut self, now: Instant) {

@@ -1,0 +1,264 @@
+//! Checks the shipped lease, [`Member`], in every reachable state of a small group, with Stateright.
+//!
+//! Time passes in ticks of one second, and a lease lasts two. A member acts only when the search lets it, so every
+//! pause is covered. A message is either delivered at once or held back, and one that is held back can be delivered
+//! any number of times, at any later moment. A member that restarts forgets everything. Every member takes every other
+//! to be up, so standbys claim far more eagerly than they really would.
+//!
+//! The deep searches, listed in `journal/failover.md`, run with
+//! `cargo test --release -p feederwide-failover --test model_check -- --ignored --nocapture --test-threads 1`.
+
+use feederwide_failover::Group;
+use feederwide_failover::lease::{Claim, Grant, Member, Process, Timing};
+use feederwide_model::{Epoch, HostId, Instant};
+use stateright::{Checker, Model, Property};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_secs(1);
+const TIMING: Timing =
+    Timing { lease: Duration::from_secs(2), grant: Duration::from_secs(2), stagger: Duration::ZERO };
+
+const ONE_HOLDER: &str = "no two processes hold the lease at once";
+const RISING_EPOCHS: &str = "each holder has a higher epoch than the last";
+const TAKEOVER: &str = "a second lease is won";
+
+/// The bounds of one search. Host 0 is the home, host 1 its standby, and the rest are witnesses.
+#[derive(Clone, Copy, Debug, Default)]
+struct Scenario {
+    witnesses: u32,
+    ticks: u8,
+    /// How many messages may be held back, in all.
+    delays: u8,
+    restarts: u8,
+    /// How often a holder may give up its lease, as for a handback.
+    releases: u8,
+    /// Whether a process that is replaced stays alive, cut off from all the others.
+    zombies: bool,
+    /// Whether the two candidates cannot hear each other at all, so that only the witnesses keep them apart.
+    apart: bool,
+    bug: Option<Bug>,
+}
+
+/// A mistake in how [`Member`] is used, to show that the search finds it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Bug {
+    /// A member grants as soon as it has restarted.
+    NoWaitAfterRestart,
+    /// A grant counts from when it arrives, and not from when the claim left.
+    StampOnArrival,
+    /// The first round does not tell the highest epoch.
+    EpochUntold,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Message {
+    from: Process,
+    to: Process,
+    stamp: Instant,
+    claim: Option<Claim>,
+    grant: Option<Grant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    now: Instant,
+    members: Vec<(Process, Member)>,
+    zombies: Vec<Member>,
+    held_back: BTreeSet<Message>,
+    /// What is left of the scenario's ticks, delays, restarts and releases.
+    left: [u8; 4],
+    /// The last process to win the lease, with the number of its claim and its epoch.
+    last_holder: Option<(Process, u32, Epoch)>,
+    has_epoch_fallen: bool,
+    has_changed_hands: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Tick,
+    Poll(usize),
+    Send(usize, usize),
+    HoldBack(usize, usize),
+    Deliver(Message),
+    Restart(usize),
+    Release(usize),
+}
+
+impl Scenario {
+    fn member(&self, host: usize, nonce: u64, booted: Instant) -> (Process, Member) {
+        let own = Process { host: HostId(host as u32), nonce };
+        let witnesses = (2..2 + self.witnesses).map(HostId).collect();
+        (
+            own,
+            Member::new(own, Group { home: HostId(0), standbys: vec![HostId(1)], witnesses }, TIMING, booted),
+        )
+    }
+
+    fn deliver(&self, world: &mut World, message: Message) {
+        let (now, (process, member)) = (world.now, &mut world.members[message.to.host.0 as usize]);
+        if let Some(claim) = message.claim {
+            member.on_claim(message.from, claim, message.stamp, now);
+        }
+        if let Some(mut grant) = message.grant.filter(|_| *process == message.to) {
+            match self.bug {
+                Some(Bug::StampOnArrival) => grant.stamp = now,
+                Some(Bug::EpochUntold) => grant.highest = grant.highest.map(|_| Epoch(0)),
+                _ => {}
+            }
+            member.on_grant(message.from.host, grant, now);
+        }
+    }
+}
+
+impl World {
+    fn compose(&self, from: usize, to: usize) -> Option<Message> {
+        let ((from, sender), to) = (&self.members[from], self.members[to].0);
+        let (claim, grant) = (sender.claim(self.now), sender.grant_for(to));
+        (claim.is_some() || grant.is_some()).then_some(Message {
+            from: *from,
+            to,
+            stamp: self.now,
+            claim,
+            grant,
+        })
+    }
+
+    fn spend(&mut self, which: usize) -> Option<()> {
+        self.left[which].checked_sub(1).map(|left| self.left[which] = left)
+    }
+
+    fn note_holder(&mut self) {
+        for (process, member) in &self.members {
+            let Some((lease, claim)) = member.lease(self.now).zip(member.claim(self.now)) else { continue };
+            let holder = (*process, claim.number, lease.epoch);
+            if let Some((.., epoch)) = self.last_holder.replace(holder).filter(|&last| last != holder) {
+                self.has_epoch_fallen |= lease.epoch <= epoch;
+                self.has_changed_hands = true;
+            }
+        }
+    }
+
+    fn holders(&self) -> usize {
+        let everyone = self.members.iter().map(|(_, member)| member).chain(&self.zombies);
+        everyone.filter(|member| member.lease(self.now).is_some()).count()
+    }
+}
+
+impl Model for Scenario {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        let members = (0..2 + self.witnesses as usize).map(|host| self.member(host, 0, Instant::default()));
+        vec![World {
+            now: Instant::default() + TIMING.grant,
+            members: members.collect(),
+            zombies: Vec::new(),
+            held_back: BTreeSet::new(),
+            left: [self.ticks, self.delays, self.restarts, self.releases],
+            last_holder: None,
+            has_epoch_fallen: false,
+            has_changed_hands: false,
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        steps.extend([Step::Tick, Step::Poll(0), Step::Poll(1), Step::Release(0), Step::Release(1)]);
+        steps.extend(world.held_back.iter().copied().map(Step::Deliver));
+        for from in 0..world.members.len() {
+            steps.push(Step::Restart(from));
+            let others = (0..world.members.len()).filter(|&to| to != from && !(self.apart && from + to == 1));
+            steps.extend(others.flat_map(|to| [Step::Send(from, to), Step::HoldBack(from, to)]));
+        }
+    }
+
+    fn next_state(&self, before: &World, step: Step) -> Option<World> {
+        let (mut world, now) = (before.clone(), before.now);
+        match step {
+            Step::Tick => world.now = world.spend(0).map(|()| now + TICK)?,
+            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, Epoch(1), now),
+            Step::Send(from, to) => self.deliver(&mut world, before.compose(from, to)?),
+            Step::HoldBack(from, to) => {
+                world.spend(1)?;
+                world.held_back.insert(before.compose(from, to)?);
+            }
+            Step::Deliver(message) => self.deliver(&mut world, message),
+            Step::Restart(host) => {
+                world.spend(2)?;
+                let booted = if self.bug == Some(Bug::NoWaitAfterRestart) { Instant::default() } else { now };
+                let reborn = self.member(host, world.members[host].0.nonce + 1, booted);
+                let (_, former) = std::mem::replace(&mut world.members[host], reborn);
+                world
+                    .zombies
+                    .extend(Some(former).filter(|former| self.zombies && former.lease(now).is_some()));
+            }
+            Step::Release(host) => {
+                world.spend(3).and(before.members[host].1.lease(now))?;
+                world.members[host].1.release(now);
+            }
+        }
+        world.note_holder();
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_HOLDER, |_, world: &World| world.holders() <= 1),
+            // A member that restarts forgets the epochs too. Then only the wall clock or a neighbour can raise them.
+            Property::always(RISING_EPOCHS, |scenario: &Self, world: &World| {
+                !world.has_epoch_fallen || world.left[2] < scenario.restarts
+            }),
+            Property::sometimes(TAKEOVER, |_, world: &World| world.has_changed_hands),
+        ]
+    }
+}
+
+/// The properties that are broken. It also fails if the lease never changes hands, since the search would be vacuous.
+fn broken(scenario: Scenario) -> Vec<&'static str> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let checker = scenario.checker().threads(threads).spawn_dfs().join();
+    println!("{scenario:?}: {} states", checker.unique_state_count());
+    assert!(checker.discovery(TAKEOVER).is_some());
+    [ONE_HOLDER, RISING_EPOCHS].into_iter().filter(|name| checker.discovery(name).is_some()).collect()
+}
+
+const THREE: Scenario = Scenario {
+    witnesses: 1,
+    ticks: 2,
+    delays: 0,
+    restarts: 0,
+    releases: 0,
+    zombies: false,
+    apart: true,
+    bug: None,
+};
+
+macro_rules! searches {
+    ($($(#[$attribute:meta])* $name:ident: { $($field:ident: $value:expr),* } breaks $broken:expr;)*) => {$(
+        #[test]
+        $(#[$attribute])*
+        fn $name() {
+            let expected: &[&str] = &$broken;
+            assert_eq!(broken(Scenario { $($field: $value,)* ..THREE }), expected);
+        }
+    )*};
+}
+
+searches! {
+    pauses_and_loss: { apart: false } breaks [];
+    a_late_message: { delays: 1 } breaks [];
+    a_handback: { ticks: 3, releases: 1 } breaks [];
+    a_restart_beside_the_former_process: { ticks: 4, restarts: 1, zombies: true } breaks [];
+
+    granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
+    counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
+    not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
+
+    #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
+    #[ignore] deep_restart: { ticks: 3, restarts: 1, zombies: true, apart: false } breaks [];
+    #[ignore] deep_two_late_messages: { delays: 2 } breaks [];
+    #[ignore] deep_late_message_and_handback: { ticks: 3, delays: 1, releases: 1 } breaks [];
+    #[ignore] deep_late_message_and_restart: { ticks: 3, delays: 1, restarts: 1, zombies: true } breaks [];
+    #[ignore] deep_two_restarts: { ticks: 4, restarts: 2, zombies: true } breaks [];
+}
