@@ -96,6 +96,12 @@ impl Bus {
         if scenario.lossy_disks {
             disks.extend((0..self.backups.len()).map(Disk::Backup));
         }
+        if scenario.takeovers {
+            let ages = 0..self.backups.len();
+            let lost =
+                self.store.slots.keys().flat_map(|&slot| ages.clone().map(move |age| Some((slot, age))));
+            disks.extend(lost.chain([None]).map(Disk::Copy));
+        }
         disks
     }
 
@@ -104,6 +110,16 @@ impl Bus {
         match disk {
             Disk::Current => {}
             Disk::WriteLanded => self.store.slots.extend(self.writing.take()),
+            Disk::Copy(lost) => {
+                self.store.slots.extend(self.writing.take());
+                if let Some((slot, age)) = lost {
+                    self.store.slots.remove(&slot);
+                    self.store
+                        .slots
+                        .extend(self.backups[age].slots.get(&slot).map(|old| (slot, old.clone())));
+                }
+                self.store.slots.values_mut().for_each(Saved::drop_summary);
+            }
             Disk::Backup(age) => {
                 let restored = self.backups[age].clone();
                 self.back_up(scenario);

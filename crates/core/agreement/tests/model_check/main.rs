@@ -66,6 +66,12 @@ keeps_every_promise! {
     };
     every_bus_restarts: PAIR { history: 1, restarts: 2, deadline: true };
     every_disk_is_lost: PAIR { history: 2, restarts: 2, lossy_disks: true, deadline: true };
+    a_takeover: CHAIN_OF_3 { history: 1, restarts: 1, lossy_disks: true, takeovers: true };
+    a_takeover_at_the_deadline: PAIR {
+        history: 1, moves: 1, restarts: 1, lossy_disks: true, takeovers: true, deadline: true, slow_disks: true
+    };
+    #[ignore]
+    deep_two_takeovers: CHAIN_OF_3 { restarts: 2, lossy_disks: true, takeovers: true };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
 
     #[ignore = "deep"]

@@ -15,6 +15,8 @@ pub struct Scenario {
     pub restarts: u8,
     /// Whether it may come back with any earlier state of its disk, the empty one included.
     pub lossy_disks: bool,
+    /// Whether it may come back on a standby, with that one's copy of its disk.
+    pub takeovers: bool,
     /// Whether anything may happen between a write and its sync.
     pub slow_disks: bool,
     /// Whether anything may happen between an order and its confirmation.
@@ -44,6 +46,7 @@ impl Scenario {
             moves: 0,
             restarts: 0,
             lossy_disks: false,
+            takeovers: false,
             slow_disks: false,
             slow_devices: false,
             deadline: false,
@@ -81,6 +84,9 @@ pub enum Disk {
     WriteLanded,
     /// An earlier state. The first is the empty disk.
     Backup(usize),
+    /// A standby's copy. It has the write that was under way and no summaries. If a slot and an earlier state are
+    /// given, the newer copies of that slot were lost.
+    Copy(Option<(u16, usize)>),
 }
 
 /// A plausible mistake, planted around the shipped code to show that the checker finds it.
