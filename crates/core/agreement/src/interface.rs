@@ -125,7 +125,7 @@ pub enum Order<V> {
 /// A step of a session at one bus. After a restart, a bus may report a step again.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event<V, O> {
-    /// The bus took up this session's forecast. One that is catching up waits until it can answer for it.
+    /// The bus took up this session's forecast. One from before the boot waits until the bus can answer for it.
     Forecast(Session),
     /// A vote became durable.
     Converged {
@@ -156,7 +156,8 @@ pub enum Event<V, O> {
     },
     /// The session's deadline has passed, and it will never be committed.
     Failed(Failure<O>),
-    /// The session's deadline has passed, and the bus voted but cannot tell the outcome.
+    /// The session's deadline has passed, and the bus cannot tell the outcome. It has voted, or else every bus has
+    /// restarted since the forecast was issued.
     InDoubt {
         /// The session.
         session: Session,

@@ -2,6 +2,15 @@
 //!
 //! `failed` is never reported before the deadline, even when the centre gave up sooner. By then no commit can be
 //! made any more, so the report stays true even if every bus that knew of the failure loses its disk.
+//!
+//! A forecast goes on record as soon as the bus is sure to have a true answer for it by the deadline:
+//!
+//! | the forecast was issued | it goes on record | at the deadline, without a vote or a commit |
+//! | --- | --- | --- |
+//! | after this bus's boot | at once, even while the bus is catching up | `failed`: no former incarnation can have voted |
+//! | before that, and a survivor proves that no former incarnation voted | when the bus has caught up | `failed` |
+//! | before the boot of every bus in the tree | when the bus has caught up | `in_doubt`: nobody can know |
+//! | before that, and a former incarnation may have voted | when the bus votes, or hears that the session failed | nothing, until it hears |
 
 use crate::recovery::Watermark;
 use crate::timing::Start;
@@ -17,12 +26,16 @@ struct Entry<O> {
     session: Session,
     /// No earlier than the true start.
     start: Start,
-    /// Whether a forecast has arrived that is not yet on record.
+    /// Whether this incarnation has been given its forecast.
+    has_forecast: bool,
+    /// Whether that forecast is not yet on record.
     unannounced: bool,
     /// Whether that forecast was issued after the boot.
     is_fresh: bool,
     voted: bool,
     overdue: bool,
+    /// Whether it has been reported as in doubt.
+    doubted: bool,
     /// What was known to be wrong at the deadline, which may have mended by the time the failure is known.
     blocker: Option<Reason<O>>,
     failed: Option<Reason<O>>,
@@ -35,10 +48,12 @@ impl<O: Copy> Entry<O> {
         Self {
             session,
             start,
+            has_forecast: false,
             unannounced: false,
             is_fresh: false,
             voted: false,
             overdue: false,
+            doubted: false,
             blocker: None,
             failed: None,
             passed_over: false,
@@ -46,21 +61,40 @@ impl<O: Copy> Entry<O> {
     }
 
     /// Whether the session is newer than the last restart of the whole tree.
-    fn is_covered(&self, watermark: Watermark) -> bool {
-        self.is_fresh || watermark.covers(self.session)
+    fn is_covered(&self, past: Past) -> bool {
+        self.is_fresh || past.watermark.is_some_and(|watermark| watermark.covers(self.session))
+    }
+
+    /// Whether the session began after the boot, by its forecast and by every neighbour's account.
+    fn began_after_boot(&self, past: Past) -> bool {
+        self.is_fresh && self.start >= past.booted_at
+    }
+
+    /// Whether every bus has restarted since its forecast was issued.
+    fn predates_the_tree(&self, past: Past) -> bool {
+        self.has_forecast && past.watermark.is_some_and(|watermark| self.start < watermark.oldest_boot())
     }
 
     /// Why the session can never be committed, if that is so once its deadline has passed.
-    fn failure(&self, watermark: Watermark) -> Option<Reason<O>> {
-        let never_voted = !self.voted && watermark.is_below(self.session);
-        let inferred = match (self.passed_over, never_voted) {
+    fn failure(&self, past: Past) -> Option<Reason<O>> {
+        let no_former_vote = self.began_after_boot(past)
+            || past.watermark.is_some_and(|watermark| watermark.is_below(self.session));
+        let inferred = match (self.passed_over, no_former_vote && !self.voted) {
             (true, _) => Some(Reason::Superseded),
             (_, true) => Some(self.blocker.unwrap_or(Reason::OutOfTime)),
             _ => None,
         };
-        let reason = self.failed.or(inferred.filter(|_| self.is_covered(watermark)))?;
+        let reason = self.failed.or(inferred.filter(|_| self.is_covered(past)))?;
         Some(reason.in_hindsight(self.blocker))
     }
+}
+
+/// What a bus knows of the time before its boot.
+#[derive(Clone, Copy)]
+pub(crate) struct Past {
+    pub booted_at: Start,
+    /// `None` while it is catching up.
+    pub watermark: Option<Watermark>,
 }
 
 /// The open sessions, oldest first.
@@ -89,8 +123,13 @@ impl<O: Copy + Ord> OpenSessions<O> {
     pub fn receive(&mut self, session: Session, issued: Start, is_fresh: bool) {
         self.backdate(session, issued);
         if let Some(entry) = self.entry(session) {
-            (entry.unannounced, entry.is_fresh) = (true, is_fresh);
+            (entry.has_forecast, entry.unannounced, entry.is_fresh) = (true, true, is_fresh);
         }
+    }
+
+    /// Whether `session` is open, and known only from the disk or from neighbours.
+    pub fn lacks_forecast(&self, session: Session) -> bool {
+        self.entries.iter().any(|entry| entry.session == session && !entry.has_forecast)
     }
 
     pub fn backdate(&mut self, session: Session, start: Start) {
@@ -125,32 +164,35 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().any(|entry| entry.session == session && entry.overdue)
     }
 
-    /// Reports what is due, for a bus that has caught up to `watermark` and knows of this `blocker`.
+    /// Reports what is due, for a bus that knows of the `committed` session and of this `blocker`.
     pub fn report<V>(
         &mut self,
         now: Instant,
-        (watermark, committed): (Watermark, Session),
+        (past, committed): (Past, Session),
         blocker: Option<Reason<O>>,
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
-            let session = entry.session;
-            let can_answer = entry.voted || entry.failure(watermark).is_some();
-            if can_answer && std::mem::take(&mut entry.unannounced) {
-                events.push(Event::Forecast(session));
-            }
-            if now < entry.start.after(DEADLINE) {
+            if past.watermark.is_none() && !entry.began_after_boot(past) {
                 return true;
             }
-            let was_overdue = std::mem::replace(&mut entry.overdue, true);
-            if !was_overdue {
+            let session = entry.session;
+            let is_due = now >= entry.start.after(DEADLINE);
+            if is_due && !std::mem::replace(&mut entry.overdue, true) {
                 entry.blocker = blocker;
             }
-            if let Some(reason) = entry.failure(watermark) {
+            let (failure, may_doubt) = (entry.failure(past), entry.voted || entry.predates_the_tree(past));
+            if (may_doubt || failure.is_some()) && std::mem::take(&mut entry.unannounced) {
+                events.push(Event::Forecast(session));
+            }
+            if !is_due {
+                return true;
+            }
+            if let Some(reason) = failure {
                 events.push(Event::Failed(Failure { session, reason }));
                 return false;
             }
-            if !was_overdue && entry.voted {
+            if may_doubt && !std::mem::replace(&mut entry.doubted, true) {
                 events.push(Event::InDoubt { session, reason: blocker });
             }
             session >= committed
@@ -158,8 +200,8 @@ impl<O: Copy + Ord> OpenSessions<O> {
         events
     }
 
-    pub fn next_deadline(&self) -> Option<Instant> {
-        self.entries.iter().filter(|entry| !entry.overdue).map(|entry| entry.start.after(DEADLINE)).min()
+    pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
+        self.entries.iter().map(|entry| entry.start.after(DEADLINE)).filter(|&deadline| deadline > now).min()
     }
 
     fn entry(&mut self, session: Session) -> Option<&mut Entry<O>> {

@@ -16,6 +16,8 @@ pub(crate) struct Peer<S, O> {
     pub subtree: Option<Subtree>,
     /// Its answer, kept only while this bus is catching up.
     pub recovery_reply: Option<RecoveryReply>,
+    /// The earliest boot in its subtree, kept only while this bus is catching up.
+    pub oldest_boot: Option<Start>,
     /// The newest session it has spoken of.
     pub session: Session,
     /// The newest session in which it has sent an offered vote.
@@ -40,6 +42,7 @@ impl<S, O: Copy> Peer<S, O> {
             restarted_in: Session(0),
             subtree: None,
             recovery_reply: None,
+            oldest_boot: None,
             session: Session(0),
             voted: Session(0),
             released: Session(0),
@@ -60,7 +63,8 @@ impl<S, O: Copy> Peer<S, O> {
     }
 
     /// A survivor's answer stays true when the survivor restarts, and its next incarnation may know less.
-    pub fn hear_recovery_reply(&mut self, newer: Option<RecoveryReply>) {
+    pub fn hear_recovery_reply(&mut self, newer: Option<RecoveryReply>, oldest_boot: Option<Start>) {
+        self.oldest_boot = self.oldest_boot.into_iter().chain(oldest_boot).min();
         let answers = [self.recovery_reply, newer].into_iter().flatten();
         self.recovery_reply = answers.max_by_key(|answer| answer.unknown_up_to.is_some());
     }

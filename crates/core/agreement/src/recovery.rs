@@ -10,9 +10,11 @@
 //!
 //! If the whole tree has restarted there is no survivor, and any session so far may have been committed. A bus is
 //! then ignorant of all sessions before the first whose age it knows, for only that is sure to be new. It neither
-//! applies nor reports anything that a commit among them would make wrong, whatever the centre says.
+//! applies nor reports anything that a commit among them would make wrong, whatever the centre says. If it is given the
+//! forecast of such a session, it reports the session as in doubt.
 
 use crate::Outcomes;
+use crate::timing::Start;
 use feederwide_model::Session;
 use serde::{Deserialize, Serialize};
 
@@ -48,16 +50,22 @@ pub(crate) struct Watermark {
     forgettable: Session,
     /// The newest session that the answers cannot speak for; `None` for all.
     unknown_up_to: Option<Session>,
+    oldest_boot: Start,
 }
 
 impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: Session, replies: &[RecoveryReply]) -> Self {
+    pub fn new(saved_vote: Session, replies: &[RecoveryReply], oldest_boot: Start) -> Self {
         let RecoveryReply { voted, unknown_up_to, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let unrecalled =
             replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
-        Self { voted, forgettable: unrecalled.min(voted), unknown_up_to }
+        Self { voted, forgettable: unrecalled.min(voted), unknown_up_to, oldest_boot }
+    }
+
+    /// Every bus of the tree has started its present incarnation at this time or later.
+    pub fn oldest_boot(self) -> Start {
+        self.oldest_boot
     }
 
     /// Notes that the age of `session` is known, so that it began after some bus's boot.

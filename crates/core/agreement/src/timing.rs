@@ -41,6 +41,8 @@ pub struct Link {
 pub struct Timing {
     /// The time since the first forecast of the message's session that the sender knows of.
     pub(crate) age_ms: Option<u32>,
+    /// With a recovery reply: the longest time that any bus in the sender's subtree has been up.
+    pub(crate) uptime_ms: Option<u32>,
     /// Inward: the sender's path delay.
     pub(crate) path_delay: PathDelay,
 }
@@ -49,7 +51,8 @@ impl Timing {
     /// The same, as it would have been taken this much later.
     pub fn aged(self, by: Duration) -> Self {
         let by_ms = saturate((by.as_micros() + 500) / 1000);
-        Self { age_ms: self.age_ms.map(|age_ms| age_ms.saturating_add(by_ms)), ..self }
+        let aged = |span_ms: Option<u32>| span_ms.map(|span_ms| span_ms.saturating_add(by_ms));
+        Self { age_ms: aged(self.age_ms), uptime_ms: aged(self.uptime_ms), ..self }
     }
 }
 
@@ -95,7 +98,7 @@ fn saturate(value: u128) -> u32 {
     value.try_into().unwrap_or(u32::MAX)
 }
 
-/// When a session began, on this bus's clock. After a restart that can be before the clock's origin.
+/// When a session or an incarnation began, on this bus's clock. After a restart that can be before the clock's origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Start {
     micros: i64,

@@ -1,6 +1,7 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
+use crate::open_sessions::Past;
 use crate::recovery::Watermark;
 use crate::{
     Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, Request, Vote,
@@ -20,10 +21,10 @@ impl<P: Payload> Agreement<P> {
         for receipt in std::mem::take(&mut self.receipts) {
             self.finish(now, receipt, out);
         }
+        self.confirm_decision(out);
+        self.close_sessions(now);
+        self.report(now, out);
         if let Some(watermark) = self.watermark {
-            self.confirm_decision(out);
-            self.close_sessions(now);
-            self.report(now, watermark, out);
             self.change_over(watermark, out);
         }
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
@@ -35,11 +36,13 @@ impl<P: Payload> Agreement<P> {
     }
 
     pub(super) fn next_wake(&self, now: Instant) -> Option<Instant> {
-        self.watermark?;
+        if !self.is_caught_up() {
+            return self.open_sessions.next_deadline(now);
+        }
         let timers = [
             self.vote_due(now),
             self.give_up_at(),
-            self.open_sessions.next_deadline(),
+            self.open_sessions.next_deadline(now),
             self.report_blocker_at(),
         ];
         timers.into_iter().flatten().filter(|&at| at > now).min()
@@ -50,7 +53,8 @@ impl<P: Payload> Agreement<P> {
             return;
         }
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
-        let watermark = Watermark::new(self.votes.session(), &replies);
+        let watermark = Watermark::new(self.votes.session(), &replies, self.oldest_boot(None));
+        self.peers.iter_mut().for_each(|peer| peer.oldest_boot = None);
         self.watermark = Some(watermark);
         let forgotten = watermark.forgettable();
         if self.is_centre() && forgotten > self.outcomes.committed().max(self.outcomes.closed) {
@@ -215,8 +219,10 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn report(&mut self, now: Instant, watermark: Watermark, out: &mut Vec<Output<P>>) {
-        for event in self.open_sessions.report(now, (watermark, self.outcomes.committed()), self.blocker()) {
+    fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
+        let past = Past { booted_at: self.booted_at, watermark: self.watermark };
+        let blocker = if self.is_caught_up() { self.blocker() } else { self.silence() };
+        for event in self.open_sessions.report(now, (past, self.outcomes.committed()), blocker) {
             if let Event::Failed(failure) = event {
                 self.hear_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
                 if self.commit_record.failure.is_none_or(|older| older.session < failure.session) {

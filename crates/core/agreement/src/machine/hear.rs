@@ -32,13 +32,18 @@ impl<P: Payload> Agreement<P> {
             Ordering::Less => Intake::Outdated,
         };
         if self.received.insert(session) != Some(true) {
+            // A forecast from the disk has lost its time of issue, which a copy that is sent again gives back.
+            if intake == Intake::Repeated && self.open_sessions.lacks_forecast(session) {
+                self.open_sessions.receive(session, issued, false);
+                self.dirty = true;
+            }
             return intake;
         }
         self.dirty = true;
         self.hear_of(session, now);
         if session != self.switch.released() {
             self.open_sessions.open(session, issued);
-            self.open_sessions.receive(session, issued, is_fresh);
+            self.open_sessions.receive(session, issued, is_fresh && self.votes.session() != session);
             self.open_sessions.learn(&self.outcomes);
         }
         if session == self.session {
@@ -68,7 +73,8 @@ impl<P: Payload> Agreement<P> {
         peer.released = peer.released.max(message.released);
         peer.blocker = message.blocker;
         if catching_up && message.subtree.is_some() {
-            peer.hear_recovery_reply(message.recovery_reply);
+            let oldest_boot = timing.uptime_ms.map(|uptime_ms| Start::told(uptime_ms, sent_at));
+            peer.hear_recovery_reply(message.recovery_reply, oldest_boot);
         }
         if message.caught_up {
             peer.path_delay = timing.path_delay;

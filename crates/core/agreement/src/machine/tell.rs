@@ -1,7 +1,8 @@
 //! Composes each neighbour's message from what the bus knows.
 
 use super::Agreement;
-use crate::timing::PathDelay;
+use crate::recovery::Watermark;
+use crate::timing::{PathDelay, Start};
 use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, VoteRef};
 use feederwide_model::{Instant, Port};
 use std::time::Duration;
@@ -19,7 +20,19 @@ impl<P: Payload> Agreement<P> {
     pub fn timing(&self, port: Port, now: Instant) -> Timing {
         let start = self.start.filter(|_| self.message(port).session == self.session);
         let path_delay = if self.inward() == Some(port) { self.path_delay() } else { PathDelay::default() };
-        Timing { age_ms: start.map(|start| start.age_ms(now)), path_delay }
+        let oldest_boot = self.message(port).recovery_reply.map(|_| self.oldest_boot(Some(port)));
+        Timing {
+            age_ms: start.map(|start| start.age_ms(now)),
+            uptime_ms: oldest_boot.map(|boot| boot.age_ms(now)),
+            path_delay,
+        }
+    }
+
+    /// The earliest boot among this bus and those that have answered it, leaving out the subtree at one port.
+    pub(super) fn oldest_boot(&self, excluded: Option<Port>) -> Start {
+        let others = self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != excluded);
+        let own = self.watermark.map_or(self.booted_at, Watermark::oldest_boot);
+        others.filter_map(|(_, peer)| peer.oldest_boot).fold(own, Start::min)
     }
 
     pub(super) fn tell(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
@@ -49,6 +62,11 @@ impl<P: Payload> Agreement<P> {
     pub(super) fn report_blocker_at(&self) -> Option<Instant> {
         let start = self.start.unwrap_or(self.heard_at);
         (!self.outcomes.is_over(self.session)).then(|| start.after(REPORT_BLOCKER_AFTER))
+    }
+
+    /// A bus that has fallen silent, anywhere in the tree.
+    pub(super) fn silence(&self) -> Option<Reason<P::Obstacle>> {
+        self.peers.iter().filter_map(|peer| peer.silence()).min()
     }
 
     /// The most telling thing known to be wrong, anywhere in the tree.

@@ -81,6 +81,11 @@ impl Bus {
         self.incarnation > 0
     }
 
+    /// Whether this incarnation has been sent the forecast of `session`, and was up when that was issued.
+    pub fn has_fresh_forecast(&self, session: Session) -> bool {
+        self.forecasts.contains(&session) && !self.missed.contains(&session)
+    }
+
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
     }

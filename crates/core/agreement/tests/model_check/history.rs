@@ -18,7 +18,7 @@ pub enum Promise {
     Aligned,
     /// 3: a failed session is never committed, nor a commit made after the deadline.
     FailedForGood,
-    /// 3: every bus that has taken up a forecast and stays up answers for it by the deadline.
+    /// 3: every bus that stays up after a forecast was issued puts it on record, and answers for it by the deadline.
     Answered,
     /// 4: nothing from an older session enters a newer one, and no bus goes back to an older one.
     NothingStale,
@@ -43,8 +43,10 @@ pub struct Story {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct History {
-    stories: Vec<Story>,
-    newest_applied: [Session; BUSES],
+    pub stories: Vec<Story>,
+    pub newest_applied: [Session; BUSES],
+    /// The buses that have restarted, as a bit mask.
+    pub restarted: u8,
     pub broken: Option<Promise>,
 }
 
@@ -86,7 +88,8 @@ impl History {
                 let story = self.story(session);
                 story.answered |= 1 << bus;
                 let has_voted = story.converged.iter().any(|&(voter, _)| voter == bus);
-                self.demand(has_voted, Promise::Answered);
+                let all_restarted = self.restarted.count_ones() as usize == scenario.buses();
+                self.demand(has_voted || all_restarted, Promise::Answered);
             }
         }
     }

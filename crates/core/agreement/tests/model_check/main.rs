@@ -53,7 +53,7 @@ macro_rules! finds_the_bug {
 }
 
 keeps_every_promise! {
-    forecasts_during_the_survey: CHAIN_OF_4 { from_boot: true };
+    forecasts_before_the_centre_is_found: CHAIN_OF_4 { from_boot: true };
     slow_disks_and_devices: CHAIN_OF_3 { history: 1, moves: 2, slow_disks: true, slow_devices: true, in_flight: 2 };
     relayed_votes: CHAIN_OF_5 { history: 1, moves: 1 };
     overlapping_sessions: CHAIN_OF_3 { sessions: 2, in_flight: 2 };
@@ -105,6 +105,6 @@ finds_the_bug! {
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
     finds_a_missing_fence: NoFence breaks Recovers on PAIR { restarts: 1 };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
-    finds_untagged_offered_votes: UntaggedBallots breaks NothingStale on PAIR { sessions: 2 };
+    finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

@@ -3,7 +3,7 @@
 use crate::bus::Bus;
 use crate::history::{Promise, Story};
 use crate::scenario::Scenario;
-use crate::world::{Step, World};
+use crate::world::{Shared, Step, World};
 use feederwide_agreement::{Phase, Reason};
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -61,13 +61,20 @@ fn statuses_are_true(world: &World) -> bool {
 
 /// Holds whatever the links do. A bus has until 60 s after its own forecast.
 fn is_answered(world: &World) -> bool {
-    world.history.stories().all(|(_, story)| owing(world, story) & !story.answered == 0)
+    world.history.stories().all(|(session, story)| {
+        let is_on_record = |(bus, announced): (&Shared<Bus>, Option<_>)| {
+            announced.is_some() || !bus.has_fresh_forecast(session)
+        };
+        world.buses.iter().zip(story.announced).all(is_on_record)
+            && owing(world, session, story) & !story.answered == 0
+    })
 }
 
-/// The buses that stayed up and whose deadline for this session has passed.
-fn owing(world: &World, story: &Story) -> u8 {
+/// The buses that have been up since this session began, and whose deadline for it has passed.
+fn owing(world: &World, session: Session, story: &Story) -> u8 {
     let is_due = |bus: usize| story.announced[bus].is_some_and(|at| world.now() - at >= DEADLINE);
-    let buses = (0..world.buses.len()).filter(|&bus| is_due(bus) && !world.buses[bus].has_restarted());
+    let buses =
+        (0..world.buses.len()).filter(|&bus| is_due(bus) && world.buses[bus].has_fresh_forecast(session));
     buses.map(|bus| 1 << bus).sum()
 }
 
@@ -96,8 +103,9 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
             |following: Option<Session>| following.is_none() && (scenario.lossy_disks || restarted > 1);
         world.buses.iter().all(|bus| bus.following == Some(session) || is_excused(bus.following))
     });
-    let failures_are_reported = (world.history.stories())
-        .all(|(_, story)| story.committed.is_some() || owing(world, story) & !story.failed == 0);
+    let failures_are_reported = (world.history.stories()).all(|(session, story)| {
+        story.committed.is_some() || owing(world, session, story) & !story.failed == 0
+    });
     let commits_if_it_can = world.history.stories().last().is_none_or(|(session, story)| {
         let is_complete = world.buses.iter().all(|bus| bus.forecasts.contains(&session));
         let has_an_age = restarted < world.buses.len();

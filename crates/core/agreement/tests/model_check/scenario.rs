@@ -105,7 +105,7 @@ pub enum Bug {
     /// Messages do not say how old the session is.
     NoAges,
     /// An offered vote counts for whatever session the receiver is in.
-    UntaggedBallots,
+    UntaggedVotes,
     /// Learning a session's age is no reason to send a message. The protocol had this one.
     AgeIsNoNews,
 }

@@ -9,8 +9,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
 
-/// The start, a moment between the centre's giving up and the deadline, the deadline, and that of a late bus.
-const CLOCK_MS: [u64; 4] = [0, 59_500, 60_000, 120_000];
+/// The start, a moment between the centre's giving up and the deadline, the deadline, and that of a late bus. The first
+/// incarnations booted at 0, so that a restarted bus can tell them from buses that have restarted too.
+const CLOCK_MS: [u64; 4] = [1000, 60_500, 61_000, 121_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -248,7 +249,7 @@ impl World {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
             (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
             (Some(Bug::NoAges), _) => timing = Timing::default(),
-            (Some(Bug::UntaggedBallots), _) => {
+            (Some(Bug::UntaggedVotes), _) => {
                 message.session = message.session.max(self.buses[to].agreement.session());
             }
             _ => {}
@@ -266,6 +267,10 @@ impl World {
         }
         let now = self.now();
         self.restarts_left -= 1;
+        self.history = Shared::new(History {
+            restarted: self.history.restarted | 1 << bus,
+            ..History::clone(&self.history)
+        });
         // A tree that has lost every disk must be told that an overtaken session is old. It looks newly installed.
         let may_forget_all = scenario.lossy_disks && usize::from(scenario.restarts) >= scenario.buses();
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);

@@ -40,7 +40,7 @@ fn distances(parents: &[usize], from: usize) -> Vec<usize> {
 
 proptest! {
     #[test]
-    fn the_survey_finds_the_centre_and_each_links_slack(picks in prop::collection::vec(0..4usize, 0..30)) {
+    fn the_buses_find_the_centre_and_each_links_slack(picks in prop::collection::vec(0..4usize, 0..30)) {
         let parents: Vec<_> = picks.iter().enumerate().map(|(last, back)| last.saturating_sub(*back)).collect();
         let hops: Vec<_> = (0..=parents.len()).map(|bus| distances(&parents, bus)).collect();
         let radius_at = |bus: usize| *hops[bus].iter().max().unwrap();
@@ -318,4 +318,54 @@ fn a_centre_that_restarts_with_a_neighbour_decides_only_if_it_cannot_have_decide
         tree.run_until(110.0);
         assert!(applied_at(&tree, 2).is_some());
     }
+}
+
+/// What each bus has put on record of `session`, in order.
+fn recorded(tree: &Tree, session: u32) -> Vec<Vec<&'static str>> {
+    let name = |(_, event): &(f64, Report)| match *event {
+        Event::Forecast(Session(number)) => (number == session).then_some("forecast"),
+        Event::Failed(failure) => (failure.session.0 == session).then_some("failed"),
+        Event::InDoubt { session: Session(number), .. } => (number == session).then_some("in doubt"),
+        _ => None,
+    };
+    tree.buses.iter().map(|bus| bus.reports.iter().filter_map(name).collect()).collect()
+}
+
+#[test]
+fn a_bus_that_cannot_catch_up_still_answers_for_a_new_forecast() {
+    let mut tree = Tree::chain(5);
+    [0, 1].into_iter().for_each(|bus| tree.crash(bus));
+    tree.restart(0);
+    tree.run_until(1.0);
+    tree.forecast_all_but(1, 1);
+    assert_eq!(recorded(&tree, 1)[0], ["forecast"]);
+    tree.run_until(100.0);
+    assert_eq!(tree.status(0).phase, Phase::CatchingUp);
+    assert_eq!(failed_at(&tree, 1, Reason::Silent(BusId(1)))[0], Some(61.0));
+}
+
+#[test]
+fn a_forecast_that_is_older_than_every_bus_is_on_record_and_in_doubt() {
+    for is_on_disk in [false, true] {
+        let mut tree = Tree::chain(5);
+        (0..5).filter(|_| is_on_disk).for_each(|bus| tree.buses[bus].forecast = Some(Session(1)));
+        (0..5).for_each(|bus| tree.crash(bus));
+        tree.run_until(47.0);
+        (0..5).for_each(|bus| tree.restart(bus));
+        (0..5).for_each(|bus| _ = tree.aged_forecast(bus, 1, Duration::from_secs(47)));
+        tree.run_until(60.0);
+        assert_eq!(recorded(&tree, 1), [["forecast", "in doubt"]; 5]);
+    }
+}
+
+/// Bus 0 has no forecast to date the session by, and yet it shows that not every bus has restarted.
+#[test]
+fn a_bus_that_never_voted_is_not_in_doubt_while_another_has_stayed_up() {
+    let mut tree = Tree::chain(3);
+    [1, 2].into_iter().for_each(|bus| tree.crash(bus));
+    tree.run_until(47.0);
+    [1, 2].into_iter().for_each(|bus| tree.restart(bus));
+    [1, 2].into_iter().for_each(|bus| _ = tree.aged_forecast(bus, 1, Duration::from_secs(47)));
+    tree.run_until(200.0);
+    assert_eq!(doubters(&tree), 0);
 }

@@ -27,7 +27,7 @@ pub struct Bus {
     incarnation: Option<Agreement<Count>>,
     neighbours: Vec<usize>,
     disk: BTreeMap<u16, Record<usize, (), &'static str>>,
-    forecast: Option<Session>,
+    pub forecast: Option<Session>,
     wake_at: Option<Instant>,
     pub obstacle: Option<&'static str>,
     /// With the seconds since the centre was found.
