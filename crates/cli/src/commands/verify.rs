@@ -5,6 +5,7 @@ use crate::numbers::non_negative;
 use crate::output::{self, Format};
 use anyhow::Result;
 use feederwide_grid::Case;
+use feederwide_model::Session;
 use feederwide_record::{Allowances, Figures, SessionRow, Verdict, verify_folder};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -30,6 +31,12 @@ pub struct Args {
     /// Nodes or links failed, so an outcome may have reached some buses late.
     #[arg(long)]
     faults: bool,
+    /// With --faults: a fault kept these sessions' forecasts from every bus, so they may have no rows.
+    #[arg(long, value_name = "SESSION", num_args = 1.., requires = "faults")]
+    withheld: Vec<u32>,
+    /// The time from one forecast to the next.
+    #[arg(long, default_value_t = 300.0, value_parser = non_negative)]
+    period_s: f64,
     /// The least delay of a link; 0 for `lan`.
     #[arg(long, default_value_t = 50.0, value_parser = non_negative)]
     hop_floor_ms: f64,
@@ -42,8 +49,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let &Args { faults, hop_floor_ms, clock_error_s, .. } = args;
-    let allowances = Allowances { faults, hop_floor_s: hop_floor_ms / 1000.0, clock_error_s };
+    let &Args { faults, hop_floor_ms, clock_error_s, period_s, .. } = args;
+    let withheld = args.withheld.iter().copied().map(Session).collect();
+    let allowances =
+        Allowances { faults, hop_floor_s: hop_floor_ms / 1000.0, clock_error_s, period_s, withheld };
     let verdict = verify_folder(&Case::read_balanced(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
     if args.format == Format::Json {

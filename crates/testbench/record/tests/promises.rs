@@ -2,11 +2,13 @@
 
 mod script;
 
-use feederwide_model::{Power, Session};
+use feederwide_model::{BusId, Power, Session};
 use feederwide_record::{Allowances, EventRow, Figures, Kind, Promise, Record, Verdict, verify};
 use script::{BUS, Script};
 
-const FAULTS: Allowances = Allowances { faults: true, hop_floor_s: 0.05, clock_error_s: 0.0 };
+fn with_faults() -> Allowances {
+    Allowances { faults: true, ..Allowances::default() }
+}
 
 /// Sessions 1 and 2 commit and session 3 fails; then `plant` changes the record.
 fn verdict_with(allowances: Allowances, plant: impl FnOnce(&mut Record)) -> Verdict {
@@ -118,7 +120,7 @@ fn clock_error_excuses_only_so_much() {
         }
     };
     let allowances = Allowances { clock_error_s: 0.1, ..Allowances::default() };
-    assert_eq!(verdict_with(allowances, overlap(0.05)).breaches, []);
+    assert_eq!(verdict_with(allowances.clone(), overlap(0.05)).breaches, []);
     assert_eq!(verdict_with(allowances, overlap(0.15)).breaches[0].promise, Promise::Adjacent);
 }
 
@@ -133,10 +135,11 @@ fn a_commit_must_be_decided_and_applied_by_the_deadline() {
 
 #[test]
 fn faults_excuse_a_late_arrival_but_not_a_late_decision() {
-    let verdict = verdict_with(FAULTS, |record| delay(record, 49.0, &[Kind::Apply], 2));
+    let verdict = verdict_with(with_faults(), |record| delay(record, 49.0, &[Kind::Apply], 2));
     assert!(verdict.breaches.is_empty() && verdict.sessions[1].late);
-    let verdict =
-        verdict_with(FAULTS, |record| delay(record, 59.0, &[Kind::Decide, Kind::Release, Kind::Apply], 2));
+    let verdict = verdict_with(with_faults(), |record| {
+        delay(record, 59.0, &[Kind::Decide, Kind::Release, Kind::Apply], 2)
+    });
     assert!(verdict.breaches[0].detail.contains("committed after"));
 }
 
@@ -159,8 +162,8 @@ fn only_a_bus_that_was_down_may_stay_silent() {
             add(record, restart_s, Kind::Restart, 0);
         }
     };
-    assert_eq!(verdict_with(FAULTS, silent_after_outage(700.0)).breaches, []);
-    assert_eq!(verdict_with(FAULTS, silent_after_outage(550.0)).breaches.len(), 1);
+    assert_eq!(verdict_with(with_faults(), silent_after_outage(700.0)).breaches, []);
+    assert_eq!(verdict_with(with_faults(), silent_after_outage(550.0)).breaches.len(), 1);
 }
 
 #[test]
@@ -169,6 +172,36 @@ fn outcomes_must_agree_with_each_other() {
         add(record, 359.0, Kind::Failed, 2)
     });
     assert_found(Promise::SafeFailure, "without having voted", |record| add(record, 660.0, Kind::InDoubt, 3));
+}
+
+#[test]
+fn doubt_without_a_vote_needs_every_bus_to_have_restarted_since_the_forecast() {
+    let breaches = |restart_s: f64, spared: Option<BusId>| {
+        let plant = |record: &mut Record| {
+            let buses = Script::new().case.sites().iter().map(|site| site.bus).collect::<Vec<_>>();
+            for bus in buses.into_iter().filter(|&bus| Some(bus) != spared) {
+                record.events.push(EventRow::new(restart_s - 1.0, bus, Kind::Crash, None));
+                record.events.push(EventRow::new(restart_s, bus, Kind::Restart, None));
+            }
+            add(record, 640.0, Kind::InDoubt, 3);
+        };
+        verdict_with(with_faults(), plant).breaches.len()
+    };
+    assert_eq!(breaches(620.0, None), 0);
+    assert_eq!([breaches(620.0, Some(BusId(7))), breaches(590.0, None), breaches(645.0, None)], [1, 1, 1]);
+}
+
+#[test]
+fn only_a_session_that_is_named_as_withheld_may_have_no_rows() {
+    let breaches = |allowances: Allowances, spared: Option<Kind>| {
+        let is_kept = |row: &EventRow| row.session != Some(Session(3)) || Some(row.kind) == spared;
+        verdict_with(allowances, |record| record.events.retain(is_kept)).breaches.len()
+    };
+    let named = Allowances { withheld: vec![Session(3)], ..with_faults() };
+    assert_eq!(breaches(named.clone(), None), 0);
+    assert_eq!(breaches(with_faults(), None), 1);
+    assert_eq!(breaches(Allowances { faults: false, ..named.clone() }, None), 1);
+    assert_eq!(breaches(named, Some(Kind::Failed)), 1);
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //! check, and [`sweep()`] makes many trials.
 //! `docs/simulation.md` says what is modelled and how to use it.
 
+mod deliveries;
 mod engine;
 mod host;
 mod log;

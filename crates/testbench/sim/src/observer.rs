@@ -1,18 +1,19 @@
 //! All that listens to a run's log, and the plainest way to make a run.
 
+use crate::deliveries::Deliveries;
 use crate::log::Entry;
 use crate::outcome::OutcomeCounter;
 use crate::simulation::{News, simulate};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
-use crate::{Error, Options, Summary};
+use crate::{Error, Options, Summary, Verdict};
 use feederwide_grid::Case;
 use feederwide_record::{Recorder, Sink};
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
 pub fn run<S: Sink>(case: &Case, options: &Options, sink: S) -> Result<(S, Summary), Error> {
-    let mut observer = Observer::new(case, options, sink);
+    let mut observer = Observer::new(case, options, sink)?;
     let costs = simulate(case, options, |news| match news {
         News::Session(..) => Ok(()),
         News::Log(_, log) => Ok(log.into_iter().try_for_each(|entry| observer.see(entry))?),
@@ -27,24 +28,41 @@ pub(crate) struct Observer<'a, S> {
     tally: OutcomeCounter<'a>,
     watch: Watch<'a>,
     takeovers: TakeoverLog,
+    deliveries: Deliveries,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
-    pub fn new(case: &'a Case, options: &Options, sink: S) -> Self {
+    pub fn new(case: &'a Case, options: &Options, sink: S) -> Result<Self, Error> {
         let (recorder, tally) = (Recorder::new(case.network(), sink), OutcomeCounter::new(case, options));
-        Self { case, recorder, tally, watch: Watch::new(case), takeovers: TakeoverLog::default() }
+        let deliveries = Deliveries::new(options.period, options.strikes(case)?);
+        Ok(Self {
+            case,
+            recorder,
+            tally,
+            watch: Watch::new(case),
+            takeovers: TakeoverLog::default(),
+            deliveries,
+        })
     }
 
     pub fn see(&mut self, entry: Entry) -> io::Result<()> {
         self.tally.count(&entry);
         self.watch.see(&entry);
         self.takeovers.see(&entry);
+        self.deliveries.see(&entry);
         entry.record(self.case, &mut self.recorder)
     }
 
     /// The summary lacks the traffic, the work and the excursions, which are not in the log.
     pub fn finish(self) -> io::Result<(S, Summary)> {
-        let sessions = self.case.sessions().flat_map(|session| self.tally.outcomes(session)).collect();
+        let mut sessions: Vec<_> =
+            self.case.sessions().flat_map(|session| self.tally.outcomes(session)).collect();
+        for (outcome, tree) in sessions.iter_mut().zip(self.case.network().trees().iter().cycle()) {
+            let is_withheld = |bus| self.deliveries.is_withheld(bus, outcome.session);
+            if outcome.outcome == Verdict::Unheard && tree.buses.clone().all(is_withheld) {
+                outcome.outcome = Verdict::Withheld;
+            }
+        }
         let summary = Summary {
             sessions,
             breaches: self.watch.breaches,

@@ -20,7 +20,9 @@ pub enum Verdict {
     Late,
     /// It was not committed.
     Failed,
-    /// No bus has put its forecast on record.
+    /// Faults kept its forecast from every bus.
+    Withheld,
+    /// Some bus was given its forecast, and yet none has put it on record. That breaks the third promise.
     #[default]
     Unheard,
 }

@@ -35,9 +35,10 @@ pub fn record(
         let rows: String = rows.map(|(site, machine)| format!("{},{machine}\n", site.bus)).collect();
         fs::write(folder.join("machines.csv"), format!("bus,machine\n{rows}"))?;
     }
+    let observer = Observer::new(case, options, files)?;
     let (sender, receiver) = sync_channel(NEWS_IN_FLIGHT);
     let (costs, written) = thread::scope(|scope| {
-        let writer = scope.spawn(move || write(case, options, files, folder, receiver, progress));
+        let writer = scope.spawn(move || write(case, observer, folder, receiver, progress));
         let hung_up = |_| io::Error::from(io::ErrorKind::BrokenPipe).into();
         let costs = simulate(case, options, move |news| sender.send(news).map_err(hung_up));
         (costs, writer.join().expect("the writer does not panic"))
@@ -51,13 +52,12 @@ pub fn record(
 /// Returns the summary, without its traffic and work.
 fn write(
     case: &Case,
-    options: &Options,
-    files: Files,
+    mut observer: Observer<Files>,
     folder: &Path,
     news: Receiver<News>,
     progress: impl Fn(Duration),
 ) -> io::Result<Summary> {
-    let (mut plant, mut observer) = (Plant::new(case), Observer::new(case, options, files));
+    let mut plant = Plant::new(case);
     let mut end = Instant::default();
     for news in news {
         match news {

@@ -45,7 +45,7 @@ impl Totals {
             match session.outcome {
                 Verdict::Applied => self.applied += 1,
                 Verdict::Late => self.late += 1,
-                Verdict::Failed | Verdict::Unheard => self.failed += 1,
+                Verdict::Failed | Verdict::Withheld | Verdict::Unheard => self.failed += 1,
             }
             self.sped_up += u64::from(session.time_scale.is_some());
             self.in_doubt += session.in_doubt;

@@ -3,12 +3,11 @@
 use crate::{Error, Faults, Options, Outcome, Verdict, run};
 use feederwide_channel::Profile;
 use feederwide_failover::Group;
-use feederwide_faults::{Delivery, Effect, Strike};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_model::BusId;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Session};
-use feederwide_record::{Allowances, Breach, Kind, Promise, Record, verify};
+use feederwide_record::{Allowances, Breach, Promise, Record, verify};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -54,23 +53,15 @@ impl fmt::Display for Finding {
 pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let (record, summary) = run(case, options, Record::default())?;
     let (faults, hop_floor_s) = (options.faults != Faults::None, options.links.floor().as_secs_f64());
-    let verdict = verify(case, &record, &Allowances { faults, hop_floor_s, clock_error_s: 0.0 })?;
-    let strikes = options.strikes(case)?;
-    let trees = case.network().trees().iter().cycle();
-    let void: Vec<_> = (summary.sessions.iter().zip(trees))
-        .filter(|(session, tree)| {
-            let is_excused = |bus: usize| {
-                let issued = options.period * (session.session.0 - 1);
-                strikes[bus].iter().any(|strike| upsets_forecast(strike, session.session))
-                    || was_away(&record, case.sites()[bus].bus, issued)
-            };
-            session.outcome == Verdict::Unheard && tree.buses.clone().all(is_excused)
-        })
-        .map(|(session, _)| (session.source, session.session))
-        .collect();
-    // Where faults kept every bus from taking up a forecast, there was no session to keep promises about.
-    let took_place = |breach: &Breach| !void.contains(&(breach.source, breach.session));
-    let breaches = summary.breaches.iter().cloned().chain(verdict.breaches.into_iter().filter(took_place));
+    let withheld = summary.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
+    let allowances = Allowances {
+        faults,
+        hop_floor_s,
+        period_s: options.period.as_secs_f64(),
+        withheld: withheld.map(|session| session.session).collect(),
+        ..Allowances::default()
+    };
+    let breaches = summary.breaches.iter().cloned().chain(verify(case, &record, &allowances)?.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     findings.extend(summary.sessions.iter().filter_map(overdue_commit).map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
@@ -83,23 +74,6 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     }
     let takeovers = summary.takeovers.iter().filter(|takeover| takeover.host != takeover.home).count();
     Ok(Trial { sessions: summary.sessions, takeovers, findings })
-}
-
-fn upsets_forecast(strike: &Strike, session: Session) -> bool {
-    strike.session == session
-        && matches!(strike.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })
-}
-
-/// Whether the bus went down by the deadline of a forecast, and had not shown before its issue that it was back.
-///
-/// A bus that has restarted puts a forecast on record only once it has caught up.
-fn was_away(record: &Record, bus: BusId, issued: Duration) -> bool {
-    let last = |kind: Kind, before: Duration| {
-        let rows = record.events.iter().filter(|row| row.bus == bus && row.kind == kind);
-        rows.map(|row| row.time_s).filter(|&time_s| time_s < before.as_secs_f64()).reduce(f64::max)
-    };
-    let (crash, forecast) = (last(Kind::Crash, issued + DEADLINE), last(Kind::Forecast, issued));
-    crash.is_some() && crash >= forecast
 }
 
 /// The record counts the deadline from the first forecast that a bus admits to. The simulator knows the true one.

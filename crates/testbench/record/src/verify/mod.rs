@@ -22,7 +22,7 @@ use std::path::Path;
 use timeline::Timeline;
 
 /// What the circumstances of a run allow.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Allowances {
     /// Nodes or links failed, so an outcome may reach some buses late.
     pub faults: bool,
@@ -30,12 +30,16 @@ pub struct Allowances {
     pub hop_floor_s: f64,
     /// How far the clocks behind the record may disagree.
     pub clock_error_s: f64,
+    /// The time from one forecast to the next. It dates a forecast that reached every bus late.
+    pub period_s: f64,
+    /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
+    pub withheld: Vec<Session>,
 }
 
-/// No faults, one clock, and links that take at least 50 ms.
+/// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
 impl Default for Allowances {
     fn default() -> Self {
-        Self { faults: false, hop_floor_s: 0.05, clock_error_s: 0.0 }
+        Self { faults: false, hop_floor_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
     }
 }
 

@@ -66,7 +66,10 @@ impl Trial<'_> {
     fn hold(&mut self, optimum: Option<&Optimum>, row: &mut SessionRow) {
         let start_s = earliest(&self.first(Kind::Forecast));
         if start_s == NEVER {
-            return self.breach(Promise::SafeFailure, "no bus received the forecast".to_owned());
+            if !self.is_withheld() {
+                self.breach(Promise::SafeFailure, "no bus received the forecast".to_owned());
+            }
+            return;
         }
         let decided_s = earliest(&self.first_where(|mark| is_commit(mark.kind)));
         if decided_s < NEVER {
@@ -84,7 +87,13 @@ impl Trial<'_> {
             let is_silent = |bus: usize| forecast[bus] < NEVER && failed[bus] == NEVER;
             self.forbid(Promise::SafeFailure, "never reported that the session failed", is_silent);
         }
+        self.check_doubts(decided_s);
         self.check_reports(start_s);
+    }
+
+    fn is_withheld(&self) -> bool {
+        let has_no_rows = self.episode.marks.is_empty() && self.episode.orders.is_empty();
+        self.allowances.faults && self.allowances.withheld.contains(&self.session) && has_no_rows
     }
 
     /// Every bus voted for the one candidate, in time for the news to have travelled.
@@ -186,13 +195,27 @@ impl Trial<'_> {
         told.into_iter().chain(self.first(Kind::Apply)).fold(f64::NEG_INFINITY, f64::max)
     }
 
-    /// Every bus that was up said by its deadline how the session stood, and was in doubt only after voting.
-    fn check_reports(&mut self, start_s: f64) {
+    /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
+    fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        self.forbid(Promise::SafeFailure, "was in doubt without having voted", |bus| {
-            voted[bus] > doubted[bus]
-        });
+        let is_voteless = |bus: usize| voted[bus] > doubted[bus];
+        let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
+        let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
+        if !(self.allowances.faults && decided_s == NEVER && self.have_all_restarted_by(first_s)) {
+            self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
+        }
+    }
 
+    /// Whether every bus restarted between the issue of the forecast and `until_s`.
+    fn have_all_restarted_by(&self, until_s: f64) -> bool {
+        let issued_s = self.history.issued_by_s(self.session, self.allowances.period_s);
+        self.last_by(Kind::Restart, until_s)
+            .iter()
+            .all(|&time| time >= issued_s - self.allowances.clock_error_s)
+    }
+
+    /// Every bus that was up said by its deadline how the session stood.
+    fn check_reports(&mut self, start_s: f64) {
         let due: Vec<f64> =
             self.first(Kind::Forecast).iter().map(|time| time + DEADLINE_S + REPORT_GRACE_S).collect();
         let last_due_s = due.iter().copied().filter(|&time| time < NEVER).fold(start_s, f64::max);

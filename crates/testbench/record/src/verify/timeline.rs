@@ -69,6 +69,15 @@ impl History<'_> {
         self.case.network().links(source + bus).iter().map(move |&(neighbour, _)| neighbour - source)
     }
 
+    /// The latest time at which the forecast of `session` can have been issued, given when each session's arrived.
+    pub fn issued_by_s(&self, session: Session, period_s: f64) -> f64 {
+        let marks = self.episodes.values().flat_map(|episode| &episode.marks);
+        let periods_to_go = |mark: &Mark| f64::from(session.0) - f64::from(mark.session.0);
+        (marks.filter(|mark| mark.kind == Kind::Forecast))
+            .map(|mark| mark.time_s + period_s * periods_to_go(mark))
+            .fold(f64::INFINITY, f64::min)
+    }
+
     pub fn breach(&self, promise: Promise, session: Session, detail: String) -> Breach {
         Breach { promise, source: self.bus_id(0), session, detail }
     }

@@ -2,7 +2,7 @@
 
 use crate::{checked, sunny, verdicts, with_script};
 use feederwide_sim::Outcome;
-use feederwide_sim::Verdict::{Applied, Failed, Late};
+use feederwide_sim::Verdict::{Applied, Failed, Late, Withheld};
 
 /// Three sessions on 40 buses, with one fault in the second.
 fn suffering(fault: &str) -> Vec<Outcome> {
@@ -134,4 +134,16 @@ fn a_fault_on_a_link_that_does_not_exist_is_refused() {
         let error = feederwide_sim::trial(&case, &with_script(&script)).expect_err(effect);
         assert!(error.to_string().contains("not next to"), "{error}");
     }
+}
+
+#[test]
+fn a_forecast_that_finds_the_whole_tree_down_is_on_record_unless_the_next_replaces_it() {
+    let down_for = |for_s: u32| {
+        let kill = format!(
+            "[[fault]]\nsession = 1\nwho = 'all'\nafter_s = 200\nfor_s = {for_s}\ndo = {{ kind = 'kill' }}"
+        );
+        let second = checked(&sunny(40, 8, 4), &with_script(&kill)).remove(1);
+        (second.outcome, second.in_doubt)
+    };
+    assert_eq!([147, 447].map(down_for), [(Failed, 40), (Withheld, 0)]);
 }

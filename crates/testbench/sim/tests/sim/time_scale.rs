@@ -126,7 +126,7 @@ fn buses_that_restart_find_their_time_scale_with_any_disk() {
             "[[fault]]\nsession = 2\nwho = 'all'\nfor_s = 2\ndo = {{ kind = 'kill', disk = '{disk}' }}"
         );
         let sessions = checked(&sunny(40, 8, 3), &Options { links: Profile::Lan, ..with_script(&kill) });
-        assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Unheard, Verdict::Applied], "{disk}");
+        assert_eq!(verdicts(&sessions), [Verdict::Applied, Verdict::Failed, Verdict::Applied], "{disk}");
         assert_eq!(sessions[2].time_scale, Some(16), "{disk}");
     }
 }

@@ -1,0 +1,59 @@
+//! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
+
+use crate::log::{Entry, HostEvent};
+use feederwide_faults::{Delivery, Effect, Strike};
+use feederwide_model::{Instant, Session};
+use std::ops::Range;
+use std::time::Duration;
+
+pub(crate) struct Deliveries {
+    period: Duration,
+    strikes: Vec<Vec<Strike>>,
+    buses: Vec<Uptime>,
+}
+
+/// When a bus was dead or paused.
+#[derive(Clone, Default)]
+struct Uptime {
+    /// A bus that goes down again before it has reported anything may never have caught up, so that is one outage.
+    outages: Vec<Range<Instant>>,
+    has_reported: bool,
+}
+
+const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
+
+impl Deliveries {
+    /// Takes the strikes at each bus.
+    pub fn new(period: Duration, strikes: Vec<Vec<Strike>>) -> Self {
+        Self { period, buses: vec![Uptime::default(); strikes.len()], strikes }
+    }
+
+    pub fn see(&mut self, entry: &Entry) {
+        let bus = &mut self.buses[entry.bus];
+        match (&entry.what, bus.outages.last_mut()) {
+            (HostEvent::Down(_), Some(last)) if !bus.has_reported => last.end = FOR_EVER,
+            (HostEvent::Down(_), _) => bus.outages.push(entry.at..FOR_EVER),
+            (HostEvent::Up(_), Some(last)) => (last.end, bus.has_reported) = (entry.at, false),
+            (HostEvent::Report(_), _) => bus.has_reported = true,
+            _ => {}
+        }
+    }
+
+    /// Whether the forecast could not reach a running controller at `bus` before the next one was issued.
+    pub fn is_withheld(&self, bus: usize, session: Session) -> bool {
+        let issued = Instant::default() + self.period * (session.0 - 1);
+        let mut wait = Some(Duration::ZERO);
+        for strike in self.strikes[bus].iter().filter(|strike| strike.session == session) {
+            match strike.effect {
+                Effect::Forecast { delivery: Delivery::Late } => wait = strike.lasts,
+                Effect::Forecast { delivery: Delivery::Never } => wait = None,
+                _ => {}
+            }
+        }
+        let replaced = issued + self.period;
+        wait.map(|wait| issued + wait).is_none_or(|arrival| {
+            let hides_it = |outage: &Range<Instant>| outage.contains(&arrival) && outage.end >= replaced;
+            arrival >= replaced || self.buses[bus].outages.iter().any(hides_it)
+        })
+    }
+}
