@@ -17,9 +17,14 @@ use crate::timing::Start;
 use crate::{Event, Failure, Outcomes, Reason};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
+use std::time::Duration;
 
 /// The most sessions that can await their deadline at once. A flood of forecasts pushes out the oldest.
 const CAPACITY: usize = 256;
+
+/// Uptimes cross links whose delays have not been measured yet. A close call counts as a restart, which at worst
+/// reports a session as in doubt.
+const UPTIME_ERROR: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Entry<O> {
@@ -72,7 +77,8 @@ impl<O: Copy> Entry<O> {
 
     /// Whether every bus has restarted since its forecast was issued.
     fn predates_the_tree(&self, past: Past) -> bool {
-        self.has_forecast && past.watermark.is_some_and(|watermark| self.start < watermark.oldest_boot())
+        let is_older = |watermark: Watermark| self.start.earlier_by(UPTIME_ERROR) < watermark.oldest_boot();
+        self.has_forecast && !self.is_covered(past) && past.watermark.is_some_and(is_older)
     }
 
     /// Why the session can never be committed, if that is so once its deadline has passed.

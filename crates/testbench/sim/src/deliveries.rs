@@ -1,6 +1,7 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
 use crate::log::{Entry, HostEvent};
+use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Effect, Strike};
 use feederwide_model::{Instant, Session};
 use std::ops::Range;
@@ -15,9 +16,9 @@ pub(crate) struct Deliveries {
 /// When a bus was dead or paused.
 #[derive(Clone, Default)]
 struct Uptime {
-    /// A bus that goes down again before it has reported anything may never have caught up, so that is one outage.
+    /// A bus that goes down again before it has shown that it caught up has had one outage, not two.
     outages: Vec<Range<Instant>>,
-    has_reported: bool,
+    has_caught_up: bool,
 }
 
 const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
@@ -31,10 +32,12 @@ impl Deliveries {
     pub fn see(&mut self, entry: &Entry) {
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.outages.last_mut()) {
-            (HostEvent::Down(_), Some(last)) if !bus.has_reported => last.end = FOR_EVER,
+            (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
             (HostEvent::Down(_), _) => bus.outages.push(entry.at..FOR_EVER),
-            (HostEvent::Up(_), Some(last)) => (last.end, bus.has_reported) = (entry.at, false),
-            (HostEvent::Report(_), _) => bus.has_reported = true,
+            (HostEvent::Up(_), Some(last)) => (last.end, bus.has_caught_up) = (entry.at, false),
+            (HostEvent::Report(event), _) => {
+                bus.has_caught_up |= !matches!(event.kind, EventKind::Forecast | EventKind::Failed)
+            }
             _ => {}
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 /// The start, a moment between the centre's giving up and the deadline, the deadline, and that of a late bus. The first
 /// incarnations booted at 0, so that a restarted bus can tell them from buses that have restarted too.
-const CLOCK_MS: [u64; 4] = [1000, 60_500, 61_000, 121_000];
+const CLOCK_MS: [u64; 4] = [10_000, 69_500, 70_000, 130_000];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
