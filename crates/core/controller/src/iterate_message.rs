@@ -10,6 +10,8 @@ pub(crate) enum IterateMessage {
     Unknown,
     /// Nothing on the sender's side has an iterate, so there is nothing to wait for.
     Cold,
+    /// The sender has stopped stepping, so its last iterate is growing stale. Any other message ends the pause.
+    Paused,
     /// The sender's side of the line, as solved for this session's forecast.
     Iterate(Session, Message),
 }
@@ -18,16 +20,20 @@ impl IterateMessage {
     pub fn iterate(self) -> Option<(Session, Message)> {
         match self {
             Self::Iterate(session, message) => Some((session, message)),
-            Self::Unknown | Self::Cold => None,
+            Self::Unknown | Self::Cold | Self::Paused => None,
         }
     }
 
-    /// Nothing for `Unknown`, a zero for `Cold`, and otherwise the session as a varint and then the message.
+    /// Nothing for `Unknown`, a zero for `Cold`, two for `Paused`, and otherwise the session as a varint and then the message.
     pub fn encode(&self, out: &mut [u8; Self::MAX_BYTES]) -> usize {
         let mut tag = |session: Session| postcard::to_slice(&session, out).expect("a session fits").len();
         match self {
             Self::Unknown => 0,
             Self::Cold => tag(Session(0)),
+            Self::Paused => {
+                out[..2].fill(0);
+                2
+            }
             Self::Iterate(session, message) => {
                 let start = tag(*session);
                 out[start..start + Message::BYTES].copy_from_slice(&message.to_bytes());
@@ -44,6 +50,7 @@ impl IterateMessage {
         }
         match postcard::take_from_bytes(bytes).ok()? {
             (Session(0), []) => Some(Self::Cold),
+            (Session(0), [0]) => Some(Self::Paused),
             (Session(0), _) => None,
             (session, rest) => Some(Self::Iterate(session, Message::from_bytes(rest.try_into().ok()?)?)),
         }

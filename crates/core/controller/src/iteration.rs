@@ -1,8 +1,7 @@
 //! Runs the solver against its neighbours, with no barrier.
 //!
-//! **Staleness.** A bus stops stepping once a neighbour has acknowledged none of its iterates for
-//! [`STALENESS`]. So no neighbour works from a value that the bus has run far ahead of, and short of that bound
-//! nobody waits for anybody.
+//! **Staleness.** A bus steps with the newest iterate of each neighbour, and pauses if one of them gets too old; see
+//! [`crate::staleness`]. Short of that bound nobody waits for anybody.
 //!
 //! **Sessions.** Every iterate is tagged with its sender's session. A bus ignores those from older sessions than
 //! its own, and says nothing to a neighbour that is already in a newer one.
@@ -15,6 +14,7 @@
 
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
+use crate::staleness;
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
@@ -25,9 +25,6 @@ use std::time::Duration;
 
 /// The lane that carries [`IterateMessage`]s.
 pub(crate) const ITERATE_LANE: Lane = 1;
-
-/// The bound on staleness.
-pub const STALENESS: Duration = Duration::from_secs(10);
 
 /// A step costs about the same for each port, so a bus with many steps less often.
 const STEP_SPACING_PER_PORT: Duration = Duration::from_micros(100);
@@ -51,9 +48,9 @@ pub(crate) struct Iteration {
     time_scaler: TimeScaler,
     /// Of the last step for this forecast.
     time_scale: u32,
-    /// Whether anything has been heard or posed since the last step.
+    /// Whether anything has been heard or forecast since the last step.
     needs_step: bool,
-    /// Whether the solver has stepped since it was last posed.
+    /// Whether the solver has stepped since its last forecast.
     is_current: bool,
     stepped_at: Option<Instant>,
 }
@@ -62,6 +59,10 @@ pub(crate) struct Iteration {
 struct IteratePeer {
     /// The most that the neighbour has told this incarnation: a later `Unknown` takes nothing back.
     heard: Option<IterateMessage>,
+    /// Since when the neighbour has been paused, if it is.
+    paused_since: Option<Instant>,
+    /// Whether the link carries [`IterateMessage::Paused`], which holds back what is `said`.
+    is_told_paused: bool,
     said: IterateMessage,
     said_at: Instant,
     /// Before this the port takes no iterate, however large its news.
@@ -78,8 +79,15 @@ impl Iteration {
         links: &mut [Link],
         now: Instant,
     ) -> Self {
-        let peer =
-            IteratePeer { heard: None, said: IterateMessage::Unknown, said_at: now, free_at: now, due: None };
+        let peer = IteratePeer {
+            heard: None,
+            paused_since: None,
+            is_told_paused: false,
+            said: IterateMessage::Unknown,
+            said_at: now,
+            free_at: now,
+            due: None,
+        };
         let mut iteration = Self {
             solver: Solver::new(method, site),
             method,
@@ -115,7 +123,7 @@ impl Iteration {
         self.time_scaler.set_forecast(now);
         for (port, peer) in self.peers.iter_mut().enumerate() {
             (peer.free_at, peer.due) = (now, None);
-            // Posing can go back to an earlier iterate, which must not lose a message that came ahead.
+            // A new forecast can go back to an earlier iterate, which must not lose a message that came ahead.
             match peer.heard {
                 Some(IterateMessage::Iterate(theirs, message)) if theirs >= forecast.session => {
                     self.solver.hear(port, message)
@@ -127,10 +135,11 @@ impl Iteration {
         (self.needs_step, self.is_current, self.time_scale) = (true, false, 1);
     }
 
-    /// Takes a word that was said `age` ago.
+    /// Takes a message that was said `age` ago.
     pub fn hear(&mut self, port: Port, iterate_message: IterateMessage, age: Duration, now: Instant) {
         let session = self.session();
-        let heard = &mut self.peers[port].heard;
+        let IteratePeer { heard, paused_since, .. } = &mut self.peers[port];
+        *paused_since = (iterate_message == IterateMessage::Paused).then(|| paused_since.unwrap_or(now));
         match (iterate_message, *heard) {
             (IterateMessage::Iterate(theirs, message), _) if theirs >= session => {
                 self.solver.hear(port, message);
@@ -154,12 +163,12 @@ impl Iteration {
         urgency: Urgency,
         now: Instant,
     ) -> (bool, Option<Instant>) {
-        let mut stepped = false;
-        if self.step_due().is_some_and(|due| due <= now) && !is_too_far_ahead(links, now) {
-            stepped = self.step(site, links, urgency, now);
-        }
+        let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
+        let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
+        let stepped = is_due && self.step(site, links, urgency, now);
         let session = self.session();
-        for (port, (peer, link)) in self.peers.iter_mut().zip(links).enumerate() {
+        let lacks_forecast = self.peers.iter().any(|peer| peer.is_ahead_of(session));
+        for (port, (peer, link)) in self.peers.iter_mut().zip(&mut *links).enumerate() {
             if let Some((_, news)) = peer.due.take_if(|(due, _)| *due <= now)
                 && let Some(message) = self.solver.message(port)
             {
@@ -172,10 +181,14 @@ impl Iteration {
                 );
                 peer.free_at = now + pace.iterate_interval(f64::INFINITY, urgency);
             }
+            // A neighbour is never told of a pause that it alone causes, or the two could wait for each other.
+            let is_other_stale = stale > 1 || (stale == 1 && !peer.is_stale(link, now));
+            peer.set_paused(is_other_stale || lacks_forecast, session, link, now);
         }
         // A step that is overdue is waiting for a neighbour, whose datagram will prompt another look.
-        let step_due = self.step_due().filter(|due| *due > now);
-        (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(step_due).min())
+        let expiries = self.peers.iter().zip(&*links).filter_map(|(peer, link)| peer.expiry(link));
+        let timers = expiries.chain(self.step_due()).filter(|due| *due > now);
+        (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(timers).min())
     }
 
     /// There is no use in a step until some port can take its result.
@@ -226,7 +239,7 @@ impl Iteration {
 
     fn schedule(&self, port: Port, link: &Link, urgency: Urgency, now: Instant) -> Option<(Instant, f64)> {
         let (peer, session) = (&self.peers[port], self.session());
-        if peer.heard.and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session) {
+        if peer.is_ahead_of(session) {
             return None;
         }
         match peer.said {
@@ -243,7 +256,7 @@ impl Iteration {
         !self.peers.iter().any(|peer| self.awaits(peer))
     }
 
-    /// The forecast, once the solver's setpoints answer it and rest on every neighbour's word.
+    /// The forecast, once the solver's setpoints answer it and rest on every neighbour's iterate.
     pub fn solved_forecast(&self) -> Option<&Forecast> {
         self.forecast.as_ref().filter(|_| self.is_current && self.has_caught_up())
     }
@@ -281,17 +294,45 @@ impl IteratePeer {
         latency_budget: Duration,
         now: Instant,
     ) {
-        let mut bytes = [0; IterateMessage::MAX_BYTES];
-        let length = iterate_message.encode(&mut bytes);
-        link.offer(ITERATE_LANE, &bytes[..length], latency_budget, now);
+        if !self.is_told_paused {
+            offer(iterate_message, link, latency_budget, now);
+        }
         (self.said, self.said_at) = (iterate_message, now);
     }
+
+    /// Tells the neighbour if this bus, which is in `session`, has paused or resumed.
+    fn set_paused(&mut self, is_paused: bool, session: Session, link: &mut Link, now: Instant) {
+        if std::mem::replace(&mut self.is_told_paused, is_paused) == is_paused {
+            return;
+        }
+        let message = match self.said {
+            _ if is_paused => IterateMessage::Paused,
+            IterateMessage::Iterate(tag, _) if tag < session => IterateMessage::Unknown,
+            said => said,
+        };
+        let urgency = if is_paused { Urgency::BetweenSessions } else { Urgency::SessionOpen };
+        offer(message, link, Pace::of(link).iterate_latency_budget(f64::INFINITY, urgency), now);
+    }
+
+    fn expiry(&self, link: &Link) -> Option<Instant> {
+        staleness::expiry(link, ITERATE_LANE, self.paused_since)
+    }
+
+    fn is_stale(&self, link: &Link, now: Instant) -> bool {
+        self.expiry(link).is_some_and(|expiry| expiry <= now)
+    }
+
+    fn is_ahead_of(&self, session: Session) -> bool {
+        self.heard.and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session)
+    }
+}
+
+fn offer(iterate_message: IterateMessage, link: &mut Link, latency_budget: Duration, now: Instant) {
+    let mut bytes = [0; IterateMessage::MAX_BYTES];
+    let length = iterate_message.encode(&mut bytes);
+    link.offer(ITERATE_LANE, &bytes[..length], latency_budget, now);
 }
 
 fn link_state(link: &Link) -> LinkState {
     LinkState { min_delay: link.min_delay(), unanswered_since: link.unanswered_since(ITERATE_LANE) }
-}
-
-fn is_too_far_ahead(links: &[Link], now: Instant) -> bool {
-    links.iter().filter_map(|link| link.unanswered_since(ITERATE_LANE)).any(|since| now - since > STALENESS)
 }

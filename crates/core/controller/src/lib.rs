@@ -22,6 +22,7 @@ mod iterate_message;
 mod iteration;
 mod pace;
 mod pending_io;
+mod staleness;
 mod status;
 mod store;
 mod time_scale;
@@ -35,6 +36,6 @@ pub use feederwide_link::{
 };
 pub use feederwide_solver::Method;
 pub use forecast::ForecastError;
-pub use iteration::STALENESS;
+pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, Phase, Status};
 pub use store::{ITERATE_SLOT, RECORD_VERSION};
