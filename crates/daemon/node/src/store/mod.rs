@@ -4,6 +4,8 @@
 //! up during the last sync, at once and in one transaction.
 
 mod database;
+#[cfg(test)]
+mod power_loss;
 
 pub(crate) use database::Saved;
 pub use database::{STORE_VERSION, StoreError};
