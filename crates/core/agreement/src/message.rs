@@ -15,6 +15,8 @@ pub struct Message<S, O> {
     pub subtree: Option<Subtree>,
     /// What the sender's side can tell a receiver that is catching up.
     pub recovery_reply: Option<RecoveryReply>,
+    /// Every bus on the sender's side knows that it has restarted since this session began.
+    pub restarted_since: Session,
     /// The newest session the sender has heard of.
     pub session: Session,
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
@@ -46,6 +48,7 @@ impl<S, O> Default for Message<S, O> {
             caught_up: false,
             subtree: None,
             recovery_reply: None,
+            restarted_since: Session(0),
             session: Session(0),
             dated: false,
             outcomes: Outcomes::default(),

@@ -12,19 +12,14 @@
 //! | before the boot of every bus in the tree | when the bus has caught up | `in_doubt`: nobody can know |
 //! | before that, and a former incarnation may have voted | when the bus votes, or hears that the session failed | nothing, until it hears |
 
-use crate::recovery::Watermark;
+use crate::recovery::Past;
 use crate::timing::Start;
 use crate::{Event, Failure, Outcomes, Reason};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
-use std::time::Duration;
 
 /// The most sessions that can await their deadline at once. A flood of forecasts pushes out the oldest.
 const CAPACITY: usize = 256;
-
-/// Uptimes cross links whose delays have not been measured yet. A close call counts as a restart, which at worst
-/// reports a session as in doubt.
-const UPTIME_ERROR: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Entry<O> {
@@ -65,26 +60,25 @@ impl<O: Copy> Entry<O> {
         }
     }
 
+    fn issued(&self) -> Option<Start> {
+        self.has_forecast.then_some(self.start)
+    }
+
     /// Whether the session is newer than the last restart of the whole tree.
     fn is_covered(&self, past: Past) -> bool {
-        self.is_fresh || past.watermark.is_some_and(|watermark| watermark.covers(self.session))
+        self.is_fresh || past.covers(self.session, self.issued())
     }
 
-    /// Whether the session began after the boot, by its forecast and by every neighbour's account.
-    fn began_after_boot(&self, past: Past) -> bool {
-        self.is_fresh && self.start >= past.booted_at
-    }
-
-    /// Whether every bus has restarted since its forecast was issued.
-    fn predates_the_tree(&self, past: Past) -> bool {
-        let is_older = |watermark: Watermark| self.start.earlier_by(UPTIME_ERROR) < watermark.oldest_boot();
-        self.has_forecast && !self.is_covered(past) && past.watermark.is_some_and(is_older)
+    /// Whether every bus has restarted since the forecast was issued, so that nobody can know the outcome.
+    fn is_unknowable(&self, past: Past) -> bool {
+        !self.is_covered(past) && past.predates_every_boot(self.session, self.issued())
     }
 
     /// Why the session can never be committed, if that is so once its deadline has passed.
     fn failure(&self, past: Past) -> Option<Reason<O>> {
-        let no_former_vote = self.began_after_boot(past)
-            || past.watermark.is_some_and(|watermark| watermark.is_below(self.session));
+        // A neighbour that has restarted too cannot say whether this bus had voted, but a new forecast can.
+        let began_after_boot = self.is_fresh && self.start >= past.booted_at;
+        let no_former_vote = self.session > if began_after_boot { past.seen_voting } else { past.voted };
         let inferred = match (self.passed_over, no_former_vote && !self.voted) {
             (true, _) => Some(Reason::Superseded),
             (_, true) => Some(self.blocker.unwrap_or(Reason::OutOfTime)),
@@ -93,14 +87,6 @@ impl<O: Copy> Entry<O> {
         let reason = self.failed.or(inferred.filter(|_| self.is_covered(past)))?;
         Some(reason.in_hindsight(self.blocker))
     }
-}
-
-/// What a bus knows of the time before its boot.
-#[derive(Clone, Copy)]
-pub(crate) struct Past {
-    pub booted_at: Start,
-    /// `None` while it is catching up.
-    pub watermark: Option<Watermark>,
 }
 
 /// The open sessions, oldest first.
@@ -179,7 +165,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
-            if past.watermark.is_none() && !entry.began_after_boot(past) {
+            if past.watermark.is_none() && !entry.is_fresh {
                 return true;
             }
             let session = entry.session;
@@ -187,7 +173,12 @@ impl<O: Copy + Ord> OpenSessions<O> {
             if is_due && !std::mem::replace(&mut entry.overdue, true) {
                 entry.blocker = blocker;
             }
-            let (failure, may_doubt) = (entry.failure(past), entry.voted || entry.predates_the_tree(past));
+            let is_unknowable = entry.is_unknowable(past);
+            // The former incarnation may have saved the forecast without getting so far as to put it on record.
+            if is_unknowable && !entry.voted && !std::mem::replace(&mut entry.has_forecast, true) {
+                entry.unannounced = true;
+            }
+            let (failure, may_doubt) = (entry.failure(past), entry.voted || is_unknowable);
             if (may_doubt || failure.is_some()) && std::mem::take(&mut entry.unannounced) {
                 events.push(Event::Forecast(session));
             }

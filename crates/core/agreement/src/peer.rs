@@ -18,6 +18,8 @@ pub(crate) struct Peer<S, O> {
     pub recovery_reply: Option<RecoveryReply>,
     /// The earliest boot in its subtree, kept only while this bus is catching up.
     pub oldest_boot: Option<Start>,
+    /// Every bus in its subtree has restarted since this session began.
+    pub restarted_since: Session,
     /// The newest session it has spoken of.
     pub session: Session,
     /// The newest session in which it has sent an offered vote.
@@ -43,6 +45,7 @@ impl<S, O: Copy> Peer<S, O> {
             subtree: None,
             recovery_reply: None,
             oldest_boot: None,
+            restarted_since: Session(0),
             session: Session(0),
             voted: Session(0),
             released: Session(0),

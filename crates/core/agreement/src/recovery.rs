@@ -17,6 +17,10 @@ use crate::Outcomes;
 use crate::timing::Start;
 use feederwide_model::Session;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Uptimes cross links whose delays have hardly been measured yet, so they can be wrong by this much.
+const UPTIME_ERROR: Duration = Duration::from_secs(2);
 
 /// One side's answer to a bus that is catching up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +34,11 @@ pub struct RecoveryReply {
 }
 
 impl RecoveryReply {
+    /// The newest session of `voted` that the sender saw for itself, in its present incarnation.
+    pub(crate) fn at_first_hand(self) -> Option<Session> {
+        self.watermark.filter(|&watermark| watermark < self.voted).map(|_| self.voted)
+    }
+
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
     pub(crate) fn relayed(saved_vote: Session, other: impl Iterator<Item = Self> + Clone) -> Self {
         let from_survivor =
@@ -78,9 +87,9 @@ impl Watermark {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
     }
 
-    /// Whether the answers rule out that a former incarnation's vote counts in `session`.
-    pub fn is_below(self, session: Session) -> bool {
-        self.voted < session
+    /// The newest session in which, by the answers, a former incarnation's vote may count.
+    pub fn voted(self) -> Session {
+        self.voted
     }
 
     /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
@@ -104,5 +113,41 @@ impl Watermark {
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted),
         }
+    }
+}
+
+/// What a bus knows of the time before its boot, as far as its reports depend on it.
+///
+/// Two things show that every bus has restarted since a forecast was issued. Each bus that has the forecast can compare
+/// its time of issue with its own boot, which is exact. For those that lack it, the recovery replies give uptimes.
+#[derive(Clone, Copy)]
+pub(crate) struct Past {
+    pub booted_at: Start,
+    /// `None` while the bus is catching up.
+    pub watermark: Option<Watermark>,
+    /// The newest session in which a former incarnation's vote may count, by the answers so far.
+    pub voted: Session,
+    /// The newest session of which the disk, or a neighbour that stayed up, says so at first hand. It can have begun
+    /// after the boot if a second copy of this bus was running.
+    pub seen_voting: Session,
+    /// The newest session of which every bus says that it began before its boot.
+    pub tree_restarted_since: Session,
+}
+
+impl Past {
+    /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.
+    pub fn covers(self, session: Session, issued: Option<Start>) -> bool {
+        self.watermark.is_some_and(|watermark| {
+            let has_survivor =
+                issued.is_some_and(|issued| watermark.oldest_boot < issued.earlier_by(UPTIME_ERROR));
+            watermark.covers(session) || (has_survivor && session > self.tree_restarted_since)
+        })
+    }
+
+    /// Whether every bus has restarted since `session` was `issued`.
+    pub fn predates_every_boot(self, session: Session, issued: Option<Start>) -> bool {
+        let by_uptime =
+            self.watermark.zip(issued).is_some_and(|(watermark, issued)| issued < watermark.oldest_boot);
+        session <= self.tree_restarted_since || by_uptime
     }
 }

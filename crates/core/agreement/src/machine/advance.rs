@@ -1,10 +1,10 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
-use crate::open_sessions::Past;
-use crate::recovery::Watermark;
+use crate::recovery::{Past, Watermark};
 use crate::{
-    Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, Request, Vote,
+    Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, RecoveryReply,
+    Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
@@ -219,8 +219,21 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
+    fn past(&self) -> Past {
+        let replies = self.peers.iter().filter_map(|peer| peer.recovery_reply);
+        let voted_so_far = || RecoveryReply::relayed(self.votes.session(), replies).voted;
+        let others = self.peers.iter().map(|peer| peer.restarted_since);
+        Past {
+            booted_at: self.booted_at,
+            watermark: self.watermark,
+            seen_voting: self.seen_voting,
+            voted: self.watermark.map_or_else(voted_so_far, Watermark::voted),
+            tree_restarted_since: others.fold(self.restarted_since, Session::min),
+        }
+    }
+
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
-        let past = Past { booted_at: self.booted_at, watermark: self.watermark };
+        let past = self.past();
         let blocker = if self.is_caught_up() { self.blocker() } else { self.silence() };
         for event in self.open_sessions.report(now, (past, self.outcomes.committed()), blocker) {
             if let Event::Failed(failure) = event {

@@ -6,8 +6,8 @@ use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
 use crate::{
-    Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, Subtree, Timing, Vote, VoteId,
-    VoteRef,
+    Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, RecoveryReply, Subtree, Timing,
+    Vote, VoteId, VoteRef,
 };
 use feederwide_model::{Instant, Port, Session};
 use std::cmp::Ordering;
@@ -41,9 +41,12 @@ impl<P: Payload> Agreement<P> {
         }
         self.dirty = true;
         self.hear_of(session, now);
+        if !is_fresh {
+            self.restarted_since = self.restarted_since.max(session);
+        }
         if session != self.switch.released() {
             self.open_sessions.open(session, issued);
-            self.open_sessions.receive(session, issued, is_fresh && self.votes.session() != session);
+            self.open_sessions.receive(session, issued, is_fresh);
             self.open_sessions.learn(&self.outcomes);
         }
         if session == self.session {
@@ -71,8 +74,11 @@ impl<P: Payload> Agreement<P> {
         peer.note_incarnation(message.caught_up, self.session);
         peer.session = peer.session.max(message.session);
         peer.released = peer.released.max(message.released);
+        peer.restarted_since = peer.restarted_since.max(message.restarted_since);
         peer.blocker = message.blocker;
         if catching_up && message.subtree.is_some() {
+            let seen_voting = message.recovery_reply.and_then(RecoveryReply::at_first_hand);
+            self.seen_voting = self.seen_voting.max(seen_voting.unwrap_or_default());
             let oldest_boot = timing.uptime_ms.map(|uptime_ms| Start::told(uptime_ms, sent_at));
             peer.hear_recovery_reply(message.recovery_reply, oldest_boot);
         }

@@ -27,6 +27,10 @@ pub struct Agreement<P: Payload> {
     peers: Vec<Peer<P::Summary, P::Obstacle>>,
     topology: Topology,
     booted_at: Start,
+    /// The newest session that is known to have begun before this boot.
+    restarted_since: Session,
+    /// The newest session in which its disk or a neighbour saw a former incarnation take part.
+    seen_voting: Session,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
 
@@ -80,6 +84,8 @@ impl<P: Payload> Agreement<P> {
             peers: boot.neighbours.into_iter().map(Peer::new).collect(),
             topology: Topology::default(),
             booted_at: Start::at(now),
+            restarted_since: boot.forecast.unwrap_or_default(),
+            seen_voting: votes.iter().map(|vote| vote.session).max().unwrap_or_default(),
             watermark: None,
             session: Session(0),
             heard_at: Start::at(now),

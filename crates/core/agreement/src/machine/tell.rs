@@ -4,7 +4,7 @@ use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
 use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, VoteRef};
-use feederwide_model::{Instant, Port};
+use feederwide_model::{Instant, Port, Session};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.
@@ -39,8 +39,13 @@ impl<P: Payload> Agreement<P> {
         let unanswered =
             self.ports_where(|port| !self.is_caught_up() && self.peers[port].recovery_reply.is_none());
         let silent = self.ports_where(|port| self.peers[port].silence().is_some());
+        let up_longer = self.ports_where(|port| self.peers[port].restarted_since < self.restarted_since);
         for port in 0..self.peers.len() {
             let mut message = self.compose(port, unanswered.iter().all(|&other| other == port));
+            let others = up_longer.iter().filter(|&&other| other != port);
+            message.restarted_since = others
+                .map(|&other| self.peers[other].restarted_since)
+                .fold(self.restarted_since, Session::min);
             let others = silent.iter().filter(|&&other| other != port);
             message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
@@ -90,7 +95,7 @@ impl<P: Payload> Agreement<P> {
         (0..self.peers.len()).filter(|&port| holds(port)).collect()
     }
 
-    /// The message for `port`, less what concerns the vote.
+    /// The message for `port`, less what concerns the vote or depends on every other port.
     fn compose(&self, port: Port, others_have_answered: bool) -> Message<P::Summary, P::Obstacle> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
@@ -98,6 +103,7 @@ impl<P: Payload> Agreement<P> {
             caught_up: self.is_caught_up(),
             subtree: others_have_answered.then(|| Subtree { height: self.topology.height_from(port), slack }),
             recovery_reply: (others_have_answered && !peer.caught_up).then(|| self.recovery_reply(port)),
+            restarted_since: Session(0),
             session: self.session,
             dated: self.start.is_some(),
             outcomes: Outcomes { commit: self.decision.or(self.outcomes.commit), ..self.outcomes },

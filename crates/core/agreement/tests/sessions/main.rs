@@ -358,14 +358,44 @@ fn a_forecast_that_is_older_than_every_bus_is_on_record_and_in_doubt() {
     }
 }
 
-/// Bus 0 has no forecast to date the session by, and yet it shows that not every bus has restarted.
 #[test]
-fn a_bus_that_never_voted_is_not_in_doubt_while_another_has_stayed_up() {
-    let mut tree = Tree::chain(3);
-    [1, 2].into_iter().for_each(|bus| tree.crash(bus));
-    tree.run_until(47.0);
-    [1, 2].into_iter().for_each(|bus| tree.restart(bus));
-    [1, 2].into_iter().for_each(|bus| _ = tree.aged_forecast(bus, 1, Duration::from_secs(47)));
-    tree.run_until(200.0);
-    assert_eq!(doubters(&tree), 0);
+fn a_forecast_on_the_disks_is_answered_for_without_being_sent_again() {
+    let mut tree = Tree::chain(5);
+    (0..5).for_each(|bus| tree.buses[bus].forecast = Some(Session(1)));
+    (0..5).for_each(|bus| tree.crash(bus));
+    (0..5).for_each(|bus| tree.restart(bus));
+    tree.run_until(60.0);
+    assert_eq!(recorded(&tree, 1), [["forecast", "in doubt"]; 5]);
+}
+
+/// Bus 0 never gets the forecast, so only its uptime can tell the others whether the session can have been committed.
+#[test]
+fn a_forecast_from_before_the_boot_has_failed_if_any_bus_has_stayed_up() {
+    for (restarted, outcome) in [(0..3, "in doubt"), (1..3, "failed")] {
+        let mut tree = Tree::chain(3);
+        tree.run_until(10.0);
+        restarted.clone().for_each(|bus| tree.crash(bus));
+        tree.run_until(57.0);
+        restarted.for_each(|bus| tree.restart(bus));
+        (1..3).for_each(|bus| _ = tree.aged_forecast(bus, 1, Duration::from_secs(47)));
+        tree.run_until(70.0);
+        assert_eq!(recorded(&tree, 1)[1..], [["forecast", outcome]; 2]);
+    }
+}
+
+/// As when a second copy of bus 0 has had the forecast too, and takes over after the first has voted.
+#[test]
+fn a_neighbour_that_saw_a_vote_outweighs_a_forecast_that_looks_new() {
+    let mut tree = Tree::chain(9);
+    tree.buses[8].obstacle = Some("hot");
+    tree.forecast_all(1);
+    tree.run_until(1.0);
+    tree.wipe(0);
+    tree.restart(0);
+    tree.buses[0].obstacle = Some("hot");
+    _ = tree.forecast(0, 1);
+    tree.run_until(2.0);
+    tree.cut(0, 1);
+    tree.run_until(100.0);
+    assert!(!recorded(&tree, 1)[0].contains(&"failed"));
 }
