@@ -50,10 +50,10 @@ def browser():
 @pytest.fixture
 def visit(browser):
     """Opens a record's page with no network. Any error or further request fails the test."""
-    page, troubles = browser.new_page(offline=True, viewport={"width": 1400, "height": 1500}), []
-    page.on("pageerror", lambda error: troubles.append(error.stack))
-    page.on("console", lambda message: message.type != "error" or troubles.append(message.text))
-    page.on("request", lambda request: request.is_navigation_request() or troubles.append(request.url))
+    page, problems = browser.new_page(offline=True, viewport={"width": 1400, "height": 1500}), []
+    page.on("pageerror", lambda error: problems.append(error.stack))
+    page.on("console", lambda message: message.type != "error" or problems.append(message.text))
+    page.on("request", lambda request: request.is_navigation_request() or problems.append(request.url))
 
     def open_page(record, session):
         page.goto(f"{(record / 'report.html').as_uri()}#session={session}")
@@ -62,7 +62,7 @@ def visit(browser):
 
     yield open_page
     page.close()
-    assert troubles == []
+    assert problems == []
 
 
 def pixels(page, plot, colour):
@@ -86,6 +86,16 @@ def test_the_table_agrees_with_verify(run, feederwide, visit):
             assert shown == pytest.approx(judged, rel=0.006)
     expect(page.locator(".tile b").first).to_have_text("3 of 4")
     expect(page.locator("#breaches")).to_be_hidden()
+
+
+def test_the_time_out_of_tolerance_is_shown_beside_the_sessions_that_end_within_it(run, visit):
+    by_session = pd.read_csv(run / "record" / "excursions.csv").groupby("session").duration_s.sum()
+    assert by_session.sum() > 0
+    page = visit(run / "record", 1)
+    tile = page.locator(".tile", has_text="out of tolerance").locator("b").inner_text()
+    assert float(tile.removesuffix(" s")) == pytest.approx(by_session.sum(), rel=0.006)
+    shown = [float(row.locator("td").all_inner_texts()[-2]) for row in page.locator("tbody tr").all()]
+    assert shown == pytest.approx(list(by_session.reindex(range(1, 5), fill_value=0)), rel=0.006, abs=1e-6)
 
 
 def test_only_the_map_without_control_shows_broken_limits(run, visit):

@@ -5,6 +5,7 @@ function showTotals() {
   const applied = all.filter((session) => outcomeOf(session) === "applied");
   const times = applied.map((session) => session.seconds).sort((a, b) => a - b);
   const gaps = all.map((session) => session.certified_gap_percent ?? NaN);
+  const excursions = DATA.trees.flatMap((tree) => tree.sessions).map((session) => session.out_of_tolerance_s ?? NaN);
   const comparable = all.filter((session) => session.with && session.without);
   const sum = (value) => SESSION_HOURS * comparable.reduce((total, session) => total + value(session), 0);
   const broken = (side) => all.filter((session) => session[side]?.buses_out_of_limits !== 0).length;
@@ -18,7 +19,8 @@ function showTotals() {
     [`${figure(applied.length)} of ${figure(all.length)}`, `sessions applied everywhere in ${DATA.deadline_s} s`],
     [`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`],
     [`${figure(gaps.some(Number.isFinite) ? extent(gaps)[1] : NaN)}%`, "largest certified cost gap"],
-    [`${figure(broken("without"))} → ${figure(broken("with"))}`, "sessions out of limits, without → with control"],
+    [`${figure(broken("without"))} → ${figure(broken("with"))}`, "sessions that end out of limits, without → with control"],
+    [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "out of tolerance with control, as while new setpoints were on their way"],
     saving("cost_per_hour", 1, "", "cost"),
     saving("losses_mw", 1000, " kWh", "losses"),
   ];
@@ -59,8 +61,9 @@ const TABLE = {
   "True gap, %": (session) => session.gap_percent?.toFixed(3).replace("-", "−") ?? "–",
   "Saved an hour": (session) => figure(saved(session, "cost_per_hour")),
   "Losses saved, kW": (session) => figure(1000 * saved(session, "losses_mw")),
-  "Buses out of limits": ({ without, with: managed }) =>
+  "Buses out of limits at the end": ({ without, with: managed }) =>
     `${figure(without?.buses_out_of_limits)} → ${figure(managed?.buses_out_of_limits)}`,
+  "Out of tolerance, s": (session) => figure(session.out_of_tolerance_s),
   "Remark": remark,
 };
 

@@ -9,12 +9,14 @@
 //! All the physics is done here. The scripts in `page/` only draw, with uPlot, and unpack one session's frame
 //! at a time, so that a day of 12,000 buses opens as fast as an hour.
 
+mod excursions;
 mod frame;
 mod history;
 mod layout;
 mod page;
 
 use crate::{Allowances, SessionRow, VerifyError, verify_folder};
+use excursions::Excursions;
 use feederwide_grid::{Case, Network, Tree};
 use feederwide_model::{Site, tolerance};
 use frame::{Frame, Picture};
@@ -43,11 +45,13 @@ pub enum Error {
 pub fn write(case: &Case, folder: &Path, title: &str) -> Result<PathBuf, Error> {
     let verdict = verify_folder(case, folder, &LENIENT)?;
     let history = History::read(case, folder).map_err(VerifyError::Input)?;
+    let excursions = Excursions::read(folder).map_err(VerifyError::Input)?;
     let sessions: Vec<_> = case.sessions().collect();
     let frames: Vec<Frame> = sessions.par_iter().map(|&session| Frame::of(case, &history, session)).collect();
     let network = case.network();
     let rows = verdict.sessions.chunks(sessions.len().max(1));
-    let describe = |(nth, (tree, rows))| TreeData::of(tree, rows, frames.iter().map(|f| f.trees[nth]));
+    let describe =
+        |(nth, (tree, rows))| TreeData::of(tree, rows, frames.iter().map(|f| f.trees[nth]), &excursions);
     let data = Data {
         title,
         deadline_s: tolerance::DEADLINE.as_secs_f64(),
@@ -102,6 +106,8 @@ struct SessionData<'a> {
     verdict: &'a SessionRow,
     #[serde(flatten)]
     picture: Picture,
+    /// From this forecast until the next, with the devices as they really were at each moment.
+    out_of_tolerance_s: Option<f64>,
 }
 
 fn buses(network: &Network) -> Vec<BusData> {
@@ -118,15 +124,21 @@ fn buses(network: &Network) -> Vec<BusData> {
 }
 
 impl<'a> TreeData<'a> {
-    fn of(tree: &Tree, rows: &'a [SessionRow], pictures: impl Iterator<Item = Picture>) -> Self {
+    fn of(
+        tree: &Tree,
+        rows: &'a [SessionRow],
+        pictures: impl Iterator<Item = Picture>,
+        excursions: &Excursions,
+    ) -> Self {
+        let describe = |(verdict, picture): (&'a SessionRow, _)| SessionData {
+            verdict,
+            picture,
+            out_of_tolerance_s: excursions.seconds(verdict.source, verdict.session),
+        };
         Self {
             buses: [tree.buses.start, tree.buses.end],
             centre: tree.centre,
-            sessions: rows
-                .iter()
-                .zip(pictures)
-                .map(|(verdict, picture)| SessionData { verdict, picture })
-                .collect(),
+            sessions: rows.iter().zip(pictures).map(describe).collect(),
         }
     }
 }
