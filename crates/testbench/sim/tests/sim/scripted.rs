@@ -1,23 +1,38 @@
 //! Particular faults at particular moments, and what each is meant to cost.
 
 use crate::{checked, sunny, verdicts, with_script};
-use feederwide_sim::Outcome;
 use feederwide_sim::Verdict::{Applied, Failed, Late, Withheld};
+use feederwide_sim::{Options, Outcome};
 
 /// Three sessions on 40 buses, with one fault in the second.
 fn suffering(fault: &str) -> Vec<Outcome> {
-    checked(&sunny(40, 8, 3), &with_script(&format!("[[fault]]\nsession = 2\n{}", fault.replace("; ", "\n"))))
+    suffering_with_seed(fault, Options::default().seed)
 }
 
+fn suffering_with_seed(fault: &str, seed: u64) -> Vec<Outcome> {
+    let script = format!("[[fault]]\nsession = 2\n{}", fault.replace("; ", "\n"));
+    checked(&sunny(40, 8, 3), &Options { seed, ..with_script(&script) })
+}
+
+/// A disk that is damaged after a vote can lose that vote, which leaves its bus under local control if it is committed.
+/// Whether it is depends on the seed. Every other short crash must leave the session applied everywhere.
 #[test]
-fn short_crashes_cost_only_time() {
+fn short_crashes_cost_only_time_unless_a_committed_vote_is_lost() {
     for disk in ["intact", "power_loss", "torn", "corrupt", "old", "empty"] {
-        let fault = format!(
-            "who = {{ share = 0.2 }}; spread_s = 0.3; for_s = 2; do = {{ kind = 'kill', disk = '{disk}' }}"
-        );
-        let sessions = suffering(&fault);
-        assert_eq!(verdicts(&sessions), [Applied; 3], "{disk}");
-        assert!(sessions[1].applied_s > Some(2.0), "{disk}");
+        for (spread_s, seed) in
+            [0.0, 0.3].into_iter().flat_map(|spread_s| (1..=3).map(move |seed| (spread_s, seed)))
+        {
+            let fault = format!(
+                "who = {{ share = 0.2 }}; spread_s = {spread_s}; for_s = 2; do = {{ kind = 'kill', disk = '{disk}' }}"
+            );
+            let sessions = suffering_with_seed(&fault, seed);
+            let Outcome { outcome, applied_s, late_applies, in_doubt, .. } = sessions[1];
+            assert_eq!((sessions[0].outcome, sessions[2].outcome), (Applied, Applied), "{fault}");
+            assert_eq!((late_applies, in_doubt), (0, 0), "{fault}");
+            let may_lose_a_vote = spread_s > 0.0 && !["intact", "power_loss"].contains(&disk);
+            let is_applied = outcome == Applied && applied_s > Some(2.0);
+            assert!(is_applied || (may_lose_a_vote && outcome == Late), "seed {seed}, {fault}: {outcome:?}");
+        }
     }
 }
 
