@@ -120,6 +120,8 @@ impl Watermark {
 ///
 /// Two things show that every bus has restarted since a forecast was issued. Each bus that has the forecast can compare
 /// its time of issue with its own boot, which is exact. For those that lack it, the recovery replies give uptimes.
+/// If a bus lacks the forecast *and* booted within [`UPTIME_ERROR`] of its issue, neither helps, and a forecast from
+/// before the boot stays off the record.
 #[derive(Clone, Copy)]
 pub(crate) struct Past {
     pub booted_at: Start,
@@ -146,8 +148,10 @@ impl Past {
 
     /// Whether every bus has restarted since `session` was `issued`.
     pub fn predates_every_boot(self, session: Session, issued: Option<Start>) -> bool {
-        let by_uptime =
-            self.watermark.zip(issued).is_some_and(|(watermark, issued)| issued < watermark.oldest_boot);
+        let by_uptime = self
+            .watermark
+            .zip(issued)
+            .is_some_and(|(watermark, issued)| issued < watermark.oldest_boot.earlier_by(UPTIME_ERROR));
         session <= self.tree_restarted_since || by_uptime
     }
 }

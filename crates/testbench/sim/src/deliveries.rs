@@ -21,6 +21,9 @@ struct Uptime {
     has_caught_up: bool,
 }
 
+/// The margin that controllers leave for an uptime's error, and that error itself.
+const CLOSE_CALL: Duration = Duration::from_secs(4);
+
 const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 
 impl Deliveries {
@@ -42,9 +45,27 @@ impl Deliveries {
         }
     }
 
+    /// Whether the faults kept the forecast from these `buses`, a whole tree.
+    ///
+    /// That includes the one case in which `docs/guarantees.md` lets buses leave a forecast off the record: they get it
+    /// only after a restart, and the bus that could tell them how the session stands booted too near its issue.
+    pub fn is_withheld(&self, mut buses: Range<usize>, session: Session) -> bool {
+        let issued = self.issued(session);
+        let outages = |bus: usize| self.buses[bus].outages.iter();
+        let came_back_then =
+            |bus| outages(bus).any(|outage| (outage.end - issued).max(issued - outage.end) < CLOSE_CALL);
+        let was_down = |bus| outages(bus).any(|outage| outage.contains(&issued));
+        let is_close_call = buses.clone().any(|bus| self.never_reached(bus, session) && came_back_then(bus));
+        buses.all(|bus| self.never_reached(bus, session) || (is_close_call && was_down(bus)))
+    }
+
+    fn issued(&self, session: Session) -> Instant {
+        Instant::default() + self.period * (session.0 - 1)
+    }
+
     /// Whether the forecast could not reach a running controller at `bus` before the next one was issued.
-    pub fn is_withheld(&self, bus: usize, session: Session) -> bool {
-        let issued = Instant::default() + self.period * (session.0 - 1);
+    fn never_reached(&self, bus: usize, session: Session) -> bool {
+        let issued = self.issued(session);
         let mut wait = Some(Duration::ZERO);
         for strike in self.strikes[bus].iter().filter(|strike| strike.session == session) {
             match strike.effect {

@@ -58,8 +58,9 @@ impl<'a, S: Sink> Observer<'a, S> {
         let mut sessions: Vec<_> =
             self.case.sessions().flat_map(|session| self.tally.outcomes(session)).collect();
         for (outcome, tree) in sessions.iter_mut().zip(self.case.network().trees().iter().cycle()) {
-            let is_withheld = |bus| self.deliveries.is_withheld(bus, outcome.session);
-            if outcome.outcome == Verdict::Unheard && tree.buses.clone().all(is_withheld) {
+            if outcome.outcome == Verdict::Unheard
+                && self.deliveries.is_withheld(tree.buses.clone(), outcome.session)
+            {
                 outcome.outcome = Verdict::Withheld;
             }
         }
