@@ -96,16 +96,16 @@ impl Hops {
         };
         let (sessions, needs): (Vec<f64>, Vec<f64>) = (0..TRIALS).map(trial).unzip();
         let (fastest_s, deadline_needed_s) =
-            (self.ideal_mean_s * tree.diameter as f64, percentile(needs.clone(), 99));
-        let deadline_s = DEADLINE.as_secs_f64();
+            (self.ideal_mean_s * tree.diameter as f64, percentile(needs, 99));
+        let (typical_s, deadline_s) = (percentile(sessions, 50), DEADLINE.as_secs_f64());
         let within_reach = match () {
             () if deadline_needed_s <= deadline_s => Verdict::Yes,
-            () if percentile(needs, 50) <= deadline_s => Verdict::Marginal,
+            () if typical_s <= deadline_s => Verdict::Marginal,
             () if fastest_s <= deadline_s => Verdict::No,
             () => Verdict::Impossible,
         };
         let floor_s = self.floor_s * tree.diameter as f64;
-        Outlook { floor_s, fastest_s, typical_s: percentile(sessions, 50), deadline_needed_s, within_reach }
+        Outlook { floor_s, fastest_s, typical_s, deadline_needed_s, within_reach }
     }
 }
 

@@ -85,6 +85,14 @@ fn the_deadline_needed_includes_the_margin_that_the_centre_keeps() {
     assert!((least_margin_s..least_margin_s + 1.0).contains(&outlook.deadline_needed_s), "{outlook:?}");
 }
 
+/// The simulator applies 17 of 21 sessions of this network in time, so the verdict must not be that most will fail.
+#[test]
+fn a_deep_network_on_radio_links_is_marginal() {
+    let case = generate(&Recipe { buses: 1800, depth: 300, sessions: 1, ..Recipe::default() }).unwrap();
+    let outlook = Hops::of(Profile::Radio).outlook(case.network(), &case.network().trees()[0]);
+    assert_eq!(outlook.within_reach, Verdict::Marginal, "{outlook:?}");
+}
+
 #[test]
 fn a_long_enough_chain_is_out_of_any_methods_reach() {
     let hops = Hops::of(Profile::Field);
