@@ -4,7 +4,7 @@ use crate::lease::{Claim, Grant, Process};
 use crate::replication::Outbox;
 use crate::wire::{Direction, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
 use feederwide_link::LinkKeys;
-use feederwide_model::{HostId, Instant};
+use feederwide_model::{HEADER_BYTES, HostId, Instant};
 use std::time::Duration;
 
 /// The time between two messages when nothing is urgent. Each renews the sender's leases.
@@ -21,9 +21,6 @@ const ACKS_PER_MESSAGE: usize = 24;
 
 /// The rate to keep to where none is configured.
 const ASSUMED_RATE_BIT_S: u64 = 20_000_000;
-
-/// The IP and UDP headers.
-const HEADER_BYTES: usize = 28;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Peer {

@@ -6,9 +6,9 @@ use crate::lane::{LANES, Lane, Outbox};
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::{PairKeys, Pairing};
 use crate::probe::Probes;
-use crate::wire::{Address, Body, Data, Envelope, HEADER_BYTES, Hello, MAX_VALUE_BYTES, Value};
+use crate::wire::{Address, Body, Data, Envelope, Hello, MAX_VALUE_BYTES, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant};
 use std::time::Duration;
 
 /// A link with nothing to say sends a datagram this often.

@@ -6,7 +6,7 @@
 //! train leaves `sqrt(pi a g / 2)`, and one of `2 sqrt(a / g)` copies comes within 3% of that: no train is longer.
 
 use crate::timing::Timing;
-use crate::wire::HEADER_BYTES;
+use feederwide_model::HEADER_BYTES;
 use std::time::Duration;
 
 /// Below this round trip a retry costs next to nothing, so copies are pointless.

@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 /// The longest value a lane can carry. With every header at its longest, a datagram stays under 1,200 bytes.
 pub const MAX_VALUE_BYTES: usize = 1024;
 
-/// The IP and UDP headers, which count against a link's rate.
-pub(crate) const HEADER_BYTES: usize = 28;
-
 /// The version of the format that this build speaks.
 pub const WIRE_VERSION: u8 = 2;
 
