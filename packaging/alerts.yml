@@ -44,6 +44,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A device on {{ $labels.instance }} takes no orders, and is under local control." }
 
+      - alert: ClockWrong
+        expr: abs(feederwide_clock_error_seconds) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The wall clock of {{ $labels.instance }} disagrees with most of its tree's." }
+
       - alert: LinkDown
         expr: feederwide_links_down > 0
         for: 2m

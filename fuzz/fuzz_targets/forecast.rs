@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<TextEdit>, Option<Vec<TextEdit>>)| {
 
     let last = SESSION.arrivals[BUS].last().unwrap();
     let mut controller = last.controller.clone();
-    if controller.on_aged_forecast(last.at, forecast, submission.age(1000.0)).is_ok() {
+    if submission.issued().is_ok_and(|issued| controller.on_forecast(last.at, forecast, issued).is_ok()) {
         for after_ms in [0, 100] {
             controller.poll(last.at + Duration::from_millis(after_ms), &mut Vec::new());
         }

@@ -47,7 +47,7 @@ pub fn config(bus: usize) -> Config {
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
     let keys = vec![Key(KEY).into(); neighbours.len()];
     let site = Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, devices: vec![battery], wiring: None };
-    Config { site, method: Method::Curvature, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
+    Config { site, session_limit: None, method: Method::Curvature, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
 }
 
 /// Polls with an instant disk and instant devices, checking every order. Returns the actions.
@@ -89,14 +89,19 @@ pub fn forecast(session: u32) -> Forecast {
     Forecast { session: Session(session), energy_price, loss_price: 20.0, load, ranges: vec![RANGE], phase_loads: Default::default() }
 }
 
+fn unix_time(now: Instant) -> feederwide_model::UnixTime {
+    feederwide_model::UnixTime::from_secs_f64(1000.0 + now.as_secs_f64())
+}
+
 fn record() -> Recording {
     let mut now = Instant::default();
     let mut buses: [_; BUSES] =
         std::array::from_fn(|bus| Controller::boot(config(bus), Vec::new(), [0; 16], now));
+    buses.iter_mut().for_each(|bus| bus.set_wall_clock(now, Default::default(), unix_time(now)));
     let (mut recording, mut incarnations) = (Recording::default(), [[[0; 17]; BUSES]; BUSES]);
     for session in 0..=2 {
         for bus in buses.iter_mut().filter(|_| session > 0) {
-            bus.on_forecast(now, forecast(session)).expect("the forecast is sound");
+            bus.on_forecast(now, forecast(session), unix_time(now)).expect("the forecast is sound");
         }
         for _ in 0..100 {
             now = now + Duration::from_millis(10);

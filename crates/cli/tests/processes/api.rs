@@ -1,11 +1,15 @@
 //! One node and its HTTP API, with curl as the client.
 
-use crate::support::{Bench, Host, curl, wait_until};
+use crate::support::{Bench, Host, curl, unix_s, wait_until};
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::time::Duration;
 
-const CSV_HEADING: &str = "?session=1&energy_price=80&loss_price=50";
+const UNDATED_HEADING: &str = "?session=1&energy_price=80&loss_price=50";
+
+fn csv_heading(age_s: f64) -> String {
+    format!("{UNDATED_HEADING}&issued_unix_s={}", unix_s() - age_s)
+}
 
 fn one_host(sessions: u32) -> (Bench, Host) {
     let bench = Bench::new(sessions);
@@ -17,7 +21,7 @@ fn one_host(sessions: u32) -> (Bench, Host) {
 fn rows_of_the_case_posted_as_csv_become_setpoints() {
     let (bench, host) = one_host(1);
     let _node = bench.start_node(&host);
-    let (status, body) = host.post(CSV_HEADING, "text/csv", &bench.read("case/forecast.csv"));
+    let (status, body) = host.post(&csv_heading(0.0), "text/csv", &bench.read("case/forecast.csv"));
     assert_eq!((status, body.as_str()), (200, r#"{"buses":30,"session":1}"#));
     host.wait_until_applied(1);
 
@@ -38,7 +42,7 @@ fn a_write_without_the_token_changes_nothing() {
         ["X-Nothing: 1", "Authorization: Bearer ", &format!("Authorization: Bearer {}0", host.token)]
     {
         let headers = ["--header", credential, "--header", "Content-Type: application/json"];
-        assert_eq!(curl(&[&[&url, "--data-binary", host.forecast(1)], &headers[..]].concat()).0, 401);
+        assert_eq!(curl(&[&[&url, "--data-binary", &host.forecast(1)], &headers[..]].concat()).0, 401);
     }
     assert_eq!(host.get("/v1/status")["session"], 0);
 }
@@ -47,14 +51,19 @@ fn a_write_without_the_token_changes_nothing() {
 fn bad_forecasts_are_named_and_change_nothing() {
     let (bench, host) = one_host(1);
     let _node = bench.start_node(&host);
-    let too_long = "x".repeat(100_000);
+    let (too_long, rows, heading) = ("x".repeat(100_000), bench.read("case/forecast.csv"), csv_heading(0.0));
+    let (tomorrow, in_ms) = (csv_heading(-86_400.0), format!("{UNDATED_HEADING}&issued_unix_s=1.8e12"));
+    wait_until("it is ready", || host.get("/v1/status")["ready"] == true);
     for (query, content_type, body, expected_status, expected_text) in [
-        (CSV_HEADING, "text/csv", "bus,p_kw,q_kvar\n1,2,3\n2,NaN,0", 422, "row 2: p_kw is NaN"),
-        (CSV_HEADING, "text/csv", "bus,p_kw,q_kvar\n1,2,3", 422, "has no row"),
+        (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3\n2,NaN,0", 422, "row 2: p_kw is NaN"),
+        (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3", 422, "has no row"),
+        (UNDATED_HEADING, "text/csv", &rows, 422, "issued_unix_s is missing"),
+        (&in_ms, "text/csv", &rows, 422, "not a time in seconds"),
+        (&tomorrow, "text/csv", &rows, 422, "s from now"),
         ("?session=1", "text/csv", "bus,p_kw", 400, "energy_price"),
         ("", "application/json", r#"{"sesion": 1}"#, 422, "sesion"),
         ("", "text/plain", "hello", 415, "text/csv"),
-        (CSV_HEADING, "text/csv", too_long.as_str(), 413, "limit"),
+        (heading.as_str(), "text/csv", too_long.as_str(), 413, "limit"),
     ] {
         let (status, answer) = host.post(query, content_type, body);
         assert!(status == expected_status && answer.contains(expected_text), "{status}: {answer}");
@@ -75,8 +84,7 @@ fn a_forecast_may_come_twice_but_not_changed_or_out_of_order() {
 fn a_forecast_that_was_issued_long_ago_is_not_applied() {
     let (bench, host) = one_host(1);
     let _node = bench.start_node(&host);
-    let query =
-        format!("{CSV_HEADING}&issued_unix_s={}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - 100);
+    let query = csv_heading(100.0);
     assert_eq!(host.post(&query, "text/csv", &bench.read("case/forecast.csv")).0, 200);
     // It is older than the node, whose empty disk cannot tell a first start from a lost commit.
     wait_until("all give up", || host.get("/v1/status")["phases"]["in_doubt"] == 30);
@@ -181,7 +189,7 @@ fn clients_that_keep_their_connections_alive_do_not_keep_a_forecast_out() {
     let _node = bench.start_node(&host);
     let mut strangers: Vec<_> = (0..140).map(|_| TcpStream::connect(&host.address).unwrap()).collect();
     let url = format!("http://{}/v1/forecasts", host.address);
-    let post = [&url, "--oauth2-bearer", &host.token, "--json", host.forecast(1)];
+    let post = [&url, "--oauth2-bearer", &host.token, "--json", &host.forecast(1)];
     std::thread::scope(|threads| {
         // Half of the time for which the node lets a connection stay open.
         let post = threads.spawn(|| curl(&[&post[..], &["--max-time", "30"]].concat()));

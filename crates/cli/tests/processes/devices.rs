@@ -212,6 +212,6 @@ fn every_device_must_have_a_unit_of_its_own() {
 #[test]
 fn the_api_is_as_its_openapi_description_says() {
     let (Rig { host, .. }, _) = &Rig::pair(60);
-    let checked = python("conformance.py").args([&host.address, &host.token, host.forecast(1)]).status();
+    let checked = python("conformance.py").args([&host.address, &host.token, &host.forecast(1)]).status();
     assert!(checked.unwrap().success());
 }

@@ -7,7 +7,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::LazyLock;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use tempfile::TempDir;
 
 /// Only ever reached when a test is about to fail.
@@ -92,12 +93,14 @@ impl Bench {
         self.write("hosts", &addresses.join("\n"));
         self.succeed(&format!("provision case --hosts hosts --out bundles {options}"));
         let is_bench = options.contains("--bench") || options.contains("--emulate");
+        let issued = Arc::default();
         let host = |address: String| {
             let bundle = format!("bundles/{}", address.replace(':', "-"));
             let (token, forecasts) = (format!("{bundle}/token"), format!("{bundle}/forecasts.jsonl"));
             Host {
                 token: self.read(&token).trim().to_owned(),
                 forecasts: self.read(&forecasts),
+                issued: Arc::clone(&issued),
                 program: if is_bench { "node" } else { "feederwided run" },
                 address,
                 bundle,
@@ -117,7 +120,7 @@ impl Bench {
         }
         let config = format!("{bundle}/node.toml");
         self.write(&config, &self.read(&config).replace(&host.address, &address));
-        Host { address, bundle, token: host.token.clone(), forecasts: host.forecasts.clone(), ..*host }
+        Host { address, bundle, ..host.clone() }
     }
 
     /// Starts a host's node, and waits for its API.
@@ -159,6 +162,7 @@ impl Drop for Running {
 }
 
 /// A provisioned host, as curl sees it.
+#[derive(Clone)]
 pub struct Host {
     pub address: String,
     pub bundle: String,
@@ -166,6 +170,8 @@ pub struct Host {
     /// What runs its node: the daemon itself, unless the bundle has the settings of a test bench.
     program: &'static str,
     forecasts: String,
+    /// When each session's forecast was first asked for, for any host of the bench.
+    issued: Arc<Mutex<BTreeMap<usize, f64>>>,
 }
 
 impl Host {
@@ -194,12 +200,22 @@ impl Host {
         curl(&[&url, "--oauth2-bearer", &self.token, "--header", &header, "--data-binary", body])
     }
 
-    pub fn forecast(&self, session: usize) -> &str {
-        self.forecasts.lines().nth(session - 1).unwrap()
+    pub fn forecast(&self, session: usize) -> String {
+        self.renumbered_forecast(session, session)
+    }
+
+    /// The forecast for the case's `session`, under another `number`.
+    pub fn renumbered_forecast(&self, session: usize, number: usize) -> String {
+        let mut forecast: Value =
+            serde_json::from_str(self.forecasts.lines().nth(session - 1).unwrap()).unwrap();
+        forecast["session"] = number.into();
+        forecast["issued_unix_s"] =
+            (*self.issued.lock().unwrap().entry(number).or_insert_with(unix_s)).into();
+        forecast.to_string()
     }
 
     pub fn post_forecast(&self, session: usize) -> u16 {
-        self.post("", "application/json", self.forecast(session)).0
+        self.post("", "application/json", &self.forecast(session)).0
     }
 
     pub fn wait_until_ready(&self) {
@@ -210,6 +226,10 @@ impl Host {
         let is_applied = |bus: &Value| bus["applied"]["session"] == session;
         wait_until("all apply", || self.get("/v1/buses").as_array().unwrap().iter().all(is_applied));
     }
+}
+
+pub fn unix_s() -> f64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
 
 /// A script in `tests/python`, with the packages that it needs.

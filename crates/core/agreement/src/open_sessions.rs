@@ -7,7 +7,7 @@
 //!
 //! | the forecast was issued | it goes on record | at the deadline, without a vote or a commit |
 //! | --- | --- | --- |
-//! | after this bus's boot | at once, even while the bus is catching up | `failed`: no former incarnation can have voted |
+//! | after this bus's boot | as soon as the bus knows its age, even while catching up | `failed`: no former incarnation can have voted |
 //! | before that, and a survivor proves that no former incarnation voted | when the bus has caught up | `failed` |
 //! | before the boot of every bus in the tree | when the bus has caught up | `in_doubt`: nobody can know |
 //! | before that, and a former incarnation may have voted | when the bus votes, or hears that the session failed | nothing, until it hears |
@@ -113,9 +113,17 @@ impl<O: Copy + Ord> OpenSessions<O> {
 
     /// Notes that the forecast of an open session has arrived.
     pub fn receive(&mut self, session: Session, issued: Start, is_fresh: bool) {
+        self.date(session, issued, is_fresh);
+        if let Some(entry) = self.entry(session) {
+            (entry.has_forecast, entry.unannounced) = (true, true);
+        }
+    }
+
+    /// Notes when the forecast of an open session was issued.
+    pub fn date(&mut self, session: Session, issued: Start, is_fresh: bool) {
         self.backdate(session, issued);
         if let Some(entry) = self.entry(session) {
-            (entry.has_forecast, entry.unannounced, entry.is_fresh) = (true, true, is_fresh);
+            entry.is_fresh = is_fresh;
         }
     }
 

@@ -26,6 +26,19 @@ impl<S, V, O> Record<S, V, O> {
         vote.into_iter().for_each(|vote| vote.summary = None);
     }
 
+    /// What is left of this if all sessions above `limit` are forgotten.
+    pub fn up_to(self, limit: Session) -> Option<Self> {
+        match self {
+            Self::Vote(vote) => (vote.session <= limit).then_some(Self::Vote(vote)),
+            Self::Commit(mut record) => {
+                record.failure.take_if(|failure| failure.session > limit);
+                let newest =
+                    record.commit.map_or(record.applied, |commit| commit.session.max(record.applied));
+                (newest <= limit).then_some(Self::Commit(record))
+            }
+        }
+    }
+
     pub(crate) fn slot(&self) -> u16 {
         match self {
             Self::Commit(_) => 0,

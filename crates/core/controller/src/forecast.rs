@@ -1,6 +1,7 @@
 //! Which forecasts a controller takes.
 
 use feederwide_model::{Forecast, Session, Site};
+use std::time::Duration;
 
 /// No real price or power comes near this, and products of several stay finite.
 const LARGEST: f64 = 1e9;
@@ -19,6 +20,17 @@ pub enum ForecastError {
     /// The session already has a different forecast. (The same one again is accepted, and changes nothing.)
     #[error("session {0} already has a different forecast")]
     Conflicting(Session),
+    /// Sessions cannot have got as far as its number.
+    #[error("session {given} is implausibly high: the limit is {limit}, unless `session_limit` is set")]
+    Implausible {
+        /// The forecast's session.
+        given: Session,
+        /// The highest that would have been taken.
+        limit: Session,
+    },
+    /// Its time of issue is this far ahead of the tree's time.
+    #[error("it says that it was issued {:.0} s from now; check the clocks, and that the unit is seconds", .0.as_secs_f64())]
+    FromTheFuture(Duration),
     /// It does not fit the site, or holds an impossible value.
     #[error("{0}")]
     Invalid(String),

@@ -13,7 +13,8 @@
 //! ```
 //!
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how much
-//! hurry each link is in, and `time_scale` how fast the solver's time passes.
+//! hurry each link is in, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
+//! have in common, and `session_limit` says which session numbers are plausible.
 
 mod action;
 mod controller;
@@ -22,10 +23,12 @@ mod iterate_message;
 mod iteration;
 mod pace;
 mod pending_io;
+mod session_limit;
 mod staleness;
 mod status;
 mod store;
 mod time_scale;
+mod tree_wide;
 mod voting;
 
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
@@ -39,3 +42,4 @@ pub use forecast::ForecastError;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, Phase, Status};
 pub use store::{ITERATE_SLOT, RECORD_VERSION};
+pub use tree_wide::ClockId;

@@ -12,6 +12,7 @@ const MOST_ORDERS: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum IoRequest {
     Checkpoint(Session),
+    Rewrite,
     Record(Receipt),
     Order(Receipt),
 }

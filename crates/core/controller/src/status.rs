@@ -28,6 +28,8 @@ pub struct Status {
     pub reason: Option<String>,
     /// The same as one of a few kinds.
     pub cause: Option<Cause>,
+    /// By how much its host's wall clock is ahead of most of the tree's. Less than 3 s shows as 0.
+    pub clock_error_s: Option<f64>,
     /// Saved records that were found unreadable at boot.
     pub corrupt_records: u32,
     /// Its links, by port.
@@ -85,6 +87,14 @@ pub enum Cause {
     Silent,
     /// A bus has no forecast.
     NoForecast,
+    /// A neighbour's session number is too high to be believed.
+    ImplausibleSession,
+    /// Two buses were provisioned with different settings.
+    DifferentSettings,
+    /// Two buses were given different prices.
+    DifferentPrices,
+    /// Two buses were given forecasts with different times of issue.
+    DifferentIssueTimes,
     /// A voltage, a current or a setpoint stayed outside its limits.
     Limit,
     /// The iteration did not converge, or its cost was not proved.

@@ -16,14 +16,15 @@ pub const WIRE_VERSION: u8 = 2;
 const HELLO: u8 = WIRE_VERSION << 4;
 const DATA: u8 = HELLO + 1;
 
-/// The flags of a data datagram. Their low bits say which lanes are acknowledged.
-const CONTESTED: u8 = 1 << 2;
-const HAS_ECHO: u8 = 1 << 3;
-const PROBE: u8 = 1 << 4;
-const HAS_REPORT: u8 = 1 << 5;
-const HAS_VALUE: u8 = 1 << 6;
-const URGENT: u8 = 1 << 7;
-const _: () = assert!(1 << LANES <= CONTESTED);
+/// The flags of a data datagram. Their low bits say which lanes are acknowledged. They are sent as a varint, so the
+/// two rarest cost a second byte.
+const URGENT: u16 = 1 << 3;
+const HAS_REPORT: u16 = 1 << 4;
+const HAS_VALUE: u16 = 1 << 5;
+const PROBE: u16 = 1 << 6;
+const HAS_ECHO: u16 = 1 << 7;
+const CONTESTED: u16 = 1 << 8;
+const _: () = assert!(1 << LANES <= URGENT);
 
 /// The two ends of the link that a datagram claims to travel on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -181,9 +182,9 @@ impl<'a> Data<'a> {
         out
     }
 
-    fn flags(&self) -> u8 {
-        let flag = |bit: u8, set: bool| if set { bit } else { 0 };
-        let acks: u8 = (0..LANES).map(|lane| flag(1 << lane, self.acks[lane].is_some())).sum();
+    fn flags(&self) -> u16 {
+        let flag = |bit: u16, set: bool| if set { bit } else { 0 };
+        let acks: u16 = (0..LANES).map(|lane| flag(1 << lane, self.acks[lane].is_some())).sum();
         acks | flag(CONTESTED, self.contested)
             | flag(HAS_ECHO, self.echo.is_some())
             | flag(PROBE, self.probe)
@@ -193,7 +194,7 @@ impl<'a> Data<'a> {
     }
 
     fn decode(mut rest: &'a [u8]) -> Option<Self> {
-        let (sequence, stamp, copies, flags): (u64, Stamp, u8, u8) = take(&mut rest)?;
+        let (sequence, stamp, copies, flags): (u64, Stamp, u8, u16) = take(&mut rest)?;
         let mut acks = [None; LANES];
         for lane in (0..LANES).filter(|lane| flags & 1 << lane != 0) {
             acks[lane] = Some(take(&mut rest)?);
@@ -256,7 +257,7 @@ mod tests {
     #[test]
     fn a_data_datagram_has_the_documented_bytes() {
         let mut datagram = data(b"hi").encode(ADDRESS);
-        assert_eq!(hex::encode(&datagram), "21ac0207050102030428c20901c801036869");
+        assert_eq!(hex::encode(&datagram), "21ac02070501020304282a0901c801036869");
         datagram.extend([0; 8]);
         assert_eq!(addressee(&datagram), Some(ADDRESS));
         assert_eq!(Envelope::open(&datagram).unwrap().body, Body::Data(data(b"hi")));

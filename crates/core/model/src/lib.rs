@@ -31,7 +31,7 @@ pub use forecast::{DeviceRange, Forecast, Power};
 pub use ids::{BusId, DeviceId, Epoch, HostId, Port, Session};
 pub use phases::{Connection, MOST_PHASES, PhaseError, Phases};
 pub use site::{Device, DeviceKind, Line, Site};
-pub use time::Instant;
+pub use time::{Instant, UnixTime};
 pub use wiring::{Branch, Complex, Leg, Legs, Phasors, Wiring};
 
 /// Files and the HTTP API count power in kW; the program counts it in MW.

@@ -45,3 +45,35 @@ impl Sub for Instant {
         Duration::from_micros(self.micros.saturating_sub(earlier.micros))
     }
 }
+
+/// A reading of a wall clock. Unlike an [`Instant`] it means the same on every host, as far as their clocks are right.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnixTime {
+    micros: i64,
+}
+
+impl UnixTime {
+    /// The time `micros` microseconds after the start of 1970.
+    pub const fn from_micros(micros: i64) -> Self {
+        Self { micros }
+    }
+
+    /// The time this many seconds after the start of 1970, to the nearest microsecond.
+    pub fn from_secs_f64(seconds: f64) -> Self {
+        Self { micros: (seconds * 1e6).round() as i64 }
+    }
+
+    /// Microseconds since the start of 1970.
+    pub const fn as_micros(self) -> i64 {
+        self.micros
+    }
+}
+
+/// The time since `earlier`, or zero if that is in fact later.
+impl Sub for UnixTime {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.micros.saturating_sub(earlier.micros).try_into().unwrap_or(0))
+    }
+}

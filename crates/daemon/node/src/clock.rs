@@ -1,6 +1,6 @@
 //! The node's monotonic clock, and an alarm that is finer than the runtime's millisecond.
 
-use feederwide_model::Instant;
+use feederwide_model::{Instant, UnixTime};
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
     timerfd_create, timerfd_settime,
@@ -16,7 +16,12 @@ pub(crate) fn now() -> Instant {
     Instant::from_micros(time.tv_sec.cast_unsigned() * 1_000_000 + time.tv_nsec.cast_unsigned() / 1_000)
 }
 
-/// Microseconds since 1970, for records and test benches only: no controller ever sees it.
+/// The host's wall clock, which may be wrong. Controllers compare it with those of other hosts.
+pub(crate) fn wall() -> UnixTime {
+    UnixTime::from_micros(unix_micros().cast_signed())
+}
+
+/// The wall clock in microseconds since 1970.
 pub fn unix_micros() -> u64 {
     std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64)
 }

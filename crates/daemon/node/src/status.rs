@@ -34,6 +34,8 @@ pub struct NodeStatus {
     pub devices: BTreeMap<DeviceState, usize>,
     /// How many link ends do not hear their neighbour.
     pub links_down: usize,
+    /// By how much its wall clock is ahead of most of its tree's, once that is known. Less than 3 s shows as 0.
+    pub clock_error_s: Option<f64>,
     /// How often its buses have reported each step of a session in this incarnation.
     pub events: BTreeMap<EventKind, u64>,
     /// Why some bus's session failed or is in doubt.
@@ -65,6 +67,8 @@ pub struct BusStatus {
     pub reason: Option<String>,
     /// The same as one of a few kinds.
     pub cause: Option<Cause>,
+    /// By how much the node's wall clock is ahead of most of this bus's tree's.
+    pub clock_error_s: Option<f64>,
     /// Saved records that were found unreadable at boot.
     pub corrupt_records: u32,
     /// Its real devices.
@@ -125,6 +129,7 @@ impl BusStatus {
             applied,
             reason: status.reason,
             cause: status.cause,
+            clock_error_s: status.clock_error_s,
             corrupt_records: status.corrupt_records,
             devices: statuses.of(devices),
             links: status.links,

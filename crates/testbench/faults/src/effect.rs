@@ -31,6 +31,11 @@ pub enum Effect {
         /// The size of the step.
         by_s: f64,
     },
+    /// The host's wall clock is wrong.
+    WallClock {
+        /// By how much it is ahead, or behind if this is negative.
+        ahead_s: f64,
+    },
     /// No write completes until the fault ends.
     DiskFull {},
     /// Every write takes this long.

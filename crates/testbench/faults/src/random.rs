@@ -1,8 +1,8 @@
 //! Scripts drawn from a seed.
 
 use crate::{Delivery, Direction, DiskDamage, Effect, Fault, Layout, Script, Trigger, Who};
-use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{Session, Site};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -25,6 +25,7 @@ impl Script {
                 draw.incident(Session(session), left_s);
             }
         }
+        draw.wrong_wall_clock(stormy);
         Self { faults: draw.faults }
     }
 }
@@ -74,6 +75,34 @@ impl Draw<'_> {
             });
         }
         self.faults.push(fault);
+    }
+
+    /// In half of all scripts one wall clock is wrong, from some moment of the `stormy` sessions to their end. It takes
+    /// three clocks to tell which one is wrong, and of two, the later is believed.
+    fn wrong_wall_clock(&mut self, stormy: u32) {
+        let site = self.layout.sites.choose(&mut self.random).expect("a case has a bus");
+        let clocks = self.clocks_near(site);
+        if stormy == 0 || clocks == 1 || self.random.random_bool(0.5) {
+            return;
+        }
+        let stormy_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(stormy);
+        let after_s = self.log_uniform(1e-3 * stormy_s, stormy_s);
+        let ahead_s = self.log_uniform(5.0, 1e5) * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
+        self.faults.push(Fault {
+            session: Some(Session(1)),
+            on: Trigger::Start,
+            after_s,
+            spread_s: 0.0,
+            for_s: Some(stormy_s - after_s),
+            who: Who::Buses(vec![site.bus]),
+            effect: Effect::WallClock { ahead_s },
+        });
+    }
+
+    /// How many buses are within two hops of `site`, which is three at least unless its tree is smaller.
+    fn clocks_near(&self, site: &Site) -> usize {
+        let adjacent = self.layout.sites.iter().filter(|other| site.neighbours.contains(&other.bus));
+        1 + adjacent.map(|other| other.neighbours.len()).sum::<usize>()
     }
 
     fn who(&mut self) -> Who {
@@ -135,7 +164,7 @@ impl Draw<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_model::{BusId, Site};
+    use feederwide_model::BusId;
     use std::time::Duration;
 
     #[test]

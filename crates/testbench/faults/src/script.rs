@@ -167,6 +167,7 @@ impl Fault {
             Effect::Straggle { factor } => Some(("factor", factor, 1.0, 1e6)),
             Effect::ClockSkew { ppm } => Some(("ppm", ppm, -5e5, 5e5)),
             Effect::ClockStep { by_s } => Some(("by_s", by_s, -LONGEST_S, LONGEST_S)),
+            Effect::WallClock { ahead_s } => Some(("ahead_s", ahead_s, -2e9, 2e9)),
             Effect::DiskSlow { sync_s } => Some(("sync_s", sync_s, 0.0, LONGEST_S)),
             Effect::Loss { share } => Some(("share", share, 0.0, 1.0)),
             _ => None,

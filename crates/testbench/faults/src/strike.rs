@@ -55,7 +55,7 @@ impl Strike {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
             Loss { .. } | Duplicate {} | Replay {} => self.is_aimed_at_machine,
-            Forecast { .. } => false,
+            Forecast { .. } | WallClock { .. } => false,
         }
     }
 }

@@ -162,6 +162,7 @@ impl<'a> Placement<'a> {
             site: sites[bus].clone(),
             method: options.method,
             keys: links.iter().map(key).collect(),
+            session_limit: None,
             link_rate_bit_s: options.links.rate_bit_s(),
             epoch: Epoch::default(),
             host: machine,

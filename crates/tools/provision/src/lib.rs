@@ -153,6 +153,7 @@ impl Settings {
             version: BUNDLE_VERSION,
             name: host.name.clone(),
             solver: self.solver,
+            session_limit: None,
             data_dir: DATA_DIR.into(),
             links: LinksConfig { listen: host.links, rate_bit_s: self.rate_bit_s },
             http: HttpConfig { listen: host.http, tls: None },

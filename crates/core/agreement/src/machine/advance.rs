@@ -234,7 +234,7 @@ impl<P: Payload> Agreement<P> {
 
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
         let past = self.past();
-        let blocker = if self.is_caught_up() { self.blocker() } else { self.silence() };
+        let blocker = if self.is_caught_up() { self.blocker() } else { self.standing_blocker() };
         for event in self.open_sessions.report(now, (past, self.outcomes.committed()), blocker) {
             if let Event::Failed(failure) = event {
                 self.hear_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);

@@ -26,6 +26,45 @@ impl<P: Payload> Agreement<P> {
     pub fn on_aged_forecast(&mut self, now: Instant, session: Session, age: Duration) -> Intake {
         let issued = Start::at(now).earlier_by(age);
         let is_fresh = issued >= self.booted_at;
+        let (intake, is_first) = self.take_forecast(now, session, issued, is_fresh);
+        if is_first {
+            self.note_issue(session, issued, is_fresh);
+        }
+        intake
+    }
+
+    /// A forecast has arrived whose age is not known, because the host's clock has yet to be compared with others.
+    ///
+    /// [`date_forecast`](Self::date_forecast) must follow before the bus catches up.
+    pub fn on_undated_forecast(&mut self, now: Instant, session: Session) -> Intake {
+        self.take_forecast(now, session, Start::at(now), false).0
+    }
+
+    /// Gives the `age` of a forecast that came undated. Unless it `may_be_new`, it counts as older than the boot.
+    pub fn date_forecast(&mut self, now: Instant, session: Session, age: Duration, may_be_new: bool) {
+        let issued = Start::at(now).earlier_by(age);
+        let is_fresh = may_be_new && issued >= self.booted_at;
+        self.dirty = true;
+        self.open_sessions.date(session, issued, is_fresh);
+        self.note_issue(session, issued.min(self.heard_at), is_fresh);
+    }
+
+    fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
+        if !is_fresh {
+            self.restarted_since = self.restarted_since.max(session);
+        } else if session == self.session {
+            self.inherit_start(issued);
+        }
+    }
+
+    /// Also returns whether this is the first forecast for its session.
+    fn take_forecast(
+        &mut self,
+        now: Instant,
+        session: Session,
+        issued: Start,
+        is_fresh: bool,
+    ) -> (Intake, bool) {
         let intake = match session.cmp(&self.received.newest()) {
             Ordering::Greater => Intake::Newest,
             Ordering::Equal => Intake::Repeated,
@@ -37,25 +76,19 @@ impl<P: Payload> Agreement<P> {
                 self.open_sessions.receive(session, issued, false);
                 self.dirty = true;
             }
-            return intake;
+            return (intake, false);
         }
         self.dirty = true;
         self.hear_of(session, now);
-        if !is_fresh {
-            self.restarted_since = self.restarted_since.max(session);
-        }
         if session != self.switch.released() {
             self.open_sessions.open(session, issued);
             self.open_sessions.receive(session, issued, is_fresh);
             self.open_sessions.learn(&self.outcomes);
         }
         if session == self.session {
-            if is_fresh {
-                self.inherit_start(issued);
-            }
             self.votes.note(Change::Own);
         }
-        intake
+        (intake, true)
     }
 
     /// A message has arrived. `sent_at` is the best guess, on this bus's clock, of when its `timing` was taken.
@@ -111,6 +144,13 @@ impl<P: Payload> Agreement<P> {
     pub fn set_link(&mut self, port: Port, link: Link) {
         self.dirty |= self.peers[port].link.silent != link.silent;
         self.peers[port].link = link;
+    }
+
+    /// The controller knows, without waiting for a vote, why no session can be committed. `None` takes that back.
+    ///
+    /// This only gives the reason for a failure. It is for the controller's assessment to refuse the vote.
+    pub fn set_objection(&mut self, objection: Option<P::Obstacle>) {
+        self.dirty |= std::mem::replace(&mut self.objection, objection) != objection;
     }
 
     /// The solver has moved enough for another vote to be worth casting.

@@ -46,6 +46,8 @@ pub struct Agreement<P: Payload> {
     votes: Votes<P::Summary, P::Setpoints>,
     /// Why the last attempt to vote came to nothing.
     obstacle: Option<P::Obstacle>,
+    /// What the controller says will stop any vote.
+    objection: Option<P::Obstacle>,
 
     /// At the centre: its decision to commit. It becomes an outcome when a neighbour repeats it.
     decision: Option<Commit>,
@@ -94,6 +96,7 @@ impl<P: Payload> Agreement<P> {
             received: Received::default(),
             votes: Votes::restore(votes, boot.entropy, boot.rate),
             obstacle: None,
+            objection: None,
             decision: None,
             outcomes,
             onward: None,

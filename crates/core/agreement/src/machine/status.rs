@@ -13,7 +13,7 @@ impl<P: Payload> Agreement<P> {
                 self.outcomes.why_failed(self.session).map(|why| why.in_hindsight(self.blocker()))
             }
             Phase::Solving | Phase::Voted | Phase::InDoubt => self.blocker(),
-            _ => self.silence(),
+            _ => self.standing_blocker(),
         };
         Status {
             session: self.session,

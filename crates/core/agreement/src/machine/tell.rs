@@ -70,7 +70,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// A bus that has fallen silent, anywhere in the tree.
-    pub(super) fn silence(&self) -> Option<Reason<P::Obstacle>> {
+    fn silence(&self) -> Option<Reason<P::Obstacle>> {
         self.peers.iter().filter_map(|peer| peer.silence()).min()
     }
 
@@ -88,7 +88,17 @@ impl<P: Payload> Agreement<P> {
         let bus = self.bus;
         let unforecast = (self.received.newest() < self.session).then_some(Reason::NoForecast(bus));
         let blocked = self.obstacle.map(|obstacle| Reason::Blocked { obstacle, bus });
-        self.outer_peers().filter_map(|(_, peer)| peer.known_blocker()).chain(unforecast).chain(blocked).min()
+        let own = [unforecast, blocked, self.objection()].into_iter().flatten();
+        self.outer_peers().filter_map(|(_, peer)| peer.known_blocker()).chain(own).min()
+    }
+
+    fn objection(&self) -> Option<Reason<P::Obstacle>> {
+        self.objection.map(|obstacle| Reason::Blocked { obstacle, bus: self.bus })
+    }
+
+    /// What is known to be wrong whatever the session.
+    pub(super) fn standing_blocker(&self) -> Option<Reason<P::Obstacle>> {
+        self.silence().or(self.objection())
     }
 
     fn ports_where(&self, holds: impl Fn(Port) -> bool) -> Vec<Port> {

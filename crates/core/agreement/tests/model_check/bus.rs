@@ -51,6 +51,8 @@ pub struct Bus {
     pub forecasts: Vec<Session>,
     /// The sessions that began before this incarnation.
     missed: Vec<Session>,
+    /// The forecasts whose ages the agreement has yet to be told, each with when it came and its age then.
+    undated: Vec<(Session, Instant, Duration)>,
     store: Store,
     /// Every earlier state of the store, oldest first, if the scenario may restore one.
     backups: Vec<Store>,
@@ -69,6 +71,7 @@ impl Bus {
             setpoints: 1,
             forecasts: Vec::new(),
             missed: Vec::new(),
+            undated: Vec::new(),
             store: Store::default(),
             backups: Vec::new(),
             writing: None,
@@ -112,6 +115,7 @@ impl Bus {
 
     pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<Session>) {
         self.missed = missed;
+        self.undated.clear();
         match disk {
             Disk::Current => {}
             Disk::WriteLanded => self.store.slots.extend(self.writing.take()),
@@ -149,7 +153,13 @@ impl Bus {
         self.forecasts.sort_unstable();
         // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
-        if self.agreement.on_aged_forecast(now, session, age) == Intake::Newest {
+        let intake = if scenario.late_clock && !self.agreement.is_caught_up() {
+            self.undated.push((session, now, age));
+            self.agreement.on_undated_forecast(now, session)
+        } else {
+            self.agreement.on_aged_forecast(now, session, age)
+        };
+        if intake == Intake::Newest {
             self.back_up(scenario);
             self.store.forecast = Some(session);
         }
@@ -176,8 +186,22 @@ impl Bus {
         self.agreement.on_done(receipt);
     }
 
+    fn date_forecasts_before_catching_up(&mut self, now: Instant) {
+        if self.undated.is_empty() {
+            return;
+        }
+        let mut polled = self.agreement.clone();
+        polled.poll(now, |_| Assessment::NotReady, &mut Vec::new());
+        if polled.is_caught_up() {
+            for (session, came_at, age) in self.undated.drain(..) {
+                self.agreement.date_forecast(now, session, age + (now - came_at), true);
+            }
+        }
+    }
+
     /// Polls until the bus rests, and returns the ports on which it has news.
     pub fn run(&mut self, scenario: &Scenario, now: Instant, history: &mut History) -> Vec<Port> {
+        self.date_forecasts_before_catching_up(now);
         let mut ports = Vec::new();
         loop {
             let (index, setpoints, forecast) = (self.index, self.setpoints, self.store.forecast);

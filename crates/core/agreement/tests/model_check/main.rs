@@ -72,6 +72,10 @@ keeps_every_promise! {
     };
     #[ignore]
     deep_two_takeovers: CHAIN_OF_3 { restarts: 2, lossy_disks: true, takeovers: true };
+    forecasts_before_the_clocks_are_compared: PAIR { from_boot: true, late_clock: true, deadline: true };
+    every_disk_is_lost_and_the_clocks_are_compared_late: PAIR {
+        restarts: 2, lossy_disks: true, late_clock: true, deadline: true
+    };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
 
     #[ignore = "deep"]

@@ -27,6 +27,8 @@ pub struct Scenario {
     pub in_flight: usize,
     /// Whether the search begins before the buses have found the centre.
     pub from_boot: bool,
+    /// Whether a bus that is catching up learns a forecast's age only just before the last answer that it needs.
+    pub late_clock: bool,
     pub bug: Option<Bug>,
 }
 
@@ -52,6 +54,7 @@ impl Scenario {
             deadline: false,
             in_flight: 1,
             from_boot: false,
+            late_clock: false,
             bug: None,
         }
     }

@@ -1,15 +1,19 @@
 //! Runs the agreement over the links, with the certificate as the judge of each vote.
 
+mod objection;
 mod report;
+
+pub(crate) use objection::Objection;
 
 use crate::iteration::Iteration;
 use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
+use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Request, Timing, VoteRef};
-use feederwide_certificate::{Frozen, Obstacle, Summary, conclude, summarise};
+use feederwide_certificate::{Frozen, Summary, conclude, summarise};
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
 use std::time::Duration;
@@ -22,13 +26,13 @@ pub(crate) const AGREEMENT_LANE: Lane = 0;
 pub(crate) struct Dispatch;
 
 impl agreement::Payload for Dispatch {
-    type Summary = Summary;
+    type Summary = (Digest, Summary);
     type Setpoints = Vec<Option<Power>>;
-    type Obstacle = Obstacle;
+    type Obstacle = Objection;
 }
 
-type Message = agreement::Message<Summary, Obstacle>;
-pub(crate) type Record = agreement::Record<Summary, Vec<Option<Power>>, Obstacle>;
+pub(crate) type Message = agreement::Message<(Digest, Summary), Objection>;
+pub(crate) type Record = agreement::Record<(Digest, Summary), Vec<Option<Power>>, Objection>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
@@ -46,6 +50,8 @@ struct VotePeer {
     /// The hops to the farthest bus beyond the neighbour, as it says.
     height: u16,
     silent: bool,
+    /// Its newest message, and when that came, until the agreement may hear it.
+    held_back: Option<Box<(Message, Timing, Instant)>>,
     /// Whether the link must be given the message afresh.
     needs_telling: bool,
     urgent_part: Option<UrgentPart>,
@@ -60,7 +66,7 @@ struct VotePeer {
 struct UrgentPart {
     caught_up: bool,
     has_recovery_reply: bool,
-    outcomes: Outcomes<Obstacle>,
+    outcomes: Outcomes<Objection>,
     chosen: Option<VoteRef>,
     released: Session,
 }
@@ -94,7 +100,8 @@ impl Voting {
         }
     }
 
-    /// Takes the lane's newest value. Returns whether it could be read.
+    /// Takes the lane's newest value, and holds it back until it is [passed on](Self::pass_on). Returns
+    /// whether it could be read.
     pub fn hear(&mut self, port: Port, link: &Link, update: Update, now: Instant) -> bool {
         let Some((timing, message)) = store::decode::<(Timing, Message)>(update.bytes) else { return false };
         if let Some(subtree) = message.subtree {
@@ -102,12 +109,28 @@ impl Voting {
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
-        self.agreement.hear(port, message, timing.aged(update.age), now);
+        self.peers[port].held_back = Some(Box::new((message, timing.aged(update.age), now)));
         true
+    }
+
+    pub fn held_back_on(&self, port: Port) -> Option<&Message> {
+        self.peers[port].held_back.as_deref().map(|(message, ..)| message)
+    }
+
+    /// The ports whose message the agreement has yet to hear, each with the session that it speaks of.
+    pub fn held_back(&self) -> impl Iterator<Item = (Port, Session)> {
+        (0..self.peers.len()).filter_map(|port| Some((port, self.held_back_on(port)?.session)))
+    }
+
+    pub fn pass_on(&mut self, port: Port, now: Instant) {
+        if let Some((message, timing, came_at)) = self.peers[port].held_back.take().map(|held| *held) {
+            self.agreement.hear(port, message, timing.aged(now - came_at), now);
+        }
     }
 
     pub fn on_new_incarnation(&mut self, port: Port) {
         self.agreement.on_peer_restarted(port);
+        self.peers[port].held_back = None;
         (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
     }
 
@@ -137,13 +160,13 @@ impl Voting {
     /// Lets the agreement do all that is due, and returns when it wants to be asked again.
     pub fn advance(
         &mut self,
-        (site, iteration): (&Site, &Iteration),
+        (site, iteration, digest): (&Site, &Iteration, Digest),
         (records, pending_io): (&Records, &mut PendingIo),
         now: Instant,
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
         let mut outputs = Vec::new();
-        let certify = |request: Request<Summary>| assess(site, iteration, request, &mut self.gap_share);
+        let certify = |request: Request<_>| assess(site, iteration, digest, request, &mut self.gap_share);
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
@@ -225,18 +248,24 @@ impl Voting {
 fn assess(
     site: &Site,
     iteration: &Iteration,
-    request: Request<Summary>,
+    digest: Digest,
+    request: Request<(Digest, Summary)>,
     gap_share: &mut Option<f64>,
 ) -> Assessment<Dispatch> {
     let Some(forecast) = iteration.solved_forecast().filter(|forecast| forecast.session == request.session)
     else {
         return Assessment::NotReady;
     };
+    // Votes on other parameters prove nothing together. The neighbours' announcements say which differs.
+    if request.heard.iter().any(|(_, (theirs, _))| *theirs != digest) {
+        return Assessment::NotReady;
+    }
+    let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, *summary)).collect();
     let solver = iteration.solver();
     let own = Frozen { site, forecast, setpoints: solver.setpoints(), estimate: solver.estimate() };
     let verdict = match request.towards {
-        Some(port) => summarise(&own, request.heard, port).map(Some),
-        None => conclude(&own, request.heard).map(|certificate| {
+        Some(port) => summarise(&own, &heard, port).map(|summary| Some((digest, summary))),
+        None => conclude(&own, &heard).map(|certificate| {
             *gap_share = Some(certificate.gap_share);
             None
         }),
@@ -245,6 +274,6 @@ fn assess(
         Ok(summary) => {
             Assessment::Sound { setpoints: own.setpoints.iter().copied().map(Some).collect(), summary }
         }
-        Err(obstacle) => Assessment::Blocked(obstacle),
+        Err(obstacle) => Assessment::Blocked(Objection::Unsound(obstacle)),
     }
 }

@@ -1,6 +1,7 @@
 //! Puts what the agreement says into the words of the record and of the status.
 
-use super::Voting;
+use super::{Objection, Voting};
+use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, Event, EventKind, Phase};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, Reason, VoteId};
@@ -8,7 +9,7 @@ use feederwide_certificate::Obstacle;
 use feederwide_model::{Instant, Power, Site};
 
 pub(super) fn event(
-    event: agreement::Event<Vec<Option<Power>>, Obstacle>,
+    event: agreement::Event<Vec<Option<Power>>, Objection>,
     site: &Site,
     gap_share: Option<f64>,
 ) -> Event {
@@ -78,18 +79,30 @@ impl From<agreement::Phase> for Phase {
     }
 }
 
-impl From<Reason<Obstacle>> for Cause {
-    fn from(reason: Reason<Obstacle>) -> Self {
-        use Obstacle::*;
+impl From<Reason<Objection>> for Cause {
+    fn from(reason: Reason<Objection>) -> Self {
         match reason {
             Reason::Silent(_) => Self::Silent,
             Reason::NoForecast(_) => Self::NoForecast,
-            Reason::Blocked { obstacle: VoltageHigh | VoltageLow | Current | DeviceRange, .. } => Self::Limit,
-            Reason::Blocked { obstacle: Residual | CostGap, .. } => Self::Unproved,
-            Reason::Blocked { obstacle: Inexact, .. } => Self::Inexact,
+            Reason::Blocked { obstacle, .. } => obstacle.into(),
             Reason::Forgotten => Self::Forgotten,
             Reason::Superseded => Self::Superseded,
             Reason::OutOfTime => Self::OutOfTime,
+        }
+    }
+}
+
+impl From<Objection> for Cause {
+    fn from(objection: Objection) -> Self {
+        use Obstacle::*;
+        match objection {
+            Objection::ImplausibleSession(..) => Self::ImplausibleSession,
+            Objection::Mismatch(Parameter::Solver, _) => Self::DifferentSettings,
+            Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
+            Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
+            Objection::Unsound(VoltageHigh | VoltageLow | Current | DeviceRange) => Self::Limit,
+            Objection::Unsound(Residual | CostGap) => Self::Unproved,
+            Objection::Unsound(Inexact) => Self::Inexact,
         }
     }
 }

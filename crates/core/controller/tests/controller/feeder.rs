@@ -1,9 +1,12 @@
 //! The harness: a chain of buses from a source, whose links, disks and devices each take one tick.
 
-use feederwide_controller::{Action, Config, Controller, Event, EventKind, Key, Method, Phase, Slot, Ticket};
+use feederwide_controller::{
+    Action, ClockId, Config, Controller, Event, EventKind, ForecastError, Key, Method, Phase, Slot, Status,
+    Ticket,
+};
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Forecast, HostId, Instant, Line, Port, Power,
-    Session, Site,
+    Session, Site, UnixTime,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +22,10 @@ pub struct Bus {
     pub muted: bool,
     /// The saves that its disk is sitting on, if it has stalled.
     pub stalled: Option<Vec<Ticket>>,
+    /// What it starts with the next time.
+    pub config: Config,
+    /// The name of its host, and by how much that host's wall clock is ahead.
+    pub clock: (String, f64),
 }
 
 pub struct Feeder {
@@ -26,6 +33,8 @@ pub struct Feeder {
     pub buses: Vec<Bus>,
     pub tick: Duration,
     boots: u128,
+    /// When each session's forecast was first offered.
+    issued: BTreeMap<Session, UnixTime>,
 }
 
 fn site(bus: usize) -> Site {
@@ -68,18 +77,40 @@ pub fn port(bus: usize, other: usize) -> Port {
     usize::from(bus > 0 && other > bus)
 }
 
-pub fn boot(bus: usize, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
+fn config(bus: usize) -> Config {
     let site = site(bus);
     let keys = site.neighbours.iter().map(|other| Key([other.0.max(site.bus.0) as u8; 32]).into()).collect();
-    let config = Config {
+    Config {
         site,
         method: Method::Curvature,
         keys,
         link_rate_bit_s: None,
-        epoch: Epoch(entropy as u64),
+        epoch: Epoch(0),
         host: HostId(0),
-    };
+        session_limit: None,
+    }
+}
+
+pub fn boot(bus: usize, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
+    boot_with(&config(bus), disk, entropy, now)
+}
+
+fn boot_with(config: &Config, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
+    let config = Config { epoch: Epoch(entropy as u64), ..config.clone() };
     Controller::boot(config, disk.clone().into_iter().collect(), entropy.to_le_bytes(), now)
+}
+
+/// What a wall clock that is `ahead_s` wrong shows.
+pub fn wall_clock(now: Instant, ahead_s: f64) -> UnixTime {
+    UnixTime::from_secs_f64(1.8e9 + now.as_secs_f64() + ahead_s)
+}
+
+impl Bus {
+    fn read_wall_clock(&mut self, now: Instant) -> &mut Controller {
+        let (host, ahead_s) = &self.clock;
+        self.controller.set_wall_clock(now, ClockId::of_host(host), wall_clock(now, *ahead_s));
+        &mut self.controller
+    }
 }
 
 impl Feeder {
@@ -88,9 +119,23 @@ impl Feeder {
         let now = Instant::default();
         let new_bus = |bus| {
             let controller = boot(bus, &BTreeMap::new(), 0, now);
-            Bus { controller, disk: BTreeMap::new(), events: Vec::new(), muted: false, stalled: None }
+            Bus {
+                controller,
+                disk: BTreeMap::new(),
+                events: Vec::new(),
+                muted: false,
+                stalled: None,
+                config: config(bus),
+                clock: (bus.to_string(), 0.0),
+            }
         };
-        let mut feeder = Self { now, buses: (0..BUSES).map(new_bus).collect(), tick: TICK, boots: 0 };
+        let mut feeder = Self {
+            now,
+            buses: (0..BUSES).map(new_bus).collect(),
+            tick: TICK,
+            boots: 0,
+            issued: BTreeMap::new(),
+        };
         feeder.run(1.0);
         for session in 1..=sessions {
             feeder.offer(session, 0..BUSES);
@@ -102,13 +147,41 @@ impl Feeder {
 
     pub fn offer(&mut self, session: u32, buses: impl IntoIterator<Item = usize>) {
         for bus in buses {
-            self.buses[bus].controller.on_forecast(self.now, forecast(session)).unwrap();
+            self.give(bus, forecast(session)).unwrap();
         }
+    }
+
+    /// Gives one bus any forecast, with the time at which its session was first offered.
+    pub fn give(&mut self, bus: usize, forecast: Forecast) -> Result<(), ForecastError> {
+        let issued = self.issue(forecast.session);
+        self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, forecast, issued)
+    }
+
+    /// When `session` was issued, which is now unless it was earlier.
+    pub fn issue(&mut self, session: Session) -> UnixTime {
+        *self.issued.entry(session).or_insert(wall_clock(self.now, 0.0))
+    }
+
+    /// Offers `session` to every bus, and says whether all apply it soon.
+    pub fn commits(&mut self, session: u32) -> bool {
+        self.offer(session, 0..BUSES);
+        self.run(5.0);
+        self.is_applying(session)
+    }
+
+    pub fn restart_with_empty_disk(&mut self, bus: usize) {
+        self.buses[bus].disk.clear();
+        self.restart(bus);
+    }
+
+    pub fn status(&self, bus: usize) -> Status {
+        self.buses[bus].controller.status(self.now)
     }
 
     pub fn restart(&mut self, bus: usize) {
         self.boots += 1;
-        self.buses[bus].controller = boot(bus, &self.buses[bus].disk, self.boots, self.now);
+        self.buses[bus].controller =
+            boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, self.now);
     }
 
     pub fn is_applying(&self, session: u32) -> bool {
@@ -130,8 +203,9 @@ impl Feeder {
         while self.now < stop {
             let mut actions = vec![Vec::new(); BUSES];
             let polled = self.buses.iter_mut().zip(&mut actions);
-            let wake =
-                polled.filter_map(|(bus, out)| bus.controller.poll(self.now, out)).fold(stop, Instant::min);
+            let wake = polled
+                .filter_map(|(bus, out)| bus.read_wall_clock(self.now).poll(self.now, out))
+                .fold(stop, Instant::min);
             check(self);
             self.now = if actions.iter().all(Vec::is_empty) { wake } else { self.now + self.tick };
             for (bus, actions) in actions.into_iter().enumerate() {

@@ -7,8 +7,7 @@ use feederwide_model::{Forecast, Session};
 #[test]
 fn a_bad_forecast_is_refused_and_leaves_no_trace() {
     let mut feeder = Feeder::after(2);
-    let (now, controller) = (feeder.now, &mut feeder.buses[2].controller);
-    let before = controller.status(now);
+    let before = feeder.status(2);
     let spoilt: [fn(&mut Forecast); 5] = [
         |forecast| forecast.session = Session(0),
         |forecast| forecast.load.q = f64::NAN,
@@ -19,16 +18,16 @@ fn a_bad_forecast_is_refused_and_leaves_no_trace() {
     for spoil in spoilt {
         let mut bad = forecast(3);
         spoil(&mut bad);
-        assert!(matches!(controller.on_forecast(now, bad), Err(ForecastError::Invalid(_))));
+        assert!(matches!(feeder.give(2, bad), Err(ForecastError::Invalid(_))));
     }
     let other = Forecast { loss_price: 1.0, ..forecast(2) };
-    assert_eq!(controller.on_forecast(now, other), Err(ForecastError::Conflicting(Session(2))));
-    assert!(matches!(controller.on_forecast(now, forecast(1)), Err(ForecastError::Stale { .. })));
-    assert_eq!(controller.on_forecast(now, forecast(2)), Ok(()));
+    assert_eq!(feeder.give(2, other), Err(ForecastError::Conflicting(Session(2))));
+    assert!(matches!(feeder.give(2, forecast(1)), Err(ForecastError::Stale { .. })));
+    assert_eq!(feeder.give(2, forecast(2)), Ok(()));
 
     let mut actions = Vec::new();
-    controller.poll(now, &mut actions);
-    assert_eq!((controller.status(now), actions), (before, Vec::new()));
+    feeder.buses[2].controller.poll(feeder.now, &mut actions);
+    assert_eq!((feeder.status(2), actions), (before, Vec::new()));
 }
 
 #[test]

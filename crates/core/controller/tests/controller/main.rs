@@ -2,6 +2,9 @@
 
 mod feeder;
 mod forecasts;
+mod parameters;
 mod restarts;
+mod session_numbers;
 mod staleness;
 mod time_scale;
+mod wall_clocks;

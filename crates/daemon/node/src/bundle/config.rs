@@ -1,7 +1,7 @@
 //! `node.toml`: the settings of one node process. Unknown keys are errors.
 
 use feederwide_controller::Method;
-use feederwide_model::{DeviceId, Site};
+use feederwide_model::{DeviceId, Session, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -28,6 +28,8 @@ pub struct NodeConfig {
     /// The solver, which must be the same throughout a tree.
     #[serde(default)]
     pub solver: Method,
+    /// For undoing or allowing a jump in the session numbers: all up to this are believed, and all above it forgotten.
+    pub session_limit: Option<Session>,
     /// Where the controllers' durable state is kept.
     pub data_dir: PathBuf,
     /// The links to neighbouring buses.

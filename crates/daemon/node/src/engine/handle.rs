@@ -2,8 +2,7 @@
 
 use crate::{BusStatus, NodeStatus};
 use feederwide_controller::ForecastError;
-use feederwide_model::{BusId, Forecast};
-use std::time::Duration;
+use feederwide_model::{BusId, Forecast, UnixTime};
 use tokio::sync::{mpsc, oneshot};
 
 /// Further callers wait.
@@ -13,7 +12,7 @@ const QUEUED_REQUESTS_MAX: usize = 16;
 pub(crate) type Refusals = Vec<(BusId, ForecastError)>;
 
 pub(super) enum Request {
-    Forecast(Vec<(BusId, Forecast)>, Duration, oneshot::Sender<Refusals>),
+    Forecast(Vec<(BusId, Forecast)>, UnixTime, oneshot::Sender<Refusals>),
     Status(oneshot::Sender<NodeStatus>),
     Buses(Option<BusId>, oneshot::Sender<Vec<BusStatus>>),
     Reload,
@@ -30,8 +29,8 @@ impl Handle {
     }
 
     /// Hands forecasts to buses of this node, and returns once those that took them have them on disk.
-    pub async fn forecast(&self, forecasts: Vec<(BusId, Forecast)>, age: Duration) -> Option<Refusals> {
-        self.ask(|answer| Request::Forecast(forecasts, age, answer)).await
+    pub async fn forecast(&self, forecasts: Vec<(BusId, Forecast)>, issued: UnixTime) -> Option<Refusals> {
+        self.ask(|answer| Request::Forecast(forecasts, issued, answer)).await
     }
 
     pub async fn status(&self) -> Option<NodeStatus> {

@@ -2,8 +2,8 @@
 
 use crate::devices::DeviceStatuses;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
-use feederwide_controller::{Action, Config, Controller};
-use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant};
+use feederwide_controller::{Action, ClockId, Config, Controller, ForecastError};
+use feederwide_model::{BusId, DeviceId, Epoch, Forecast, HostId, Instant, UnixTime};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 pub(super) struct HostedBus {
@@ -21,6 +21,7 @@ pub(super) struct Hosted {
     /// Those that have had an input since they were last polled.
     dirty: VecDeque<usize>,
     timers: BTreeSet<(Instant, usize)>,
+    clock_id: ClockId,
 }
 
 impl Hosted {
@@ -31,6 +32,7 @@ impl Hosted {
                 site: site.clone(),
                 method: bundle.config.solver,
                 keys: bundle.keys.of(site)?,
+                session_limit: bundle.config.session_limit,
                 link_rate_bit_s: bundle.config.links.rate_bit_s,
                 epoch,
                 host: HostId::default(),
@@ -55,6 +57,7 @@ impl Hosted {
             dirty: (0..hosted_buses.len()).collect(),
             hosted_buses,
             timers: BTreeSet::new(),
+            clock_id: ClockId::of_host(&bundle.config.name),
         })
     }
 
@@ -71,6 +74,18 @@ impl Hosted {
         &mut hosted_bus.controller
     }
 
+    pub fn give_forecast(
+        &mut self,
+        place: usize,
+        forecast: Forecast,
+        issued: UnixTime,
+    ) -> Result<(), ForecastError> {
+        let (now, clock_id) = (clock::now(), self.clock_id);
+        let controller = self.mark_dirty(place);
+        controller.set_wall_clock(now, clock_id, clock::wall());
+        controller.on_forecast(now, forecast, issued)
+    }
+
     /// Marks dirty those whose timers have run out.
     pub fn wake(&mut self, now: Instant) {
         while let Some(&(_, place)) = self.timers.first().filter(|(time, _)| *time <= now) {
@@ -85,6 +100,7 @@ impl Hosted {
         let place = self.dirty.pop_front()?;
         let hosted_bus = &mut self.hosted_buses[place];
         hosted_bus.is_dirty = false;
+        hosted_bus.controller.set_wall_clock(now, self.clock_id, clock::wall());
         let wakes = hosted_bus.controller.poll(now, actions);
         if wakes != hosted_bus.wakes {
             if let Some(time) = std::mem::replace(&mut hosted_bus.wakes, wakes) {

@@ -15,13 +15,12 @@ use crate::wire::{End, Wire};
 use crate::{Bundle, BundleError, Keyring, NodeError, NodeStatus};
 use event_log::EventLog;
 use feederwide_controller::{Action, Phase, Ticket};
-use feederwide_model::{BusId, Forecast, Instant, Session, Train};
+use feederwide_model::{BusId, Forecast, Instant, Session, Train, UnixTime};
 use fence::{Fence, Lineage};
 use handle::{Refusals, Request};
 use hosted::Hosted;
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 
 /// Who is waiting for a sync.
@@ -202,8 +201,8 @@ impl Engine {
 
     fn answer(&mut self, request: Request) {
         match request {
-            Request::Forecast(forecasts, age, answer) => {
-                let posting = self.take_forecasts(forecasts, age, answer);
+            Request::Forecast(forecasts, issued, answer) => {
+                let posting = self.take_forecasts(forecasts, issued, answer);
                 self.poll_dirty();
                 self.store.ask_receipt(Receipt::Client(posting));
             }
@@ -221,13 +220,13 @@ impl Engine {
     fn take_forecasts(
         &mut self,
         forecasts: Vec<(BusId, Forecast)>,
-        age: Duration,
+        issued: UnixTime,
         answer: oneshot::Sender<Refusals>,
     ) -> Posting {
         let mut posting = Posting { answer, refusals: Refusals::new(), unsaved: Vec::new() };
         for (bus, forecast) in forecasts {
             let (place, session) = (self.hosted.place_of(bus), forecast.session);
-            match self.hosted.mark_dirty(place).on_aged_forecast(clock::now(), forecast, age) {
+            match self.hosted.give_forecast(place, forecast, issued) {
                 Ok(()) => posting.unsaved.push((place, session)),
                 Err(refusal) => posting.refusals.push((bus, refusal)),
             }
@@ -257,6 +256,10 @@ impl Engine {
             phases,
             devices,
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
+            clock_error_s: buses
+                .iter()
+                .filter_map(|bus| bus.clock_error_s)
+                .max_by(|a, b| a.abs().total_cmp(&b.abs())),
             events: self.event_log.counts.clone(),
             reason: buses.into_iter().find_map(|bus| bus.reason),
             datagrams: self.wire.counters(),

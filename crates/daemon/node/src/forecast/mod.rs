@@ -6,10 +6,14 @@ mod tests;
 
 pub use csv::Heading;
 
-use feederwide_model::{BusId, Charge, DeviceId, DeviceRange, Forecast, KW_PER_MW, Power, Session, Site};
+use feederwide_model::{
+    BusId, Charge, DeviceId, DeviceRange, Forecast, KW_PER_MW, Power, Session, Site, UnixTime,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
+
+/// In the year 5138. A later time was surely meant in milliseconds.
+const LATEST_UNIX_S: f64 = 1e11;
 
 /// A forecast that cannot be used. The text names the row and the value.
 #[derive(Debug, thiserror::Error)]
@@ -26,8 +30,8 @@ pub struct Submission {
     pub energy_price: f64,
     /// The further price of energy lost in lines, per MWh.
     pub loss_price: f64,
-    /// When the session's forecast was first sent to any node, in seconds since 1970. With it, a forecast that is
-    /// late or repeated cannot start the 60 seconds anew.
+    /// When the session's forecast was first sent to any node, in seconds since 1970. A node requires it. Only a
+    /// forecast that is yet to be sent, as in a bundle, has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_unix_s: Option<f64>,
     /// The buses that this forecast is for; by default all of the node's.
@@ -142,17 +146,22 @@ impl Submission {
         drafts.into_iter().map(|(bus, draft)| Ok((bus, draft.finish(self).map_err(BadForecast)?))).collect()
     }
 
-    /// How long ago it was issued. One from the future, by a clock that is ahead, counts as new.
-    pub fn age(&self, now_unix_s: f64) -> Duration {
-        Duration::try_from_secs_f64(now_unix_s - self.issued_unix_s.unwrap_or(now_unix_s)).unwrap_or_default()
+    /// When it was issued. Without that, nodes that have all lost their disks could commit an old session again.
+    pub fn issued(&self) -> Result<UnixTime, BadForecast> {
+        let problem = match self.issued_unix_s {
+            Some(issued) if (0.0..LATEST_UNIX_S).contains(&issued) => {
+                return Ok(UnixTime::from_secs_f64(issued));
+            }
+            Some(issued) => format!("issued_unix_s is {issued:e}, not a time in seconds since 1970"),
+            None => "issued_unix_s is missing: give every node the time at which the forecast was first sent"
+                .into(),
+        };
+        Err(BadForecast(problem))
     }
 
     fn check_heading(&self) -> Result<(), String> {
         if self.session == Session(0) {
             return Err("session is 0, and sessions count from 1".to_owned());
-        }
-        if let Some(issued) = self.issued_unix_s.filter(|issued| !(0.0..f64::INFINITY).contains(issued)) {
-            return Err(format!("issued_unix_s is {issued}, not a time since 1970"));
         }
         finite("energy_price", self.energy_price).and(finite("loss_price", self.loss_price)).map(drop)
     }

@@ -47,6 +47,11 @@ impl Page {
             "1 if a second copy of the node has run beside this process",
             [has_seen],
         );
+        self.gauge(
+            "clock_error_seconds",
+            "How far the wall clock is ahead of most of the tree's",
+            node.clock_error_s,
+        );
     }
 
     fn sessions(&mut self, node: &NodeStatus, buses: &[BusStatus]) {

@@ -9,7 +9,7 @@ pub(crate) use server::{serve, tls_acceptor};
 
 use crate::engine::Handle;
 use crate::forecast::{BadForecast, Heading, Submission};
-use crate::{Bundle, BusStatus, NodeStatus, unix_micros};
+use crate::{Bundle, BusStatus, NodeStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -114,17 +114,14 @@ async fn take_forecast(
     };
     let forecasts = submission.forecasts(&api.sites)?;
     let buses = forecasts.len();
-    let refusals = api
-        .engine
-        .forecast(forecasts, submission.age(unix_micros() as f64 / 1e6))
-        .await
-        .ok_or_else(Problem::stopping)?;
+    let refusals =
+        api.engine.forecast(forecasts, submission.issued()?).await.ok_or_else(Problem::stopping)?;
     let Some((bus, refusal)) = refusals.first() else {
         return Ok(Json(json!({ "session": submission.session, "buses": buses })));
     };
     let status = match refusal {
-        ForecastError::Invalid(_) => StatusCode::UNPROCESSABLE_ENTITY,
-        _ => StatusCode::CONFLICT,
+        ForecastError::Stale { .. } | ForecastError::Conflicting(_) => StatusCode::CONFLICT,
+        _ => StatusCode::UNPROCESSABLE_ENTITY,
     };
     Err(Problem::new(status, format!("bus {bus}: {refusal} ({} of {buses} buses refused)", refusals.len())))
 }

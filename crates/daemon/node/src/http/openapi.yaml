@@ -12,7 +12,7 @@ paths:
     post:
       operationId: postForecast
       summary: Take one session's forecast
-      description: A JSON body holds everything. With a CSV body the query string has the rest, and its first three parameters are required.
+      description: A JSON body holds everything. With a CSV body the query string has the rest, and its first four parameters are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
@@ -41,7 +41,7 @@ paths:
         "409": { $ref: "#/components/responses/Problem", description: "A bus has a newer session, or another forecast for this one." }
         "413": { $ref: "#/components/responses/Problem", description: The body is over the limit. }
         "415": { $ref: "#/components/responses/Problem", description: The content type is neither of the two. }
-        "422": { $ref: "#/components/responses/Problem", description: A row is wrong or missing. }
+        "422": { $ref: "#/components/responses/Problem", description: "A row or the time of issue is wrong or missing, or the session is implausibly high." }
         default: { $ref: "#/components/responses/Problem", description: "503 while the node is stopping." }
   /v1/status:
     get:
@@ -95,12 +95,12 @@ components:
     Forecast:
       type: object
       additionalProperties: false
-      required: [session, energy_price, loss_price, rows]
+      required: [session, energy_price, loss_price, issued_unix_s, rows]
       properties:
         session: { type: integer, minimum: 1 }
         energy_price: { type: number }
         loss_price: { type: number }
-        issued_unix_s: { type: number, description: When the session's forecast was first sent to any node. }
+        issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Row:
@@ -119,7 +119,7 @@ components:
         soc: { type: number, minimum: 0, maximum: 1, description: Its state of charge when the forecast was issued. }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, links_down, events, reason, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, links_down, clock_error_s, events, reason, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
@@ -132,6 +132,7 @@ components:
         phases: { type: object, propertyNames: { $ref: "#/components/schemas/Phase" }, additionalProperties: { type: integer } }
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
         links_down: { type: integer }
+        clock_error_s: { type: [number, "null"], description: How far its wall clock is ahead of most of its tree's. Less than 3 s shows as 0. }
         events: { type: object, propertyNames: { $ref: "#/components/schemas/EventKind" }, additionalProperties: { type: integer } }
         reason: { type: [string, "null"], description: Why some bus's session failed or is in doubt. }
         datagrams:
@@ -152,7 +153,7 @@ components:
             busy_s: { type: number }
     Bus:
       type: object
-      required: [bus, session, forecast, phase, is_centre, residual, applied, reason, cause, corrupt_records, devices, links]
+      required: [bus, session, forecast, phase, is_centre, residual, applied, reason, cause, clock_error_s, corrupt_records, devices, links]
       properties:
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
@@ -173,6 +174,7 @@ components:
               items: { type: integer }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }
         cause: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
+        clock_error_s: { type: [number, "null"], description: "As for the node, by this bus's tree." }
         corrupt_records: { type: integer }
         devices: { type: array, items: { $ref: "#/components/schemas/Device" }, description: Empty unless real devices are driven. }
         links: { type: array, items: { $ref: "#/components/schemas/Link" } }
@@ -211,6 +213,6 @@ components:
             malformed: { type: integer }
             unauthentic: { type: integer }
     Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt, displaced] }
-    Cause: { type: string, enum: [silent, no_forecast, limit, unproved, inexact, forgotten, superseded, out_of_time] }
+    Cause: { type: string, enum: [silent, no_forecast, implausible_session, different_settings, different_prices, different_issue_times, limit, unproved, inexact, forgotten, superseded, out_of_time] }
     DeviceState: { type: string, enum: [following, released, unconfirmed, lapsed] }
     EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt] }

@@ -1,6 +1,6 @@
 //! A host's own monotonic clock, which can run at the wrong rate, jump and stand still.
 
-use feederwide_model::Instant;
+use feederwide_model::{Instant, UnixTime};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +40,11 @@ impl Clock {
         self.shown = self.read(now) + Duration::from_secs_f64(by_s.max(0.0));
         self.since = self.since.max(now + Duration::from_secs_f64((-by_s).max(0.0)));
     }
+}
+
+/// What a wall clock that is `error_s` ahead shows. A simulation begins at the start of 1970.
+pub(super) fn unix_time(now: Instant, error_s: f64) -> UnixTime {
+    UnixTime::from_micros(now.as_micros().cast_signed() + (error_s * 1e6) as i64)
 }
 
 #[cfg(test)]

@@ -16,11 +16,11 @@ pub(crate) use witness::IterateDigest;
 use crate::Bug;
 use crate::engine::{Agenda, Input, Origin};
 use crate::log::{Entry, HostEvent};
-use clock::Clock;
+use clock::{Clock, unix_time};
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{Action, Config, Controller, EventKind, Order, Status, Ticket};
+use feederwide_controller::{Action, ClockId, Config, Controller, EventKind, Order, Status, Ticket};
 use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Train};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
@@ -48,6 +48,7 @@ pub(crate) struct Host {
     /// Counts the controller's deaths.
     incarnation: u32,
     clock: Clock,
+    clock_id: ClockId,
     /// When the controller wants to be polled.
     timer: Option<Instant>,
     /// The earliest [`Input::Wake`] on the agenda. A timer that moves later needs no new one.
@@ -99,6 +100,7 @@ impl Host {
             controller: None,
             incarnation: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),
+            clock_id: ClockId::of_host(&place.bus.to_string()),
             timer: None,
             alarm: None,
             dirty: false,
@@ -266,8 +268,13 @@ impl Host {
                     tamper(&mut forecast);
                 }
                 self.witness.iter_mut().for_each(|witness| witness.given_forecast(forecast.session));
+                controller.set_wall_clock(
+                    reading,
+                    self.clock_id,
+                    unix_time(now, self.faults.now.wall_clock_error_s),
+                );
                 // Refusing a forecast that comes out of order is the controller's job, and no error of the run.
-                let _ = controller.on_aged_forecast(reading, *forecast, now - issued);
+                let _ = controller.on_forecast(reading, *forecast, unix_time(issued, 0.0));
             }
             Input::Confirmed { ticket, .. } => controller.on_devices_confirmed(reading, ticket),
             Input::Synced { .. } => {
@@ -282,7 +289,9 @@ impl Host {
         let Some(controller) = &mut self.controller else { return };
         let mut actions = std::mem::take(&mut agenda.actions);
         let solves_before = controller.solves();
-        self.timer = controller.poll(self.clock.read(now), &mut actions);
+        let reading = self.clock.read(now);
+        controller.set_wall_clock(reading, self.clock_id, unix_time(now, self.faults.now.wall_clock_error_s));
+        self.timer = controller.poll(reading, &mut actions);
         agenda.work.solves += controller.solves() - solves_before;
         self.dirty = false;
         if let Some(Bug::Actions(tamper)) = self.place.bug {

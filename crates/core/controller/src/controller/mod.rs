@@ -1,15 +1,22 @@
 //! The controller as its hosts see it.
 
+mod intake;
+mod saved;
+
 use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
+use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
+use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Record, Voting};
-use crate::{Action, ForecastError, LinkKeys, Method, Phase, Slot, Status, Ticket, forecast};
-use feederwide_agreement::Intake;
+use crate::{Action, LinkKeys, Method, Phase, Slot, Status, Ticket};
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
-use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Site};
+use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
+use intake::Undated;
+use saved::Saved;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// While the iterate moves, it is saved this often.
@@ -30,17 +37,26 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
+    /// If given, sessions up to this are believed however far they jump, and all above it are refused and forgotten.
+    pub session_limit: Option<Session>,
 }
 
 /// The controller of one bus, for one incarnation.
 ///
-/// Call [`poll`](Self::poll) after the boot, after any batch of `on_` calls, and at the time it last returned.
+/// Give it [the wall clock](Self::set_wall_clock) first. Call [`poll`](Self::poll) after the boot,
+/// after any batch of `on_` calls, and at the time it last returned.
 #[derive(Clone, Debug)]
 pub struct Controller {
     site: Site,
     links: Vec<Link>,
     iteration: Iteration,
     voting: Voting,
+    tree_wide: TreeWide,
+    session_limit: SessionLimit,
+    booted_at: Instant,
+    undated: VecDeque<Undated>,
+    /// Saves that the boot found necessary.
+    rewrites: Vec<(Slot, Vec<u8>)>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
@@ -54,7 +70,7 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, keys, link_rate_bit_s, epoch, host } = config;
+        let Config { site, method, keys, link_rate_bit_s, epoch, host, session_limit } = config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -64,11 +80,11 @@ impl Controller {
             .collect();
 
         let records = Records::new(&site);
-        let (checkpoints, others): (Vec<_>, Vec<_>) =
-            saved.iter().partition(|(slot, _)| *slot == ITERATE_SLOT);
-        let checkpoint = checkpoints.iter().find_map(|(slot, record)| records.open(*slot, record));
-        let votes: Vec<_> = others.iter().filter_map(|(slot, record)| records.open(*slot, record)).collect();
-        let corrupt_records = (saved.len() - votes.len() - usize::from(checkpoint.is_some())) as u32;
+        let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
+            Saved::read(saved, &records, session_limit);
+        let (header, checkpoint) = checkpoint.unzip();
+        let mut tree_wide = TreeWide::new(Settings { method }, links.len(), now);
+        header.into_iter().for_each(|header| tree_wide.set_header(header, now));
 
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
         let session = iteration.forecast().map(|forecast| forecast.session);
@@ -81,6 +97,11 @@ impl Controller {
             links,
             iteration,
             voting,
+            tree_wide,
+            session_limit: SessionLimit { fixed: session_limit },
+            booted_at: now,
+            undated: VecDeque::new(),
+            rewrites,
             pending_io,
             records,
             checkpoint_due: None,
@@ -91,34 +112,6 @@ impl Controller {
         }
     }
 
-    /// Takes this bus's share of a forecast. One that is stale is not solved, but is still answered for.
-    pub fn on_forecast(&mut self, now: Instant, forecast: Forecast) -> Result<(), ForecastError> {
-        self.on_aged_forecast(now, forecast, Duration::ZERO)
-    }
-
-    /// As [`on_forecast`](Self::on_forecast), for one that was issued `age` ago: held up, or sent again.
-    pub fn on_aged_forecast(
-        &mut self,
-        now: Instant,
-        forecast: Forecast,
-        age: Duration,
-    ) -> Result<(), ForecastError> {
-        forecast::validate(&self.site, &forecast).map_err(ForecastError::Invalid)?;
-        // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
-        match self.voting.agreement.on_aged_forecast(now, forecast.session, age) {
-            Intake::Newest => {
-                self.iteration.set_forecast(forecast, now);
-                self.checkpoint_due = Some(now);
-                Ok(())
-            }
-            Intake::Repeated if self.iteration.forecast() == Some(&forecast) => Ok(()),
-            Intake::Repeated => Err(ForecastError::Conflicting(forecast.session)),
-            Intake::Outdated => {
-                Err(ForecastError::Stale { given: forecast.session, current: self.iteration.session() })
-            }
-        }
-    }
-
     /// Takes any bytes that claim to come over `port`. Returns the neighbour's new incarnation, if they made it accept one.
     pub fn on_datagram(&mut self, now: Instant, port: Port, datagram: &[u8]) -> Option<Neighbour> {
         let link = &mut self.links[port];
@@ -126,12 +119,16 @@ impl Controller {
             None => true,
             Some(Received::NewIncarnation(neighbour)) => {
                 self.voting.on_new_incarnation(port);
+                self.tree_wide.on_new_incarnation(port, now);
                 return Some(neighbour);
             }
             Some(Received::Update(update)) if update.lane == ITERATE_LANE => {
                 IterateMessage::decode(update.bytes)
                     .map(|iterate_message| self.iteration.hear(port, iterate_message, update.age, now))
                     .is_some()
+            }
+            Some(Received::Update(update)) if update.lane == TREE_WIDE_LANE => {
+                self.tree_wide.hear(port, update, now)
             }
             Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
         };
@@ -141,6 +138,7 @@ impl Controller {
         if link.rival().is_some() {
             self.stand_down(now);
         }
+        self.pass_on_if_admissible(port, now);
         None
     }
 
@@ -197,7 +195,7 @@ impl Controller {
                 self.voting.agreement.on_done(receipt)
             }
             Some(IoRequest::Checkpoint(session)) => self.saved_session = session,
-            None => {}
+            Some(IoRequest::Rewrite) | None => {}
         }
     }
 
@@ -229,15 +227,17 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        self.rewrite(out);
         if self.has_stood_down {
             return [self.checkpoint_if_due(now, out), self.transmit(now, out)].into_iter().flatten().min();
         }
         let wakes = [
+            self.exchange_tree_wide(now),
             self.iterate_if_due(now),
             self.checkpoint_if_due(now, out),
             self.voting.watch(&self.links, now),
             self.voting.advance(
-                (&self.site, &self.iteration),
+                (&self.site, &self.iteration, self.tree_wide.digest()),
                 (&self.records, &mut self.pending_io),
                 now,
                 out,
@@ -257,6 +257,12 @@ impl Controller {
         wake
     }
 
+    fn rewrite(&mut self, out: &mut Vec<Action>) {
+        for (slot, record) in self.rewrites.drain(..) {
+            out.push(Action::Save { ticket: self.pending_io.issue(IoRequest::Rewrite), slot, record });
+        }
+    }
+
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         let due = self.checkpoint_due.filter(|_| !self.pending_io.is_checkpoint_open())?;
@@ -264,7 +270,8 @@ impl Controller {
             return Some(due);
         }
         self.checkpoint_due = None;
-        let record = self.records.seal(ITERATE_SLOT, &self.iteration.checkpoint()?);
+        let record =
+            self.records.seal(ITERATE_SLOT, &(self.tree_wide.header()?, self.iteration.checkpoint()?));
         let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.iteration.session()));
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
         None
@@ -299,6 +306,7 @@ impl Controller {
             applied: self.voting.applied(now).filter(|_| !self.has_stood_down),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
+            clock_error_s: self.tree_wide.clock().error_s(),
             corrupt_records: self.corrupt_records,
             links: self.links.iter().map(|link| link.status(now)).collect(),
         }

@@ -1,0 +1,142 @@
+//! How a controller takes in forecasts, and which session numbers it believes.
+
+use super::Controller;
+use crate::tree_wide::SessionHeader;
+use crate::voting::Objection;
+use crate::{ClockId, ForecastError, forecast};
+use feederwide_agreement::Intake;
+use feederwide_model::{Forecast, Instant, Port, Session, UnixTime};
+use std::time::Duration;
+
+/// A client's clock may be this far ahead of the tree's. A forecast from the future would look new after any restart.
+const LONGEST_LEAD: Duration = Duration::from_secs(10);
+
+/// The most forecasts that can wait for the tree's time. A flood pushes out the oldest.
+const UNDATED_MAX: usize = 256;
+
+/// A forecast that came before the tree's time was known.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Undated {
+    session: Session,
+    issued: UnixTime,
+    /// Whether the host's own clock put it after the boot. If the monotonic clock jumps during the wait, an old
+    /// forecast can come to look new by the tree's time.
+    looked_new: bool,
+}
+
+impl Controller {
+    /// Gives a reading of the host's wall clock. Call it after the boot, and whenever that clock may have been set.
+    ///
+    /// The controller does not rely on it alone, but on the median of several hosts' clocks.
+    pub fn set_wall_clock(&mut self, now: Instant, clock: ClockId, reading: UnixTime) {
+        self.tree_wide.set_wall_clock(clock, reading, now);
+    }
+
+    /// Takes this bus's share of a forecast that was first sent to any bus at `issued`. One that is stale is not solved,
+    /// but is still answered for.
+    pub fn on_forecast(
+        &mut self,
+        now: Instant,
+        forecast: Forecast,
+        issued: UnixTime,
+    ) -> Result<(), ForecastError> {
+        forecast::validate(&self.site, &forecast).map_err(ForecastError::Invalid)?;
+        self.check_session_number(forecast.session, now)?;
+        let header = SessionHeader::of(&forecast, issued);
+        // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
+        match self.offer_to_agreement(header, now)? {
+            Intake::Newest => {
+                self.tree_wide.set_header(header, now);
+                self.iteration.set_forecast(forecast, now);
+                self.checkpoint_due = Some(now);
+                Ok(())
+            }
+            Intake::Repeated
+                if self.iteration.forecast() == Some(&forecast)
+                    && self.tree_wide.header() == Some(header) =>
+            {
+                Ok(())
+            }
+            Intake::Repeated => Err(ForecastError::Conflicting(forecast.session)),
+            Intake::Outdated => {
+                Err(ForecastError::Stale { given: forecast.session, current: self.iteration.session() })
+            }
+        }
+    }
+
+    fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
+        let is_corroborated = |(_, theirs)| self.session_limit.corroborates(given, theirs);
+        match self.limit_exceeded_by(given, now) {
+            Some(limit) if !self.voting.held_back().any(is_corroborated) => {
+                Err(ForecastError::Implausible { given, limit })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn limit_exceeded_by(&self, session: Session, now: Instant) -> Option<Session> {
+        self.session_limit.exceeded_by(session, self.voting.agreement.session(), &self.tree_wide, now)
+    }
+
+    fn offer_to_agreement(&mut self, header: SessionHeader, now: Instant) -> Result<Intake, ForecastError> {
+        let SessionHeader { session, issued, .. } = header;
+        self.date_forecasts(now);
+        let (clock, agreement) = (self.tree_wide.clock(), &mut self.voting.agreement);
+        match clock.agreed(now) {
+            Some(time) if issued - time > LONGEST_LEAD => Err(ForecastError::FromTheFuture(issued - time)),
+            Some(time) => Ok(agreement.on_aged_forecast(now, session, time - issued)),
+            None => {
+                if self.undated.iter().all(|waiting| waiting.session != session) {
+                    let looked_new = clock.best_guess(now) - issued <= now - self.booted_at;
+                    self.undated.push_back(Undated { session, issued, looked_new });
+                }
+                if self.undated.len() > UNDATED_MAX {
+                    self.undated.pop_front();
+                }
+                Ok(agreement.on_undated_forecast(now, session))
+            }
+        }
+    }
+
+    /// Once the tree's time is known, tells the agreement how old the forecasts are that came before that.
+    fn date_forecasts(&mut self, now: Instant) {
+        let Some(time) = self.tree_wide.clock().agreed(now) else { return };
+        for Undated { session, issued, looked_new } in self.undated.drain(..) {
+            let may_be_new = looked_new && issued - time <= LONGEST_LEAD;
+            self.voting.agreement.date_forecast(now, session, time - issued, may_be_new);
+        }
+    }
+
+    /// Lets the agreement hear the message from `port`, unless its session is implausible.
+    ///
+    /// A message that could end the catching up also waits for the clocks on that side. So a bus that has caught up
+    /// always knows the tree's time, and has dated its forecasts.
+    pub(super) fn pass_on_if_admissible(&mut self, port: Port, now: Instant) {
+        let Some(message) = self.voting.held_back_on(port) else { return };
+        let awaits_clocks = message.subtree.is_some() && !self.tree_wide.clock().has_heard(port);
+        if !awaits_clocks && self.limit_exceeded_by(message.session, now).is_none() {
+            self.voting.pass_on(port, now);
+        }
+    }
+
+    /// Exchanges what the whole tree has in common, and acts on all that was waiting for it.
+    pub(super) fn exchange_tree_wide(&mut self, now: Instant) -> Option<Instant> {
+        let has_changed = self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
+        if has_changed || self.voting.held_back().next().is_some() {
+            self.date_forecasts(now);
+            (0..self.links.len()).for_each(|port| self.pass_on_if_admissible(port, now));
+            self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
+            self.voting.agreement.set_objection(self.objection(now));
+        }
+        Some(self.tree_wide.wake())
+    }
+
+    fn objection(&self, now: Instant) -> Option<Objection> {
+        let neighbours = &self.site.neighbours;
+        let implausible = (self.voting.held_back())
+            .find(|&(_, session)| self.limit_exceeded_by(session, now).is_some())
+            .map(|(port, session)| Objection::ImplausibleSession(neighbours[port], session));
+        let mismatch = self.tree_wide.mismatch();
+        implausible.or(mismatch.map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port])))
+    }
+}

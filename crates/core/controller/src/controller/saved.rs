@@ -1,0 +1,59 @@
+//! What a controller finds on its disk.
+
+use crate::iteration::Checkpoint;
+use crate::store::{ITERATE_SLOT, Records};
+use crate::tree_wide::SessionHeader;
+use crate::{Slot, voting};
+use feederwide_model::Session;
+
+/// What a slot is overwritten with to empty it.
+const NOTHING: () = ();
+
+#[derive(Default)]
+pub(super) struct Saved {
+    pub checkpoint: Option<(SessionHeader, Checkpoint<'static>)>,
+    pub agreement: Vec<voting::Record>,
+    pub corrupt_records: u32,
+    /// Replacements for the records that spoke of sessions above the limit, so that those stay forgotten without it.
+    pub rewrites: Vec<(Slot, Vec<u8>)>,
+}
+
+impl Saved {
+    /// Reads the slots, and forgets all about sessions above `limit`. To the protocol, that is just an older disk.
+    pub fn read(slots: Vec<(Slot, Vec<u8>)>, records: &Records, limit: Option<Session>) -> Self {
+        let (mut saved, limit) = (Self::default(), limit.unwrap_or(Session(u32::MAX)));
+        for (slot, bytes) in slots {
+            let is_readable = if slot == ITERATE_SLOT {
+                records.open(slot, &bytes).map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit))
+            } else {
+                records.open(slot, &bytes).map(|record| saved.keep_record(slot, record, records, limit))
+            };
+            let is_readable = is_readable.is_some() || records.open(slot, &bytes) == Some(NOTHING);
+            saved.corrupt_records += u32::from(!is_readable);
+        }
+        saved
+    }
+
+    fn keep_checkpoint(
+        &mut self,
+        checkpoint: (SessionHeader, Checkpoint<'static>),
+        records: &Records,
+        limit: Session,
+    ) {
+        if checkpoint.0.session <= limit {
+            self.checkpoint = Some(checkpoint);
+        } else {
+            self.rewrites.push((ITERATE_SLOT, records.seal(ITERATE_SLOT, &NOTHING)));
+        }
+    }
+
+    fn keep_record(&mut self, slot: Slot, record: voting::Record, records: &Records, limit: Session) {
+        let kept = record.clone().up_to(limit);
+        match &kept {
+            Some(kept) if *kept == record => {}
+            Some(kept) => self.rewrites.push((slot, records.seal(slot, kept))),
+            None => self.rewrites.push((slot, records.seal(slot, &NOTHING))),
+        }
+        self.agreement.extend(kept);
+    }
+}

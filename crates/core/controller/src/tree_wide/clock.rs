@@ -1,0 +1,193 @@
+//! The time of day that most of a tree's hosts agree on.
+//!
+//! A forecast says when it was issued, and a bus needs the time of day to tell how old it is. Its own wall clock may be
+//! wrong, so it uses the *tree's time*: the median of the clocks of up to [`SAMPLE_SIZE`] hosts. With three hosts or
+//! more, one wrong clock cannot move that median, and with five or more, two cannot.
+//!
+//! The sample is the hosts with the least [`ClockId`]s. Every bus can find it from its neighbours alone: each tells
+//! the other the sample of its own side of the link. A host that runs many buses still counts only once.
+//!
+//! Comparing clocks over a link is only as exact as the link's delay is known. So a clock that is within [`TOLERANCE`]
+//! of a bus's own is taken to be equal to it. Errors then do not add up along a path, and where all clocks are right,
+//! every bus simply uses its own.
+
+use feederwide_model::{Instant, Port, UnixTime};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+const SAMPLE_SIZE: usize = 5;
+
+/// More than the 2 s by which a link's delay can be misjudged.
+const TOLERANCE: Offset = Offset(3_000_000);
+
+/// A difference that has moved by this much is worth a message.
+const NOTICEABLE: Offset = Offset(1_000_000);
+
+/// Names one wall clock. Controllers on the same host must be given the same, and those on other hosts another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClockId([u8; 4]);
+
+impl ClockId {
+    /// The clock of the host with this name.
+    pub fn of_host(name: &str) -> Self {
+        let hash = blake3::hash(name.as_bytes());
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// By how many microseconds one clock is ahead of another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Offset(i64);
+
+impl Offset {
+    /// Of a wall clock that shows `reading` at `now`, from this bus's monotonic clock.
+    fn of(reading: UnixTime, now: Instant) -> Self {
+        Self(reading.as_micros().saturating_sub_unsigned(now.as_micros()))
+    }
+
+    fn reading(self, now: Instant) -> UnixTime {
+        UnixTime::from_micros(self.0.saturating_add_unsigned(now.as_micros()))
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+
+    fn is_within(self, margin: Self, of: Self) -> bool {
+        self.0.abs_diff(of.0) < margin.0.unsigned_abs()
+    }
+
+    /// How far this clock is ahead of `own`, or zero if that is within the tolerance.
+    fn ahead_of(self, own: Self) -> Self {
+        if self.is_within(TOLERANCE, own) { Self(0) } else { Self(self.0.saturating_sub(own.0)) }
+    }
+}
+
+/// Some clocks, in the order of their ids, each with how far it is ahead of one bus's own.
+type Sample = Vec<(ClockId, Offset)>;
+
+/// What a bus tells a neighbour about the clocks on its side of their link.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Report {
+    /// The sender's wall clock.
+    reading: UnixTime,
+    sample: Sample,
+}
+
+impl Report {
+    /// Whether a neighbour that was told `earlier`, this long ago, should be told again.
+    pub fn is_news(&self, earlier: &Self, since: Duration) -> bool {
+        let elapsed = Instant::default() + since;
+        let is_near = |a: Offset, b: Offset| a.is_within(NOTICEABLE, b);
+        let is_same = self.sample.len() == earlier.sample.len()
+            && self.sample.iter().zip(&earlier.sample).all(|(a, b)| a.0 == b.0 && is_near(a.1, b.1))
+            && is_near(Offset::of(self.reading, elapsed), Offset(earlier.reading.as_micros()));
+        !is_same
+    }
+}
+
+/// One bus's view of its tree's clocks. Offsets are kept from its monotonic clock, so they outlast a step of its wall
+/// clock.
+#[derive(Clone, Debug)]
+pub(crate) struct TreeClock {
+    own_id: ClockId,
+    /// `None` until the host has given it.
+    own: Option<Offset>,
+    /// By port. A neighbour's last report stands while it restarts.
+    heard: Vec<Option<Sample>>,
+    unheard: usize,
+    /// The least ids, each with up to two ports that it was heard on, so that any one port can be left out.
+    candidates: Vec<(ClockId, Option<Port>, Offset)>,
+}
+
+impl TreeClock {
+    pub(super) fn new(ports: usize) -> Self {
+        Self {
+            own_id: ClockId::default(),
+            own: None,
+            heard: vec![None; ports],
+            unheard: ports,
+            candidates: Vec::new(),
+        }
+    }
+
+    /// Takes a reading of the host's wall clock. Returns whether it has been stepped, or has drifted noticeably.
+    pub(super) fn set_own(&mut self, id: ClockId, reading: UnixTime, now: Instant) -> bool {
+        let own = Offset::of(reading, now);
+        let has_moved = self.own.is_none_or(|before| !own.is_within(NOTICEABLE, before));
+        (self.own_id, self.own) = (id, Some(own));
+        has_moved
+    }
+
+    /// Takes a report that was made `age` ago.
+    pub(super) fn hear(&mut self, port: Port, report: Report, age: Duration, now: Instant) {
+        let age = Offset(age.as_micros().try_into().unwrap_or(i64::MAX));
+        let theirs = Offset::of(report.reading, now).plus(age);
+        let sample = report.sample.into_iter().take(SAMPLE_SIZE).map(|(id, ahead)| (id, theirs.plus(ahead)));
+        if self.heard[port].replace(sample.collect()).is_none() {
+            self.unheard -= 1;
+        }
+        if self.unheard <= 1 {
+            self.find_candidates();
+        }
+    }
+
+    fn find_candidates(&mut self) {
+        let samples =
+            self.heard.iter().enumerate().filter_map(|(port, sample)| Some((port, sample.as_ref()?)));
+        let mut all: Vec<_> = samples
+            .flat_map(|(port, sample)| sample.iter().map(move |&(id, offset)| (id, Some(port), offset)))
+            .collect();
+        all.sort_unstable();
+        // The port that is left out may be the only one to know a whole sample's worth of the least ids.
+        let by_id = all.chunk_by(|a, b| a.0 == b.0).take(2 * SAMPLE_SIZE);
+        self.candidates = by_id.flat_map(|copies| copies.iter().take(2)).copied().collect();
+    }
+
+    /// The sample of the whole tree, or of all but what lies beyond one port, once the other ports have been heard.
+    fn sample(&self, excluded: Option<Port>) -> Option<Sample> {
+        let excused = usize::from(excluded.is_some_and(|port| !self.has_heard(port)));
+        let own = self.own.filter(|_| self.unheard == excused)?;
+        let others = self.candidates.iter().filter(|(_, port, _)| *port != excluded);
+        let others = others.map(|&(id, _, offset)| (id, offset.ahead_of(own)));
+        let mut sample: Sample = [(self.own_id, Offset(0))].into_iter().chain(others).collect();
+        // The sort is stable, so of this host's own clock the first-hand reading is kept.
+        sample.sort_by_key(|&(id, _)| id);
+        sample.dedup_by_key(|&mut (id, _)| id);
+        sample.truncate(SAMPLE_SIZE);
+        Some(sample)
+    }
+
+    /// What to tell the neighbour on `port`, once all the others have reported.
+    pub(super) fn report(&self, port: Port, now: Instant) -> Option<Report> {
+        Some(Report { reading: self.own?.reading(now), sample: self.sample(Some(port))? })
+    }
+
+    /// Whether the neighbour on `port` has reported.
+    pub fn has_heard(&self, port: Port) -> bool {
+        self.heard[port].is_some()
+    }
+
+    /// How far the median is ahead of the own clock. Of two in the middle the later counts: a forecast that is
+    /// taken for too old costs a session, while one that is taken for too new could break a promise.
+    fn correction(&self) -> Option<Offset> {
+        let mut offsets: Vec<_> = self.sample(None)?.into_iter().map(|(_, offset)| offset).collect();
+        offsets.sort_unstable();
+        Some(offsets[offsets.len() / 2])
+    }
+
+    /// The tree's time, once every neighbour has reported.
+    pub fn agreed(&self, now: Instant) -> Option<UnixTime> {
+        Some(self.own?.plus(self.correction()?).reading(now))
+    }
+
+    /// The tree's time, and until that is known, the host's own. No promise may rest on it.
+    pub fn best_guess(&self, now: Instant) -> UnixTime {
+        self.agreed(now).unwrap_or_else(|| self.own.unwrap_or_default().reading(now))
+    }
+
+    /// By how many seconds the host's own clock is ahead of the tree's time.
+    pub fn error_s(&self) -> Option<f64> {
+        self.correction().map(|correction| 0.0 - correction.0 as f64 / 1e6)
+    }
+}

@@ -1,0 +1,169 @@
+//! What all the buses of a tree must have in common: their settings, each session's prices, and the time of day.
+//!
+//! These change seldom, so neighbours exchange them on a lane of their own, where they add nothing to the size of votes
+//! and iterates.
+
+mod clock;
+mod parameters;
+
+pub use clock::ClockId;
+pub(crate) use parameters::{Digest, Parameter, SessionHeader, Settings};
+
+use crate::pace::Pace;
+use crate::store;
+use clock::{Report, TreeClock};
+use feederwide_link::{Lane, Link, Update};
+use feederwide_model::{Instant, Port, Session, UnixTime};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The lane that carries [`Announcement`]s.
+pub(crate) const TREE_WIDE_LANE: Lane = 2;
+
+/// Clocks drift, so they are compared again this often.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What a bus tells one neighbour.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Announcement {
+    settings: Settings,
+    /// Of the sender's newest forecast, or of a newer one that it has been told of.
+    header: Option<SessionHeader>,
+    clocks: Option<Report>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Peer {
+    settings: Option<Settings>,
+    header: Option<SessionHeader>,
+    told: Option<(Announcement, Instant)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct TreeWide {
+    settings: Settings,
+    header: Option<SessionHeader>,
+    digest: Digest,
+    clock: TreeClock,
+    peers: Vec<Peer>,
+    /// When to see whether the neighbours must be told anything.
+    review_at: Instant,
+    /// The bus's newest session at the last review.
+    session: Session,
+}
+
+impl TreeWide {
+    pub fn new(settings: Settings, ports: usize, now: Instant) -> Self {
+        let (clock, peers) = (TreeClock::new(ports), vec![Peer::default(); ports]);
+        Self {
+            settings,
+            header: None,
+            digest: Digest::default(),
+            clock,
+            peers,
+            review_at: now,
+            session: Session(0),
+        }
+    }
+
+    pub fn set_header(&mut self, header: SessionHeader, now: Instant) {
+        (self.header, self.digest, self.review_at) = (Some(header), Digest::of(&self.settings, &header), now);
+    }
+
+    pub fn set_wall_clock(&mut self, id: ClockId, reading: UnixTime, now: Instant) {
+        if self.clock.set_own(id, reading, now) {
+            self.review_at = now;
+        }
+    }
+
+    /// The neighbour cannot catch up without a report of the clocks, so it is told afresh, and urgently.
+    pub fn on_new_incarnation(&mut self, port: Port, now: Instant) {
+        (self.peers[port].told, self.review_at) = (None, now);
+    }
+
+    /// Takes the lane's newest value. Returns whether it could be read.
+    pub fn hear(&mut self, port: Port, update: Update, now: Instant) -> bool {
+        let Some(Announcement { settings, header, clocks }) = store::decode(update.bytes) else {
+            return false;
+        };
+        (self.peers[port].settings, self.peers[port].header) = (Some(settings), header);
+        if let Some(report) = clocks {
+            self.clock.hear(port, report, update.age, now);
+        }
+        self.review_at = now;
+        true
+    }
+
+    /// Hands each link its announcement, if that has changed or is old. `session` is the newest that the bus believes
+    /// in. Returns whether anything may have changed since the last call.
+    pub fn tell(&mut self, links: &mut [Link], session: Session, now: Instant) -> bool {
+        if now < self.review_at && session == self.session {
+            return false;
+        }
+        (self.review_at, self.session) = (now + REFRESH_INTERVAL, session);
+        let header = self.newest_header(session);
+        for (port, (peer, link)) in self.peers.iter_mut().zip(links).enumerate() {
+            let clocks = self.clock.report(port, now);
+            let announcement = Announcement { settings: self.settings, header, clocks };
+            if let Some(latency_budget) = peer.latency_budget(&announcement, link, now) {
+                link.offer(TREE_WIDE_LANE, &store::encode(&announcement, Vec::new()), latency_budget, now);
+                peer.told = Some((announcement, now));
+            }
+            self.review_at =
+                peer.told.iter().map(|(_, at)| *at + REFRESH_INTERVAL).fold(self.review_at, Instant::min);
+        }
+        true
+    }
+
+    /// When [`tell`](Self::tell) is next due.
+    pub fn wake(&self) -> Instant {
+        self.review_at
+    }
+
+    /// A neighbour that has other parameters than this bus, and one that differs.
+    pub fn mismatch(&self) -> Option<(Parameter, Port)> {
+        let difference = |peer: &Peer| {
+            let of_settings = peer.settings.and_then(|theirs| self.settings.difference(&theirs));
+            of_settings.or_else(|| self.header?.difference(&peer.header?))
+        };
+        self.peers.iter().enumerate().filter_map(|(port, peer)| Some((difference(peer)?, port))).min()
+    }
+
+    /// Of this bus's newest forecast.
+    pub fn header(&self) -> Option<SessionHeader> {
+        self.header
+    }
+
+    /// The newest header up to `session`. Of several for one session, the bus's own comes first.
+    pub fn newest_header(&self, session: Session) -> Option<SessionHeader> {
+        let known = self.peers.iter().filter_map(|peer| peer.header).chain(self.header);
+        known.filter(|header| header.session <= session).max_by_key(|header| header.session)
+    }
+
+    /// For the votes in the session of that forecast.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn clock(&self) -> &TreeClock {
+        &self.clock
+    }
+}
+
+impl Peer {
+    /// How much delay `announcement` can afford, or `None` if it need not be sent.
+    fn latency_budget(&self, announcement: &Announcement, link: &Link, now: Instant) -> Option<Duration> {
+        let Some((told, told_at)) = &self.told else { return Some(Duration::ZERO) };
+        let has_clock_news = match (&announcement.clocks, &told.clocks) {
+            // The neighbour cannot catch up without it.
+            (Some(_), None) => return Some(Duration::ZERO),
+            (Some(report), Some(earlier)) => report.is_news(earlier, now - *told_at),
+            (None, _) => false,
+        };
+        if has_clock_news || announcement.header != told.header {
+            Some(Pace::of(link).joining_latency_budget())
+        } else {
+            (now - *told_at >= REFRESH_INTERVAL).then_some(REFRESH_INTERVAL)
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What must be the same at every bus of a tree, for their votes to prove anything together.
+//!
+//! Each vote carries a [`Digest`] of these parameters, and a bus merges only votes whose digest equals its own. A
+//! commit stands on a vote of every bus, so all of them had the same. The values themselves go to the neighbours once,
+//! so that a [`Parameter`] that differs can be named.
+
+use crate::Method;
+use crate::store::encode;
+use feederwide_model::{Forecast, Session, UnixTime};
+use serde::{Deserialize, Serialize};
+
+/// The parameters that a controller is provisioned with. To add one, add a field here and a variant of [`Parameter`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    pub method: Method,
+}
+
+impl Settings {
+    pub fn difference(&self, other: &Self) -> Option<Parameter> {
+        let Self { method } = *self;
+        (method != other.method).then_some(Parameter::Solver)
+    }
+}
+
+/// The part of a session's forecast that is the same for every bus.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SessionHeader {
+    pub session: Session,
+    pub energy_price: f64,
+    pub loss_price: f64,
+    /// This tells two versions of a forecast apart, even if their prices are equal.
+    pub issued: UnixTime,
+}
+
+impl SessionHeader {
+    pub fn of(forecast: &Forecast, issued: UnixTime) -> Self {
+        // Adding zero turns -0 into 0, so that equal prices have equal bytes.
+        let (energy_price, loss_price) = (forecast.energy_price + 0.0, forecast.loss_price + 0.0);
+        Self { session: forecast.session, energy_price, loss_price, issued }
+    }
+
+    pub fn difference(&self, other: &Self) -> Option<Parameter> {
+        if self.session != other.session {
+            None
+        } else if (self.energy_price, self.loss_price) != (other.energy_price, other.loss_price) {
+            Some(Parameter::Prices)
+        } else {
+            (self.issued != other.issued).then_some(Parameter::IssueTime)
+        }
+    }
+}
+
+/// One of the things that must be the same throughout a tree.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, strum::Display,
+)]
+pub(crate) enum Parameter {
+    #[strum(to_string = "another solver")]
+    Solver,
+    #[strum(to_string = "other prices")]
+    Prices,
+    #[strum(to_string = "another time of issue")]
+    IssueTime,
+}
+
+/// A hash of all the parameters. It guards against mistakes and not against lies, so four bytes are enough.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest([u8; 4]);
+
+impl Digest {
+    pub fn of(settings: &Settings, header: &SessionHeader) -> Self {
+        let hash = blake3::hash(&encode(&(settings, header), Vec::new()));
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}

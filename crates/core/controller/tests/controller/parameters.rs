@@ -1,0 +1,53 @@
+//! What must be the same throughout a tree.
+
+use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
+use feederwide_controller::{Cause, EventKind, ForecastError, Method};
+use feederwide_model::{Forecast, Session};
+
+/// Runs session 2 to its deadline, and checks that every bus keeps its setpoints and says why.
+fn assert_fails(feeder: &mut Feeder, cause: Cause, words: &str) {
+    feeder.run(61.0);
+    for bus in 0..BUSES {
+        assert!(feeder.reported(bus, EventKind::Release, 2).is_none());
+        let reason = feeder.reported(bus, EventKind::Failed, 2).unwrap().reason.as_ref().unwrap();
+        assert!(reason.contains(words), "{reason}");
+        assert_eq!(feeder.status(bus).cause, Some(cause));
+    }
+}
+
+#[test]
+fn a_session_in_which_any_bus_has_other_prices_fails_by_name() {
+    let changes: [fn(&mut Forecast); 2] = [|own| own.energy_price += 0.01, |own| own.loss_price += 0.01];
+    for (odd, change) in (0..BUSES).zip(changes.iter().cycle()) {
+        let (mut feeder, mut other) = (Feeder::after(1), forecast(2));
+        change(&mut other);
+        feeder.give(odd, other).unwrap();
+        feeder.offer(2, (0..BUSES).filter(|bus| *bus != odd));
+        assert_fails(&mut feeder, Cause::DifferentPrices, "has other prices");
+        assert!(feeder.commits(3));
+    }
+}
+
+#[test]
+fn two_versions_of_a_forecast_are_told_apart_by_their_times_of_issue() {
+    let mut feeder = Feeder::after(1);
+    feeder.offer(2, 1..BUSES);
+    let (now, later) = (feeder.now, wall_clock(feeder.now, 0.5));
+    feeder.buses[0].controller.on_forecast(now, forecast(2), later).unwrap();
+    assert_eq!(feeder.give(0, forecast(2)), Err(ForecastError::Conflicting(Session(2))));
+    assert_fails(&mut feeder, Cause::DifferentIssueTimes, "has another time of issue");
+}
+
+#[test]
+fn a_bus_with_another_solver_is_named_even_before_the_next_session() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[5].config.method = Method::Plain;
+    feeder.restart(5);
+    feeder.run(1.0);
+    assert_eq!(
+        feeder.status(4).reason.unwrap(),
+        "bus 5 has another solver than its neighbour (found by bus 4)"
+    );
+    feeder.offer(2, 0..BUSES);
+    assert_fails(&mut feeder, Cause::DifferentSettings, "has another solver");
+}
