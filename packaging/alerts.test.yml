@@ -35,3 +35,21 @@ tests:
         exp_alerts:
           - exp_labels: { job: feederwide, severity: page }
             exp_annotations: { summary: "1 nodes have had no forecast for two sessions." }
+
+  - name: A void proof raises a ticket at once, and pages if the next session does not mend it
+    interval: 1m
+    input_series:
+      - { series: 'feederwide_proof_void_buses{job="feederwide", instance="a"}', values: 0 1x10 }
+      - { series: 'feederwide_proof_void_buses{job="feederwide", instance="b"}', values: 0 2x10 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: ProofVoidBriefly
+        exp_alerts:
+          - exp_labels: { job: feederwide, severity: ticket }
+            exp_annotations: { summary: "At 3 buses the devices do not do what was proved." }
+      - { eval_time: 6m, alertname: ProofVoid, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: ProofVoid
+        exp_alerts:
+          - exp_labels: { job: feederwide, severity: page }
+            exp_annotations: { summary: "At 3 buses the devices do not do what was proved. Limits may be broken." }

@@ -15,6 +15,25 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A device on {{ $labels.instance }} takes no orders, and may hold an old setpoint." }
 
+      # It outlasts the next session, which leaves out a device that is merely out of reach and so mends the proof.
+      - alert: ProofVoid
+        expr: sum by (job) (feederwide_proof_void_buses) > 0
+        for: 7m
+        labels: { severity: page }
+        annotations: { summary: "At {{ $value }} buses the devices do not do what was proved. Limits may be broken." }
+
+      - alert: ProofVoidBriefly
+        expr: sum by (job) (feederwide_proof_void_buses) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "At {{ $value }} buses the devices do not do what was proved." }
+
+      - alert: DevicesLeftOut
+        expr: sum by (job) (feederwide_left_out_devices) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} devices are left out of the sessions, and are at their fallbacks." }
+
       # A failure is the same on every node of a tree, so these alert once. Add your label for the tree to `by`.
       - alert: SessionsFailing
         expr: sum by (job, cause) (max_over_time(feederwide_failed_buses[5m])) > 0

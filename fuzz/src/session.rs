@@ -71,7 +71,7 @@ pub fn settle(controller: &mut Controller, now: Instant) -> Vec<Action> {
                     controller.on_devices_confirmed(now, *ticket);
                 }
                 Action::Transmit { datagram, .. } => assert!(datagram.len() <= 1200),
-                Action::Report(_) => {}
+                Action::ProbeDevices | Action::Report(_) => {}
             }
         }
     }

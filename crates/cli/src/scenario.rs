@@ -5,6 +5,7 @@ use anyhow::Result;
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_faults::Script;
+use feederwide_model::DeviceTiming;
 use feederwide_sim::Faults;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -28,12 +29,19 @@ pub struct Scenario {
     /// The seed of every random choice. In `sim`, one seed gives one record.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub seed: u64,
+    /// How long a device keeps a setpoint without hearing from its controller.
+    #[arg(long, value_name = "SECONDS", default_value_t = DeviceTiming::default().revert.as_secs(), value_parser = clap::value_parser!(u64).range(4..=3600))]
+    revert_s: u64,
     /// A fault script, or `random` to draw one from the seed that spares the last two sessions.
     #[arg(long, value_name = "FILE|random")]
     faults: Option<PathBuf>,
 }
 
 impl Scenario {
+    pub fn device_timing(&self) -> DeviceTiming {
+        DeviceTiming { revert: Duration::from_secs(self.revert_s), ..DeviceTiming::default() }
+    }
+
     pub fn faults(&self) -> Result<Faults> {
         Ok(match self.faults.as_deref() {
             None => Faults::None,

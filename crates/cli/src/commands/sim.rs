@@ -6,7 +6,8 @@ use crate::scenario::Scenario;
 use anyhow::Result;
 use feederwide_grid::Case;
 use feederwide_grid::statistics::percentile;
-use feederwide_sim::{Error, Options, Summary};
+use feederwide_model::Resolution;
+use feederwide_sim::{DeviceOptions, Error, Options, Summary};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
 use std::time::Instant;
@@ -21,6 +22,9 @@ pub struct Args {
     /// Give each machine standbys, which run its controllers while it is down.
     #[arg(long)]
     failover: bool,
+    /// Let devices take only multiples of this many W and var, as a real device's registers do.
+    #[arg(long, value_name = "WATTS", value_parser = crate::numbers::positive)]
+    device_step_w: Option<f64>,
     /// The threads to use; by default one for each core. The record does not depend on it.
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
@@ -28,10 +32,12 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
+    let resolution = args.device_step_w.map(|watts| Resolution::uniform(watts / 1e6)).unwrap_or_default();
+    let devices = DeviceOptions { timing: args.scenario.device_timing(), resolution };
     let (machines, failover) = (args.machines, args.failover);
     let (args, faults) = (&args.scenario, args.scenario.faults()?);
     let (links, method, period, seed) = (args.links, args.solver, args.period_s, args.seed);
-    let options = Options { links, method, period, seed, faults, machines, failover, bug: None };
+    let options = Options { links, method, period, seed, devices, faults, machines, failover, bug: None };
     let case = Case::read_balanced(&args.case)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;

@@ -2,14 +2,14 @@
 
 use crate::inverters::{Inverters, Seen};
 use crate::support::{Bench, Host, Running, python, wait_until};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 const BUSES: &str = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1.03,1.03\n";
 const DEVICES: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n";
 const FORECAST: &str = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n";
 
-/// Half of the coarsest step of any device: 0.01% of 2 MW.
-const ROUNDING_KW: f64 = 0.1001;
+/// A device holds exactly what was committed, though its steps are as coarse as 0.2 kW. This is floating-point error.
+const SAME_KW: f64 = 1e-6;
 
 struct Rig {
     bench: Bench,
@@ -21,7 +21,7 @@ struct Rig {
 impl Rig {
     /// A device of each of these kinds and flavours, with a node that has not had a forecast yet.
     fn new(devices: &[(&str, &str)], revert_s: u32) -> Self {
-        let bench = Bench::new(2);
+        let bench = Bench::new(3);
         write_case(&bench, devices.iter().map(|(kind, _)| *kind));
         let host = bench.provision(1, "--links lan").remove(0);
         let ip = host.address.split(':').next().unwrap();
@@ -49,8 +49,7 @@ impl Rig {
     fn follows(&self, device: usize, seen: Seen, session: usize) -> bool {
         let applied = &self.bus_of(device)["applied"];
         let is_near = |seen: Option<f64>, name: &str| {
-            (seen.zip(applied["setpoints"][0][name].as_f64()))
-                .is_some_and(|(a, b)| (a - b).abs() <= ROUNDING_KW)
+            (seen.zip(applied["setpoints"][0][name].as_f64())).is_some_and(|(a, b)| (a - b).abs() <= SAME_KW)
         };
         applied["session"] == session && is_near(seen.p, "p_kw") && is_near(seen.q, "q_kvar")
     }
@@ -72,7 +71,7 @@ impl Rig {
     }
 
     /// The second promise, at the devices: device 1 takes session 2 only once device 0 has let go of session 1.
-    fn change_over_despite(&mut self, mood: &str, problem: &str) {
+    fn change_over_despite(&mut self, mood: &str, problem: &str) -> &mut Self {
         self.inverters.set_mood(0, mood);
         let old = self.inverters.look()[1].p;
         assert_eq!(self.host.post_forecast(2), 200);
@@ -84,7 +83,33 @@ impl Rig {
             has_applied
         });
         self.inverters.set_mood(0, "well");
-        self.wait_until_followed(2);
+        self
+    }
+
+    /// A device that still answers reads is left out of session 2 only if a renewal happened to fail before the vote.
+    fn follow_or_rejoin(&mut self) {
+        wait_until("its bus applies", || self.bus_of(0)["applied"]["session"] == 2);
+        if self.bus_of(0)["applied"]["left_out"] == json!([]) {
+            self.wait_until_followed(2);
+        } else {
+            self.rejoin();
+        }
+    }
+
+    /// Session 2 has left device 0 out, so it gets no setpoint of that session when it is well again, but one of the next.
+    fn rejoin(&mut self) {
+        wait_until("the device is back", || {
+            let bus = self.bus_of(0);
+            bus["devices"][0]["state"] == "released" && bus["applied"]["session"] == 2
+        });
+        assert_eq!((&self.bus_of(0)["applied"]["left_out"], self.inverters.look()[0].p), (&json!([0]), None));
+        let metrics = self.host.metrics();
+        assert_eq!(
+            [metrics["feederwide_left_out_devices"], metrics["feederwide_proof_void_buses"]],
+            [1.0, 0.0]
+        );
+        assert_eq!(self.host.post_forecast(3), 200);
+        self.wait_until_followed(3);
     }
 }
 
@@ -95,7 +120,7 @@ pub fn write_case<'a>(bench: &Bench, kinds: impl Iterator<Item = &'a str>) {
         let bus = device + 1;
         buses += &format!("{bus},{device},0.004,0.004,,0.95,1.05\n");
         devices += &format!("{device},{bus},{kind},1400,,0,200,50\n");
-        for (session, kw) in [(1, 1000), (2, 600)] {
+        for (session, kw) in [(1, 1000), (2, 600), (3, 800)] {
             let (preferred, least) = if kind == "solar" { (kw, 0) } else { (-kw, -kw) };
             forecast +=
                 &format!("{session},{bus},,50,40,,\n{session},{bus},{device},{preferred},,{least},{kw}\n");
@@ -135,7 +160,7 @@ fn setpoints_outlive_their_timer_and_a_restart_but_not_the_node() {
 
 #[test]
 fn a_device_that_cannot_be_reached_holds_its_neighbour_until_its_timer_is_out() {
-    Rig::pair(8).0.change_over_despite("gone", "cannot connect");
+    Rig::pair(8).0.change_over_despite("gone", "cannot connect").rejoin();
 }
 
 #[test]
@@ -144,22 +169,23 @@ fn so_does_one_that_the_node_has_not_reached_since_it_started() {
     rig.inverters.set_mood(0, "gone");
     rig.node = None;
     rig.node = Some(rig.bench.start_node(&rig.host));
-    rig.change_over_despite("gone", "cannot connect");
+    rig.change_over_despite("gone", "cannot connect").rejoin();
 }
 
 #[test]
 fn so_does_one_that_refuses_writes() {
-    Rig::pair(8).0.change_over_despite("refusing", "refused");
+    Rig::pair(8).0.change_over_despite("refusing", "refused").follow_or_rejoin();
 }
 
 #[test]
 fn so_does_one_that_acknowledges_writes_and_ignores_them() {
-    Rig::pair(8).0.change_over_despite("ignoring", "reads back as 1");
+    // Its old setpoint reads back as it should, so the session counts on it.
+    Rig::pair(8).0.change_over_despite("ignoring", "reads back as 1").wait_until_followed(2);
 }
 
 #[test]
 fn so_does_one_that_garbles_its_answers() {
-    Rig::pair(8).0.change_over_despite("garbling", "does not fit");
+    Rig::pair(8).0.change_over_despite("garbling", "does not fit").rejoin();
 }
 
 #[test]
@@ -173,10 +199,42 @@ fn a_device_whose_timer_is_dead_holds_its_neighbour_until_it_is_mended() {
     assert_eq!((seen[0].p, seen[1].p), (first[0].p, None));
     assert_eq!(rig.bus_of(0)["devices"][0]["state"], "unconfirmed");
     assert_eq!(rig.host.metrics()[r#"feederwide_devices{state="unconfirmed"}"#], 1.0);
+    wait_until("both buses say that the proof is void", || {
+        rig.host.metrics()["feederwide_proof_void_buses"] == 2.0
+    });
+    assert!(rig.bus_of(0)["proof_void"].as_str().unwrap().contains("one of its devices"));
+    assert!(rig.bus_of(1)["reason"].as_str().unwrap().contains("local control until bus 1 has dropped"));
     let status = rig.bench.output(&format!("feederwided status {}", rig.host.address));
     assert!(String::from_utf8_lossy(&status.stdout).contains("device 0: cannot write WSetEna"), "{status:?}");
     rig.inverters.set_mood(0, "well");
-    rig.wait_until_followed(2);
+    rig.follow_or_rejoin();
+}
+
+#[test]
+fn a_device_lost_after_the_vote_makes_the_proof_void_until_it_is_back() {
+    let (mut rig, _) = Rig::pair(4);
+    rig.inverters.set_mood(0, "gone");
+    wait_until("the proof is void", || rig.host.metrics()["feederwide_proof_void_buses"] == 1.0);
+    let bus = rig.bus_of(0);
+    assert_eq!(bus["phase"], "applied");
+    assert!(
+        bus["reason"].as_str().unwrap().contains("void at bus 1: device 0 may not be following"),
+        "{bus}"
+    );
+    rig.inverters.set_mood(0, "well");
+    rig.wait_until_followed(1);
+    assert_eq!(rig.bus_of(0)["proof_void"], Value::Null);
+}
+
+#[test]
+fn a_scale_factor_that_changes_after_the_vote_is_an_error_until_the_next_session() {
+    let (mut rig, first) = Rig::pair(4);
+    assert!(first[0].q.unwrap() % 1.0 != 0.0, "the new steps could express it: {first:?}");
+    rig.inverters.set_mood(0, "coarse");
+    rig.wait_for_trouble(0, "lapsed", "VarSet cannot express");
+    assert!(rig.bus_of(0)["proof_void"].is_string());
+    assert_eq!(rig.host.post_forecast(2), 200);
+    assert_eq!(rig.wait_until_followed(2)[0].q.unwrap() % 1.0, 0.0);
 }
 
 #[test]

@@ -24,7 +24,7 @@ struct Rig {
 
 impl Rig {
     fn new(settings: &str) -> Self {
-        let bench = Bench::new(2);
+        let bench = Bench::new(3);
         write_case(&bench, ["solar", "solar"].into_iter());
         let mut hosts = bench.provision(3, "--links lan");
         let bus_of = |host: &Host| {

@@ -65,8 +65,8 @@ def words(data):
 
 class Inverter:
     """Moods: `well`; `gone`, off the network; `refusing` writes; `ignoring` them; `stuck`, refusing with a dead
-    timer; `garbling` the length of its answers; and `stalling-N`, which carries out the next write of a setpoint
-    N seconds late, as a gateway's queue would, and is then well."""
+    timer; `garbling` the length of its answers; `coarse`, counting in whole kvar from then on; and `stalling-N`, which
+    carries out the next write of a setpoint N seconds late, as a gateway's queue would, and is then well."""
 
     def __init__(self, host, flavour):
         ratings, (number, settings), self.functions = FLAVOURS[flavour]
@@ -88,7 +88,10 @@ class Inverter:
 
     async def become(self, mood):
         was, self.mood = self.mood, mood
-        if mood == "gone":
+        if mood == "coarse":
+            self.controls.points["VarSet_SF"].value = 3
+            self.controls.points["VarSet"].sf_value = None
+        elif mood == "gone":
             await self.server.shutdown()
         elif was == "gone":
             await self.listen()

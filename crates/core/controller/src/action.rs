@@ -36,13 +36,17 @@ pub enum Action {
     },
     /// Give the bus's devices an order, and call `on_devices_confirmed` once all have taken it.
     ///
-    /// A bus without devices gets orders too, and confirms them at once.
+    /// A device that cannot be reached has taken a release once it has surely fallen back. A bus without devices gets orders too, and confirms them at once.
     Command {
         /// To be handed back.
         ticket: Ticket,
         /// The order.
         order: Order,
     },
+    /// Contact the bus's devices now, and call `on_device_condition` for each, even if nothing has changed.
+    ///
+    /// Only a host that has called `on_device_condition` before is asked.
+    ProbeDevices,
     /// Put this in the record.
     Report(Event),
 }

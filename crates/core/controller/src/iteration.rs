@@ -12,6 +12,7 @@
 //! lost their disks together thus fill in from the outside. One that resumed from a recent iterate need not wait
 //! for neighbours that are restarting too, since it still has their last values.
 
+use crate::devices::{DeviceCondition, Devices, Problem};
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
 use crate::staleness;
@@ -35,6 +36,8 @@ pub(crate) struct Checkpoint<'a> {
     method: Method,
     forecast: Cow<'a, Forecast>,
     solver: Cow<'a, Solver>,
+    /// For each device, whether the session leaves it out.
+    left_out: Vec<bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +45,9 @@ pub(crate) struct Iteration {
     solver: Solver,
     method: Method,
     forecast: Option<Forecast>,
+    devices: Devices,
+    /// What the forecast and the devices' conditions make together.
+    problem: Option<Problem>,
     /// The session of the checkpoint that this incarnation began from.
     resumed: Option<Session>,
     peers: Vec<IteratePeer>,
@@ -92,6 +98,8 @@ impl Iteration {
             solver: Solver::new(method, site),
             method,
             forecast: None,
+            devices: Devices::new(site),
+            problem: None,
             resumed: None,
             peers: vec![peer; links.len()],
             time_scaler: TimeScaler::new(links.len(), now),
@@ -105,7 +113,8 @@ impl Iteration {
                 (iteration.solver, iteration.resumed) =
                     (saved.solver.into_owned(), Some(saved.forecast.session));
             }
-            iteration.set_forecast(saved.forecast.into_owned(), now);
+            iteration.devices.restore(&saved.left_out);
+            iteration.start_on(site, saved.forecast.into_owned(), now);
         }
         for (peer, link) in iteration.peers.iter_mut().zip(links) {
             peer.say(IterateMessage::Unknown, link, Duration::ZERO, now);
@@ -115,11 +124,36 @@ impl Iteration {
 
     pub fn checkpoint(&self) -> Option<Checkpoint<'_>> {
         let forecast = Cow::Borrowed(self.forecast.as_ref()?);
-        Some(Checkpoint { method: self.method, forecast, solver: Cow::Borrowed(&self.solver) })
+        Some(Checkpoint {
+            method: self.method,
+            forecast,
+            solver: Cow::Borrowed(&self.solver),
+            left_out: self.devices.left_out(),
+        })
     }
 
-    pub fn set_forecast(&mut self, forecast: Forecast, now: Instant) {
-        self.solver.set_forecast(&forecast, now);
+    pub fn set_forecast(&mut self, site: &Site, forecast: Forecast, now: Instant) {
+        self.devices.begin_session();
+        self.start_on(site, forecast, now);
+    }
+
+    /// Returns whether that has changed the problem.
+    pub fn set_device_condition(&mut self, site: &Site, device: usize, condition: DeviceCondition) -> bool {
+        let is_change = self.devices.set_condition(device, condition);
+        let Some(forecast) = self.forecast.as_ref().filter(|_| is_change) else { return false };
+        self.solver.set_ranges(&self.problem.insert(self.devices.problem(site, forecast)).narrowed);
+        (self.needs_step, self.is_current) = (true, false);
+        true
+    }
+
+    /// Whether the host is to be asked to probe the devices now.
+    pub fn take_probe(&mut self) -> bool {
+        self.devices.take_probe()
+    }
+
+    fn start_on(&mut self, site: &Site, forecast: Forecast, now: Instant) {
+        let problem = self.problem.insert(self.devices.problem(site, &forecast));
+        self.solver.set_forecast(&problem.narrowed_forecast(), now);
         self.time_scaler.set_forecast(now);
         for (port, peer) in self.peers.iter_mut().enumerate() {
             (peer.free_at, peer.due) = (now, None);
@@ -156,16 +190,10 @@ impl Iteration {
     }
 
     /// Steps and speaks as far as is due. Returns whether it stepped, and when to come back.
-    pub fn advance(
-        &mut self,
-        site: &Site,
-        links: &mut [Link],
-        urgency: Urgency,
-        now: Instant,
-    ) -> (bool, Option<Instant>) {
+    pub fn advance(&mut self, links: &mut [Link], urgency: Urgency, now: Instant) -> (bool, Option<Instant>) {
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
-        let stepped = is_due && self.step(site, links, urgency, now);
+        let stepped = is_due && self.step(links, urgency, now);
         let session = self.session();
         let lacks_forecast = self.peers.iter().any(|peer| peer.is_ahead_of(session));
         for (port, (peer, link)) in self.peers.iter_mut().zip(&mut *links).enumerate() {
@@ -199,18 +227,18 @@ impl Iteration {
         Some(wanted.max(port_free).max(rested.unwrap_or_default()))
     }
 
-    fn step(&mut self, site: &Site, links: &mut [Link], urgency: Urgency, now: Instant) -> bool {
+    fn step(&mut self, links: &mut [Link], urgency: Urgency, now: Instant) -> bool {
         self.needs_step = false;
         let awaited = self.peers.iter().filter(|peer| self.awaits(peer)).count();
         if awaited > 1 || self.peers.iter().any(|peer| peer.heard.is_none()) {
             return false;
         }
-        if self.forecast.is_none() {
+        let Some(problem) = &self.problem else {
             self.pass_on_cold(links, now);
             return false;
-        }
+        };
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
-        self.solver.step_at_time_scale(site, self.time_scale, now);
+        self.solver.step_at_time_scale(&problem.site, self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));
         for (port, link) in links.iter().enumerate() {
             if awaited == 0 || self.awaits(&self.peers[port]) {
@@ -256,9 +284,9 @@ impl Iteration {
         !self.peers.iter().any(|peer| self.awaits(peer))
     }
 
-    /// The forecast, once the solver's setpoints answer it and rest on every neighbour's iterate.
-    pub fn solved_forecast(&self) -> Option<&Forecast> {
-        self.forecast.as_ref().filter(|_| self.is_current && self.has_caught_up())
+    /// The problem, once the solver's setpoints answer it, and rest on news from every neighbour and every device.
+    pub fn solved_problem(&self) -> Option<&Problem> {
+        self.problem.as_ref().filter(|_| self.is_current && self.has_caught_up() && self.devices.are_known())
     }
 
     pub fn forecast(&self) -> Option<&Forecast> {

@@ -18,6 +18,7 @@
 
 mod action;
 mod controller;
+mod devices;
 mod forecast;
 mod iterate_message;
 mod iteration;
@@ -33,6 +34,7 @@ mod voting;
 
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
+pub use devices::DeviceCondition;
 pub use feederwide_link::{
     Address, BadKey, Counters, Key, LinkKeys, LinkStatus, Neighbour, Rival, WIRE_VERSION, addressee,
     version_of,
@@ -40,6 +42,6 @@ pub use feederwide_link::{
 pub use feederwide_solver::Method;
 pub use forecast::ForecastError;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
-pub use status::{Applied, Cause, Phase, Status};
+pub use status::{Applied, Cause, HoldUp, Phase, Status};
 pub use store::{ITERATE_SLOT, RECORD_VERSION};
 pub use tree_wide::ClockId;

@@ -30,6 +30,9 @@ pub struct Status {
     pub cause: Option<Cause>,
     /// By how much its host's wall clock is ahead of most of the tree's. Less than 3 s shows as 0.
     pub clock_error_s: Option<f64>,
+    /// If its devices have been without setpoints for longer than a changeover takes, the reason. The newest proof
+    /// counts on them, so it is void meanwhile.
+    pub held_up_by: Option<HoldUp>,
     /// Saved records that were found unreadable at boot.
     pub corrupt_records: u32,
     /// Its links, by port.
@@ -107,6 +110,21 @@ pub enum Cause {
     Superseded,
     /// The votes did not reach the centre in time.
     OutOfTime,
+}
+
+/// Why a bus does not apply the newest committed session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldUp {
+    /// One of its own devices may still hold an older setpoint.
+    #[error("one of its devices has not dropped an older setpoint")]
+    OwnDevice,
+    /// This neighbour has not confirmed its release.
+    #[error("it is under local control until bus {0} has dropped its older setpoints")]
+    Neighbour(BusId),
+    /// It does not know which of its votes was committed, or has lost that vote.
+    #[error("it is under local control, because it does not know its committed setpoints")]
+    UnknownSetpoints,
 }
 
 /// Setpoints in force.

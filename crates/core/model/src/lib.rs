@@ -15,10 +15,12 @@
 
 mod charge;
 mod datagram;
+mod device_timing;
 mod estimate;
 mod forecast;
 mod ids;
 mod phases;
+mod resolution;
 mod site;
 mod time;
 pub mod tolerance;
@@ -26,10 +28,12 @@ mod wiring;
 
 pub use charge::Charge;
 pub use datagram::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
+pub use device_timing::DeviceTiming;
 pub use estimate::Estimate;
 pub use forecast::{DeviceRange, Forecast, Power};
 pub use ids::{BusId, DeviceId, Epoch, HostId, Port, Session};
 pub use phases::{Connection, MOST_PHASES, PhaseError, Phases};
+pub use resolution::{Levels, Resolution};
 pub use site::{Device, DeviceKind, Line, Site};
 pub use time::{Instant, UnixTime};
 pub use wiring::{Branch, Complex, Leg, Legs, Phasors, Wiring};

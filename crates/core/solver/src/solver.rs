@@ -8,7 +8,7 @@ use crate::response::{Response, Triple, closed_loop};
 use crate::scale::{PriceScale, Totals, TreeScaling};
 use crate::subproblem::{Point, Subproblem};
 use crate::{Message, Method};
-use feederwide_model::{Estimate, Forecast, Instant, Line, Port, Power, Site};
+use feederwide_model::{DeviceRange, Estimate, Forecast, Instant, Line, Port, Power, Site};
 use nalgebra::Vector2;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -123,6 +123,15 @@ impl Solver {
         }
         self.damping.set_forecast(forecast);
         (self.last_step, self.next_step) = (now, Some(now));
+    }
+
+    /// Replaces the devices' ranges in the middle of a session, as when a device is lost.
+    pub fn set_ranges(&mut self, ranges: &[DeviceRange]) {
+        assert_eq!(ranges.len(), self.setpoints.len(), "there is one range for each device");
+        if let Some(forecast) = &mut self.forecast {
+            forecast.ranges = ranges.to_vec();
+            self.damping.set_forecast(forecast);
+        }
     }
 
     /// Takes a neighbour's newest message.

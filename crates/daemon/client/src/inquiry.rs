@@ -48,7 +48,7 @@ impl Inquiry {
 impl Snapshot {
     /// The first thing on this node that wants an operator's attention, causes before their effects.
     pub fn trouble(&self) -> Option<String> {
-        [device_trouble, link_trouble, session_trouble]
+        [device_trouble, link_trouble, void_proof, session_trouble]
             .iter()
             .find_map(|trouble| self.buses.iter().find_map(trouble))
     }
@@ -58,6 +58,10 @@ fn device_trouble(bus: &BusStatus) -> Option<String> {
     bus.devices
         .iter()
         .find_map(|status| Some(format!("device {}: {}", status.device, status.problem.as_ref()?)))
+}
+
+fn void_proof(bus: &BusStatus) -> Option<String> {
+    Some(format!("the proof is void at bus {}: {}", bus.bus, bus.proof_void.as_ref()?))
 }
 
 fn link_trouble(bus: &BusStatus) -> Option<String> {

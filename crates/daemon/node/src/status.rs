@@ -32,6 +32,10 @@ pub struct NodeStatus {
     pub phases: BTreeMap<Phase, usize>,
     /// How many of its real devices are in each state.
     pub devices: BTreeMap<DeviceState, usize>,
+    /// How many devices the setpoints in force leave out.
+    pub left_out_devices: usize,
+    /// At how many buses the newest proof does not describe what the devices do.
+    pub proof_void_buses: usize,
     /// How many link ends do not hear their neighbour.
     pub links_down: usize,
     /// By how much its wall clock is ahead of most of its tree's, once that is known. Less than 3 s shows as 0.
@@ -63,7 +67,10 @@ pub struct BusStatus {
     pub residual: Option<f64>,
     /// What its devices are applying; `None` while they are under local control.
     pub applied: Option<AppliedSetpoints>,
-    /// Why the session failed or is in doubt.
+    /// Why the newest proof does not describe what its devices do. The limits may be broken meanwhile, anywhere in
+    /// its tree.
+    pub proof_void: Option<String>,
+    /// Why the session failed or is in doubt, or else why the proof is void.
     pub reason: Option<String>,
     /// The same as one of a few kinds.
     pub cause: Option<Cause>,
@@ -101,6 +108,16 @@ pub struct Setpoint {
     pub q_kvar: f64,
 }
 
+impl AppliedSetpoints {
+    /// Names a device that is not known to do what the proof of these setpoints counts on.
+    fn astray_device(&self, devices: &[DeviceStatus]) -> Option<String> {
+        let mut with_setpoints = devices.iter().filter(|status| !self.left_out.contains(&status.device));
+        with_setpoints.find_map(|DeviceStatus { device, problem, .. }| {
+            Some(format!("device {device} may not be following its setpoint: {}", problem.as_ref()?))
+        })
+    }
+}
+
 impl BusStatus {
     pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: &DeviceStatuses) -> Self {
         let applied = status.applied.map(|applied| AppliedSetpoints {
@@ -119,6 +136,12 @@ impl BusStatus {
                 .filter_map(|(&device, power)| power.is_none().then_some(device))
                 .collect(),
         });
+        let (has_devices, devices) = (!devices.is_empty(), statuses.of(devices));
+        let astray = applied.as_ref().and_then(|applied| applied.astray_device(&devices));
+        let proof_void =
+            status.held_up_by.filter(|_| has_devices).map(|hold_up| hold_up.to_string()).or(astray);
+        let void_reason =
+            proof_void.as_ref().map(|why| format!("the proof is void at bus {}: {why}", status.bus));
         Self {
             bus: status.bus,
             session: status.session,
@@ -127,11 +150,12 @@ impl BusStatus {
             is_centre: status.is_centre,
             residual: status.residual,
             applied,
-            reason: status.reason,
+            proof_void,
+            reason: status.reason.or(void_reason),
             cause: status.cause,
             clock_error_s: status.clock_error_s,
             corrupt_records: status.corrupt_records,
-            devices: statuses.of(devices),
+            devices,
             links: status.links,
         }
     }

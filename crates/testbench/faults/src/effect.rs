@@ -73,6 +73,8 @@ pub enum Effect {
     /// What the bus sends and receives is recorded, and delivered once more when the fault ends. With a kill in
     /// between, these are datagrams from a former incarnation.
     Replay {},
+    /// The controller cannot reach a device, which keeps its setpoint until its revert timer runs out.
+    Unreachable {},
     /// The forecast of the fault's session reaches the bus wrongly. Only its `for_s` counts, not its trigger.
     Forecast {
         /// How.

@@ -29,4 +29,4 @@ mod strike;
 
 pub use effect::{Delivery, Direction, DiskDamage, Effect};
 pub use script::{Fault, Script, ScriptError, Trigger, Who};
-pub use strike::{Layout, Strike};
+pub use strike::{Layout, Strike, list_unreachable};

@@ -12,6 +12,9 @@ const CALM_SESSIONS: u32 = 2;
 
 const MOST_FAULTS_A_SESSION: u32 = 6;
 
+/// The share of scripts in which devices go out of reach too.
+const DEVICE_FAULT_SHARE: f64 = 0.5;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -26,6 +29,13 @@ impl Script {
             }
         }
         draw.wrong_wall_clock(stormy);
+        if draw.random.random_bool(DEVICE_FAULT_SHARE) {
+            for session in 1..=stormy {
+                let left_s = layout.period.as_secs_f64() * f64::from(stormy + 1 - session);
+                (0..draw.random.random_range(0..=2))
+                    .for_each(|_| draw.lose_devices(Session(session), left_s));
+            }
+        }
         Self { faults: draw.faults }
     }
 }
@@ -103,6 +113,18 @@ impl Draw<'_> {
     fn clocks_near(&self, site: &Site) -> usize {
         let adjacent = self.layout.sites.iter().filter(|other| site.neighbours.contains(&other.bus));
         1 + adjacent.map(|other| other.neighbours.len()).sum::<usize>()
+    }
+
+    /// Puts some devices out of reach: at any time, or just as their bus votes, releases or applies.
+    fn lose_devices(&mut self, session: Session, left_s: f64) {
+        use Trigger::{Apply, Converged, Release, Start};
+        let on = self.pick(&[Start, Start, Start, Converged, Release, Apply]);
+        let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
+        let left_s = if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
+        let spread_s = self.pick(&[0.0, 1.0, self.layout.period.as_secs_f64()]).min(left_s / 2.0);
+        let for_s = Some(self.log_uniform(1.0, 1000.0).min(0.99 * left_s - spread_s));
+        let (who, effect) = (self.who(), Effect::Unreachable {});
+        self.faults.push(Fault { session: Some(session), on, after_s: 0.0, spread_s, for_s, who, effect });
     }
 
     fn who(&mut self) -> Who {

@@ -2,7 +2,7 @@
 
 use crate::Effect;
 use feederwide_controller::EventKind;
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, DeviceId, Session};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -77,7 +77,7 @@ impl Trigger {
     }
 }
 
-/// A choice of buses.
+/// A choice of buses. For [`Effect::Unreachable`] it is a choice of devices, and a bus stands for all of its own.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Who {
@@ -87,7 +87,9 @@ pub enum Who {
     Centre,
     /// These.
     Buses(Vec<BusId>),
-    /// This share of all buses, rounded up, drawn from the run's seed.
+    /// These devices. Only [`Effect::Unreachable`] can strike one.
+    Devices(Vec<DeviceId>),
+    /// This share of all buses or devices, rounded up, drawn from the run's seed.
     Share(f64),
     /// One machine with all its buses at once, counted from 0 and round again past the last.
     Machine(usize),

@@ -4,8 +4,10 @@ use crate::{Effect, Fault, Script, ScriptError, Trigger, Who};
 use feederwide_model::{Session, Site};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
+use std::{fs, io};
 
 /// What a script needs to know of the run it is for.
 #[derive(Clone, Copy, Debug)]
@@ -24,11 +26,13 @@ pub struct Layout<'a> {
     pub period: Duration,
 }
 
-/// One fault at one bus.
+/// One fault at one bus, or at one of its devices.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Strike {
     /// The bus, as an index into [`Layout::sites`].
     pub bus: usize,
+    /// With [`Effect::Unreachable`], the device, as an index into the bus's [`Site::devices`].
+    pub device: Option<usize>,
     /// The session of the trigger.
     pub session: Session,
     /// What sets it off.
@@ -55,7 +59,7 @@ impl Strike {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
             Loss { .. } | Duplicate {} | Replay {} => self.is_aimed_at_machine,
-            Forecast { .. } | WallClock { .. } => false,
+            Unreachable {} | Forecast { .. } | WallClock { .. } => false,
         }
     }
 }
@@ -70,15 +74,17 @@ impl Script {
             sessions.map(move |session| (index, fault, Session(session)))
         });
         for (index, fault, session) in each_session {
-            let buses = fault.choose(layout, &mut random);
-            let buses = buses.map_err(|(key, value)| ScriptError::Value { fault: index + 1, key, value })?;
+            let targets = fault.targets(layout, &mut random);
+            let targets =
+                targets.map_err(|(key, value)| ScriptError::Value { fault: index + 1, key, value })?;
             let is_aimed_at_machine = matches!(fault.who, Who::Machine(_) | Who::MachineShare(_));
             let mut waits_s = BTreeMap::new();
-            for bus in buses {
+            for (bus, device) in targets {
                 let drawn_s = fault.after_s + fault.spread_s * random.random::<f64>();
-                let target = if is_aimed_at_machine { layout.machines[bus] } else { bus };
+                let target = if is_aimed_at_machine { (layout.machines[bus], None) } else { (bus, device) };
                 strikes.push(Strike {
                     bus,
+                    device,
                     session,
                     on: fault.on,
                     after: Duration::from_secs_f64(*waits_s.entry(target).or_insert(drawn_s)),
@@ -92,12 +98,49 @@ impl Script {
     }
 }
 
+/// Writes `unreachable.txt` into the folder of a record: the number of each device that `strikes` can cut off, one to
+/// a line. With it, someone who checks the record can tell that no other device was left out.
+pub fn list_unreachable(strikes: &[Strike], sites: &[Site], folder: &Path) -> io::Result<()> {
+    let devices = strikes.iter().filter_map(|strike| Some(sites[strike.bus].devices[strike.device?].id));
+    let lines: String = BTreeSet::from_iter(devices).iter().map(|device| format!("{device}\n")).collect();
+    fs::write(folder.join("unreachable.txt"), lines)
+}
+
+/// A key of a fault, and its value that does not fit the layout.
+type Misfit = (&'static str, String);
+
+/// A bus, and for a fault of one device, which of its own.
+type Target = (usize, Option<usize>);
+
 impl Fault {
-    /// The buses struck, or else the key and value that do not fit the layout.
-    fn choose(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<usize>, (&'static str, String)> {
+    fn targets(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
         if let Some(session) = self.session.filter(|session| session.0 > layout.sessions) {
             return Err(("session", format!("{session}, which is not in the case")));
         }
+        if self.effect == (Effect::Unreachable {}) {
+            return self.devices(layout, random);
+        }
+        Ok(self.buses(layout, random)?.into_iter().map(|bus| (bus, None)).collect())
+    }
+
+    fn devices(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
+        let at = |bus: usize| (0..layout.sites[bus].devices.len()).map(move |device| (bus, Some(device)));
+        let all: Vec<_> = (0..layout.sites.len()).flat_map(at).collect();
+        match &self.who {
+            Who::Devices(ids) => {
+                let every_id = layout.sites.iter().flat_map(|site| &site.devices).map(|device| device.id);
+                let by_id: BTreeMap<_, _> = every_id.zip(all).collect();
+                let missing = |id| ("devices", format!("{id}, which is not in the case"));
+                ids.iter().map(|id| by_id.get(id).copied().ok_or_else(|| missing(id))).collect()
+            }
+            &Who::Share(share) => {
+                Ok(sample(all.len(), share, random).into_iter().map(|at| all[at]).collect())
+            }
+            _ => Ok(self.buses(layout, random)?.into_iter().flat_map(at).collect()),
+        }
+    }
+
+    fn buses(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<usize>, Misfit> {
         let (count, machines) = (layout.sites.len(), layout.machines.iter().max().map_or(1, |last| last + 1));
         let buses_of =
             |chosen: Vec<usize>| (0..count).filter(|&bus| chosen.contains(&layout.machines[bus])).collect();
@@ -109,14 +152,10 @@ impl Fault {
                 let missing = |id| ("buses", format!("{id}, which is not in the case"));
                 ids.iter().map(|&id| find(id).ok_or_else(|| missing(id))).collect::<Result<_, _>>()?
             }
-            Who::Share(share) => {
-                rand::seq::index::sample(random, count, (share * count as f64).ceil() as usize).into_vec()
-            }
+            Who::Devices(_) => return Err(("who", "devices, unless the fault is `unreachable`".into())),
+            &Who::Share(share) => sample(count, share, random),
             Who::Machine(machine) => buses_of(vec![machine % machines]),
-            Who::MachineShare(share) => {
-                let chosen = (share * machines as f64).ceil() as usize;
-                buses_of(rand::seq::index::sample(random, machines, chosen).into_vec())
-            }
+            &Who::MachineShare(share) => buses_of(sample(machines, share, random)),
         };
         if let Effect::Cut { neighbour: Some(other), .. } | Effect::Delay { neighbour: Some(other), .. } =
             self.effect
@@ -126,4 +165,9 @@ impl Fault {
         }
         Ok(buses)
     }
+}
+
+/// A random `share` of the numbers below `count`, rounded up.
+fn sample(count: usize, share: f64, random: &mut Pcg64Mcg) -> Vec<usize> {
+    rand::seq::index::sample(random, count, (share * count as f64).ceil() as usize).into_vec()
 }

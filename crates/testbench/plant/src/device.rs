@@ -7,7 +7,8 @@
 
 use crate::store::Store;
 use feederwide_grid::Case;
-use feederwide_model::{Device, DeviceKind, DeviceRange, Power, Session};
+use feederwide_model::{Device, DeviceId, DeviceKind, DeviceRange, Power, Session};
+use feederwide_record::What;
 
 /// The time constant of local control.
 const LOCAL_LAG_S: f64 = 5.0;
@@ -33,6 +34,15 @@ impl Mode {
     /// The mode of a device when its bus applies `session`, in which it may have no setpoint.
     pub fn applying(session: Session, setpoint: Option<Power>) -> Self {
         setpoint.map_or(Self::Fallback, |setpoint| Self::Setpoint(session, setpoint))
+    }
+
+    /// What the record is told when a device takes up this mode.
+    pub fn observed_at(self, device: DeviceId) -> What {
+        match self {
+            Self::Local => What::Released(device),
+            Self::Fallback => What::FellBack(device),
+            Self::Setpoint(session, setpoint) => What::Told { session, device, setpoint },
+        }
     }
 }
 
@@ -159,7 +169,7 @@ impl Unit {
 mod tests {
     use super::*;
     use crate::BatteryTotal;
-    use feederwide_model::{Charge, DeviceId};
+    use feederwide_model::Charge;
 
     fn inverter() -> Unit {
         let (id, kind) = (DeviceId(0), DeviceKind::Solar);

@@ -32,6 +32,12 @@ impl Meter {
         }
     }
 
+    /// The device at this position among the bus's own takes up a mode.
+    pub fn steer(&mut self, time_s: f64, device: usize, mode: Mode) {
+        let own = self.advance(time_s).iter_mut().filter(|(nth, _)| *nth == device);
+        own.for_each(|(_, unit)| unit.mode = mode);
+    }
+
     /// The conditions of `forecast` begin. Returns each battery's position among the bus's devices, and its charge.
     pub fn read(&mut self, time_s: f64, forecast: &Forecast) -> Vec<(usize, Charge)> {
         let read = |(nth, unit): &mut (usize, Unit)| {

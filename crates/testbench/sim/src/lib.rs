@@ -29,7 +29,7 @@ mod watch;
 mod work;
 
 pub use observer::run;
-pub use options::{Bug, Faults, Options};
+pub use options::{Bug, DeviceOptions, Faults, Options};
 pub use outcome::{Outcome, Verdict};
 pub use recording::record;
 pub use summary::Summary;

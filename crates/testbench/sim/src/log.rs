@@ -4,6 +4,7 @@ use crate::host::IterateDigest;
 use feederwide_controller::{Event, Order};
 use feederwide_grid::Case;
 use feederwide_model::{HostId, Instant, Port, Session};
+use feederwide_plant::Mode;
 use feederwide_record::{ChargeRow, Recorder, Sink, What};
 use std::io;
 
@@ -20,8 +21,10 @@ pub(crate) struct Entry {
 pub(crate) enum HostEvent {
     /// The controller reported this.
     Report(Box<Event>),
-    /// The devices were given this order.
+    /// The driver was given this order.
     Told(Order),
+    /// The device at this position among the bus's own changed its mode.
+    Device(usize, Mode),
     /// A battery gave its state of charge for a forecast.
     Metered(ChargeRow),
     /// The solver ran at this time scale, for the first time in this session.
@@ -63,10 +66,8 @@ impl Entry {
         let mut push = |what| recorder.push(feederwide_record::Entry { time_s, bus: site.bus, what });
         match self.what {
             HostEvent::Report(event) => push(What::Report(*event)),
-            HostEvent::Told(Order::Release) | HostEvent::SpedUp(..) | HostEvent::Observation(_) => Ok(()),
-            HostEvent::Told(Order::Apply { session, setpoints }) => (site.devices.iter().zip(setpoints))
-                .filter_map(|(device, setpoint)| Some((device.id, setpoint?)))
-                .try_for_each(|(device, setpoint)| push(What::Told { session, device, setpoint })),
+            HostEvent::Told(_) | HostEvent::SpedUp(..) | HostEvent::Observation(_) => Ok(()),
+            HostEvent::Device(device, mode) => push(mode.observed_at(site.devices[device].id)),
             HostEvent::Metered(row) => push(What::Metered(row)),
             HostEvent::Down(Outage::Kill) => push(What::Crash),
             HostEvent::Down(Outage::Lease) => push(What::LeaseEnded),

@@ -6,7 +6,7 @@ use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
 use feederwide_faults::{Layout, Script, Strike};
 use feederwide_grid::Case;
-use feederwide_model::{Forecast, Site};
+use feederwide_model::{DeviceTiming, Forecast, Resolution, Site};
 use feederwide_provision::{failover_groups, partition};
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub struct Options {
     pub period: Duration,
     /// The seed of every random choice.
     pub seed: u64,
+    /// What every device is like.
+    pub devices: DeviceOptions,
     /// What goes wrong.
     pub faults: Faults,
     /// How many machines the buses are shared among, as `provision` would. By default, the square root of their number.
@@ -29,6 +31,15 @@ pub struct Options {
     pub failover: bool,
     /// A mistake to plant in every controller, to show that the checks find it.
     pub bug: Option<Bug>,
+}
+
+/// What every simulated device is like.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct DeviceOptions {
+    /// Its revert timer.
+    pub timing: DeviceTiming,
+    /// The steps of its registers. By default it has none.
+    pub resolution: Resolution,
 }
 
 /// Where a run's faults come from.
@@ -56,12 +67,13 @@ pub enum Bug {
 
 impl Default for Options {
     fn default() -> Self {
-        let (links, method, faults) = Default::default();
+        let (links, method, devices, faults) = Default::default();
         Self {
             links,
             method,
             period: Duration::from_secs(300),
             seed: 1,
+            devices,
             faults,
             machines: None,
             failover: false,

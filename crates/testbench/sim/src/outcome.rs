@@ -2,7 +2,7 @@
 
 use crate::Options;
 use crate::log::{Entry, HostEvent};
-use feederwide_controller::{Event, EventKind};
+use feederwide_controller::{Event, EventKind, Order};
 use feederwide_grid::Case;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Instant, Session};
@@ -46,6 +46,8 @@ pub struct Outcome {
     pub floors: Option<f64>,
     /// The proven distance from the optimum, in percent of the cost scale.
     pub gap_percent: Option<f64>,
+    /// The devices that it left out, at the buses that applied it.
+    pub left_out: usize,
     /// The buses that reported it as in doubt.
     pub in_doubt: usize,
     /// The buses that applied it after the deadline.
@@ -82,6 +84,7 @@ struct Row {
 struct Bus {
     voted: Session,
     applied: Session,
+    ordered: Session,
     doubted: Session,
     released_at: Option<Instant>,
 }
@@ -101,6 +104,13 @@ impl<'a> OutcomeCounter<'a> {
     pub fn count(&mut self, entry: &Entry) {
         match entry.what {
             HostEvent::Report(ref event) => self.count_report(entry.at, entry.bus, event),
+            HostEvent::Told(Order::Apply { session, ref setpoints })
+                if self.buses[entry.bus].ordered < session =>
+            {
+                self.buses[entry.bus].ordered = session;
+                let row = self.rows.entry((session, self.case.network().tree_of(entry.bus))).or_default();
+                row.outcome.left_out += setpoints.iter().filter(|setpoint| setpoint.is_none()).count();
+            }
             HostEvent::SpedUp(session, time_scale) => {
                 let row = self.rows.entry((session, self.case.network().tree_of(entry.bus))).or_default();
                 row.outcome.time_scale = row.outcome.time_scale.max(Some(time_scale));

@@ -168,7 +168,14 @@ impl<'a> Placement<'a> {
             host: machine,
         };
         let is_witnessed = options.faults != Faults::None;
-        let place = Place { actor, bus, links: options.links, bug: options.bug, is_witnessed };
+        let place = Place {
+            actor,
+            bus,
+            links: options.links,
+            devices: options.devices,
+            bug: options.bug,
+            is_witnessed,
+        };
         let (wires, random) = (links.iter().map(wire).collect(), self.random(Stream::Host, actor as usize));
         Host::new(place, config, wires, Meter::new(self.case, bus), random, candidacy)
     }

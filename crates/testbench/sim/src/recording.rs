@@ -1,13 +1,14 @@
 //! A run that leaves a record, written by a thread of its own while the simulation goes on.
 
-use crate::log::HostEvent;
+use crate::log::{Entry, HostEvent};
 use crate::observer::Observer;
 use crate::simulation::{News, simulate};
 use crate::{Error, Faults, Options, Summary};
 use feederwide_controller::Order;
+use feederwide_faults::list_unreachable;
 use feederwide_grid::Case;
 use feederwide_model::Instant;
-use feederwide_plant::{Plant, totals, write_excursions};
+use feederwide_plant::{Mode, Plant, totals, write_excursions};
 use feederwide_record::Files;
 use std::path::Path;
 use std::sync::mpsc::{Receiver, sync_channel};
@@ -29,6 +30,7 @@ pub fn record(
     let files = Files::create(folder)?;
     if options.faults != Faults::None {
         fs::write(folder.join("faults.toml"), options.script(case)?.to_string())?;
+        list_unreachable(&options.strikes(case)?.concat(), case.sites(), folder)?;
     }
     if options.machines.is_some() || options.failover {
         let rows = case.sites().iter().zip(options.machine_of(case)?);
@@ -64,13 +66,7 @@ fn write(
             News::Session(at, session) => plant.forecast(at.as_secs_f64(), session),
             News::Log(until, log) => {
                 for entry in log {
-                    match &entry.what {
-                        HostEvent::Told(Order::Release) => plant.release(entry.at.as_secs_f64(), entry.bus),
-                        HostEvent::Told(Order::Apply { session, setpoints }) => {
-                            plant.apply(entry.at.as_secs_f64(), entry.bus, *session, setpoints);
-                        }
-                        _ => {}
-                    }
+                    steer(&mut plant, case, &entry);
                     observer.see(entry)?;
                 }
                 end = until;
@@ -82,4 +78,17 @@ fn write(
     let excursions = plant.finish(end.as_secs_f64());
     write_excursions(folder, &excursions)?;
     Ok(Summary { excursions: totals(&excursions), ..summary })
+}
+
+/// Passes on what the devices do. Those that an applied session left out are at their fallbacks.
+fn steer(plant: &mut Plant, case: &Case, entry: &Entry) {
+    let (time_s, devices) = (entry.at.as_secs_f64(), case.network().devices_at(entry.bus));
+    match entry.what {
+        HostEvent::Device(nth, mode) => plant.steer(time_s, devices.start + nth, mode),
+        HostEvent::Told(Order::Apply { ref setpoints, .. }) => {
+            let left_out = devices.zip(setpoints).filter(|(_, setpoint)| setpoint.is_none());
+            left_out.for_each(|(device, _)| plant.steer(time_s, device, Mode::Fallback));
+        }
+        _ => {}
+    }
 }

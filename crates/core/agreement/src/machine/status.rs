@@ -2,7 +2,7 @@
 
 use super::Agreement;
 use crate::{Payload, Phase, Status};
-use feederwide_model::{Instant, Session};
+use feederwide_model::{BusId, Instant, Session};
 
 impl<P: Payload> Agreement<P> {
     /// Where this bus stands, as of the last poll.
@@ -33,6 +33,13 @@ impl<P: Payload> Agreement<P> {
         let vote =
             self.commit_record.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
         Some((vote.session, &vote.setpoints))
+    }
+
+    /// The bus whose devices have yet to make way for the newest commit: this one, or else a neighbour.
+    pub fn awaited_release(&self) -> Option<BusId> {
+        let neighbours = self.peers.iter().map(|peer| (peer.bus, peer.released));
+        let mut buses = std::iter::once((self.bus, self.switch.released())).chain(neighbours);
+        buses.find(|&(_, released)| released < self.outcomes.committed()).map(|(bus, _)| bus)
     }
 
     fn phase(&self) -> Phase {

@@ -47,7 +47,7 @@ impl Controller {
         match self.offer_to_agreement(header, now)? {
             Intake::Newest => {
                 self.tree_wide.set_header(header, now);
-                self.iteration.set_forecast(forecast, now);
+                self.iteration.set_forecast(&self.site, forecast, now);
                 self.checkpoint_due = Some(now);
                 Ok(())
             }

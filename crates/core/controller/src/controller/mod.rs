@@ -10,7 +10,7 @@ use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Record, Voting};
-use crate::{Action, LinkKeys, Method, Phase, Slot, Status, Ticket};
+use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, Slot, Status, Ticket};
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
 use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
@@ -189,6 +189,19 @@ impl Controller {
         self.finish(ticket);
     }
 
+    /// Takes news of the device at this position in [`Site::devices`].
+    ///
+    /// A host that can tell calls this after the boot, whenever a condition changes, and in answer to
+    /// [`Action::ProbeDevices`]. Where it never does, the devices are taken to follow any setpoint.
+    pub fn on_device_condition(&mut self, now: Instant, device: usize, condition: DeviceCondition) {
+        let could_vote = self.iteration.solved_problem().is_some();
+        if self.iteration.set_device_condition(&self.site, device, condition) {
+            self.checkpoint_due = Some(now);
+        } else if !could_vote && self.iteration.solved_problem().is_some() {
+            self.voting.agreement.on_setpoints_changed();
+        }
+    }
+
     fn finish(&mut self, ticket: Ticket) {
         match self.pending_io.finish(ticket) {
             Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
@@ -231,6 +244,7 @@ impl Controller {
         if self.has_stood_down {
             return [self.checkpoint_if_due(now, out), self.transmit(now, out)].into_iter().flatten().min();
         }
+        out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         let wakes = [
             self.exchange_tree_wide(now),
             self.iterate_if_due(now),
@@ -248,7 +262,7 @@ impl Controller {
     }
 
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
-        let (stepped, wake) = self.iteration.advance(&self.site, &mut self.links, self.voting.urgency(), now);
+        let (stepped, wake) = self.iteration.advance(&mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
             self.voting.agreement.on_setpoints_changed();
@@ -302,11 +316,12 @@ impl Controller {
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
             lead_s: agreed.lead.as_secs_f64(),
-            residual: self.iteration.solved_forecast().map(|_| self.iteration.solver().residual()),
+            residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
             applied: self.voting.applied(now).filter(|_| !self.has_stood_down),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),
+            held_up_by: self.voting.held_up_by(self.site.bus, now).filter(|_| !self.has_stood_down),
             corrupt_records: self.corrupt_records,
             links: self.links.iter().map(|link| link.status(now)).collect(),
         }

@@ -41,6 +41,8 @@ pub(crate) struct Voting {
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
     applied_at: Instant,
+    /// When the devices were first told to release, if they have had no setpoints since.
+    released_at: Option<Instant>,
     /// What the last certificate concluded here proved.
     gap_share: Option<f64>,
 }
@@ -96,6 +98,7 @@ impl Voting {
             peers: vec![VotePeer::default(); site.neighbours.len()],
             booted_at: now,
             applied_at: now,
+            released_at: None,
             gap_share: None,
         }
     }
@@ -166,7 +169,7 @@ impl Voting {
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| assess(site, iteration, digest, request, &mut self.gap_share);
+        let certify = |request: Request<_>| assess(iteration, digest, request, &mut self.gap_share);
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
@@ -192,9 +195,12 @@ impl Voting {
 
     fn order(&mut self, order: agreement::Order<Vec<Option<Power>>>, now: Instant) -> Order {
         match order {
-            agreement::Order::Release => Order::Release,
+            agreement::Order::Release => {
+                self.released_at.get_or_insert(now);
+                Order::Release
+            }
             agreement::Order::Apply { session, setpoints } => {
-                self.applied_at = now;
+                (self.applied_at, self.released_at) = (now, None);
                 Order::Apply { session, setpoints }
             }
         }
@@ -246,13 +252,13 @@ impl Voting {
 
 /// Asks the certificate whether the solver's present setpoints are worth a vote.
 fn assess(
-    site: &Site,
     iteration: &Iteration,
     digest: Digest,
     request: Request<(Digest, Summary)>,
     gap_share: &mut Option<f64>,
 ) -> Assessment<Dispatch> {
-    let Some(forecast) = iteration.solved_forecast().filter(|forecast| forecast.session == request.session)
+    let Some(problem) =
+        iteration.solved_problem().filter(|problem| problem.forecast.session == request.session)
     else {
         return Assessment::NotReady;
     };
@@ -262,7 +268,13 @@ fn assess(
     }
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, *summary)).collect();
     let solver = iteration.solver();
-    let own = Frozen { site, forecast, setpoints: solver.setpoints(), estimate: solver.estimate() };
+    let injections = problem.injections(solver.setpoints());
+    let own = Frozen {
+        site: &problem.site,
+        forecast: &problem.forecast,
+        setpoints: &injections,
+        estimate: solver.estimate(),
+    };
     let verdict = match request.towards {
         Some(port) => summarise(&own, &heard, port).map(|summary| Some((digest, summary))),
         None => conclude(&own, &heard).map(|certificate| {
@@ -271,9 +283,7 @@ fn assess(
         }),
     };
     match verdict {
-        Ok(summary) => {
-            Assessment::Sound { setpoints: own.setpoints.iter().copied().map(Some).collect(), summary }
-        }
+        Ok(summary) => Assessment::Sound { setpoints: problem.setpoints(&injections), summary },
         Err(obstacle) => Assessment::Blocked(Objection::Unsound(obstacle)),
     }
 }

@@ -2,11 +2,15 @@
 
 use super::{Objection, Voting};
 use crate::tree_wide::Parameter;
-use crate::{Applied, Cause, Event, EventKind, Phase};
+use crate::{Applied, Cause, Event, EventKind, HoldUp, Phase};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, Reason, VoteId};
 use feederwide_certificate::Obstacle;
-use feederwide_model::{Instant, Power, Site};
+use feederwide_model::{BusId, Instant, Power, Site};
+use std::time::Duration;
+
+/// An ordinary changeover takes one crossing of a link, and so is over well within this.
+const LONGEST_CHANGEOVER: Duration = Duration::from_secs(10);
 
 pub(super) fn event(
     event: agreement::Event<Vec<Option<Power>>, Objection>,
@@ -56,6 +60,16 @@ fn number(vote: VoteId) -> u64 {
 }
 
 impl Voting {
+    pub fn held_up_by(&self, own: BusId, now: Instant) -> Option<HoldUp> {
+        self.released_at.filter(|&at| now - at > LONGEST_CHANGEOVER).map(|_| {
+            match self.agreement.awaited_release() {
+                Some(bus) if bus == own => HoldUp::OwnDevice,
+                Some(bus) => HoldUp::Neighbour(bus),
+                None => HoldUp::UnknownSetpoints,
+            }
+        })
+    }
+
     pub fn applied(&self, now: Instant) -> Option<Applied> {
         let (session, setpoints) = self.agreement.applying()?;
         Some(Applied { session, age_s: (now - self.applied_at).as_secs_f64(), setpoints: setpoints.clone() })

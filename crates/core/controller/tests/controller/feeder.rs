@@ -230,6 +230,7 @@ impl Feeder {
                 }
             },
             Action::Command { ticket, .. } => bus.controller.on_devices_confirmed(self.now, ticket),
+            Action::ProbeDevices => {}
             Action::Report(event) => bus.events.push(event),
         }
     }

@@ -1,12 +1,13 @@
 //! `node.toml`: the settings of one node process. Unknown keys are errors.
 
 use feederwide_controller::Method;
-use feederwide_model::{DeviceId, Session, Site};
+use feederwide_model::{DeviceId, DeviceTiming, Session, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// The port that a node uses unless told otherwise, for datagrams and for HTTP alike.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -92,6 +93,7 @@ pub enum DevicesConfig {
 #[serde(deny_unknown_fields)]
 pub struct SunSpecConfig {
     /// How long a device keeps a setpoint without hearing from the node.
+    #[serde(default = "default_revert_s")]
     pub revert_s: u16,
     /// The longest that a write can take to be carried out, as in a gateway's queue, after the node has sent it.
     #[serde(default = "default_write_delay_s")]
@@ -100,8 +102,12 @@ pub struct SunSpecConfig {
     pub units: Vec<SunSpecUnit>,
 }
 
+fn default_revert_s() -> u16 {
+    DeviceTiming::default().revert.as_secs() as u16
+}
+
 fn default_write_delay_s() -> u16 {
-    10
+    DeviceTiming::default().write_delay.as_secs() as u16
 }
 
 /// Where one device answers.
@@ -117,6 +123,12 @@ pub struct SunSpecUnit {
 }
 
 impl SunSpecConfig {
+    pub(crate) fn timing(&self) -> DeviceTiming {
+        let [revert, write_delay] =
+            [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
+        DeviceTiming { revert, write_delay }
+    }
+
     pub(crate) fn unit_of(&self, device: DeviceId) -> Option<SunSpecUnit> {
         self.units.iter().find(|unit| unit.device == device).copied()
     }

@@ -2,26 +2,28 @@
 //!
 //! A [`Driver`] takes [`Command`]s from an [`Inbox`], and confirms each once *all* of the bus's devices have taken it.
 //! It never confirms anything else: a neighbour applies a new session on the strength of a confirmed release. It writes
-//! to a bus's devices only as that bus's [`Lease`] allows. To add one, add a variant to [`DevicesConfig`] and an arm to
-//! `configured`.
+//! to a bus's devices only as that bus's [`Lease`] allows. A driver that can tell also reports each device's
+//! [`DeviceCondition`], and answers probes. To add one, add a variant to [`DevicesConfig`] and an arm to `configured`.
 
 mod lease;
+mod mailbox;
 mod statuses;
 mod sunspec;
 
 pub use lease::{Lease, Terms};
 pub(crate) use statuses::DeviceStatuses;
-pub use statuses::{DeviceState, DeviceStatus};
+pub use statuses::{DeviceState, DeviceStatus, Visit};
 
 use crate::{DevicesConfig, clock};
-use feederwide_controller::{Order, Ticket};
+use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{BusId, DeviceId, Epoch, Instant, Site};
 use lease::Signals;
+use mailbox::Mailbox;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 /// An order to the devices of one bus.
@@ -58,17 +60,13 @@ pub(crate) fn configured(config: &DevicesConfig) -> Box<dyn Driver> {
     }
 }
 
-/// The orders that no driver has taken yet. A bus's newer order replaces its older one, which bounds them.
+/// What is on its way between the event loop and a driver.
 #[derive(Default)]
 struct Waiting {
-    commands: Mutex<BTreeMap<BusId, Command>>,
-    arrived: Notify,
-}
-
-impl Waiting {
-    fn commands(&self) -> MutexGuard<'_, BTreeMap<BusId, Command>> {
-        self.commands.lock().unwrap_or_else(PoisonError::into_inner)
-    }
+    /// A bus's newer order replaces its older one.
+    commands: Mailbox<BusId, Command>,
+    probes: Mailbox<DeviceId, ()>,
+    conditions: Mailbox<DeviceId, DeviceCondition>,
 }
 
 /// The event loop's end of the seam, for one incarnation of its controllers.
@@ -93,6 +91,8 @@ pub struct Inbox {
 pub enum Notice {
     /// The devices have taken these orders.
     Confirmed(Vec<Command>),
+    /// It has visited these devices.
+    Conditions(BTreeMap<DeviceId, DeviceCondition>),
     /// It is waiting for some lease to be extended.
     LeaseWanted,
 }
@@ -126,8 +126,17 @@ impl Devices {
         if command.devices.is_empty() {
             return self.inbox.confirm(vec![command]);
         }
-        self.inbox.waiting.commands().insert(command.bus, command);
-        self.inbox.waiting.arrived.notify_one();
+        self.inbox.waiting.commands.put(command.bus, command);
+    }
+
+    /// Asks for the present condition of these devices.
+    pub fn probe(&self, devices: &[DeviceId]) {
+        devices.iter().for_each(|&device| self.inbox.waiting.probes.put(device, ()));
+    }
+
+    /// The conditions that the driver has reported so far. The controllers need them before they can vote.
+    pub(crate) fn conditions(&self) -> Notice {
+        Notice::Conditions(self.inbox.waiting.conditions.take_if(|_, _| true))
     }
 
     /// The lease of one of the buses.
@@ -143,6 +152,7 @@ impl Devices {
     pub async fn notice(&mut self) -> Notice {
         tokio::select! {
             Some(commands) = self.confirmed.recv() => Notice::Confirmed(commands),
+            conditions = self.inbox.waiting.conditions.take() => Notice::Conditions(conditions),
             () = self.inbox.signals.wanted.notified() => Notice::LeaseWanted,
         }
     }
@@ -151,13 +161,12 @@ impl Devices {
 impl Inbox {
     /// Waits for orders, and takes all there are: at most one for each bus.
     pub async fn take(&self) -> Vec<Command> {
-        loop {
-            let commands = std::mem::take(&mut *self.waiting.commands());
-            if !commands.is_empty() {
-                return commands.into_values().collect();
-            }
-            self.waiting.arrived.notified().await;
-        }
+        self.waiting.commands.take().await.into_values().collect()
+    }
+
+    /// Waits for probes, and takes all there are. Each of these devices is to be [reported](Self::report) on.
+    pub async fn take_probes(&self) -> Vec<DeviceId> {
+        self.waiting.probes.take().await.into_keys().collect()
     }
 
     /// As [`take`](Self::take), for a driver that writes at once: it leaves the orders that must wait for their lease.
@@ -175,13 +184,12 @@ impl Inbox {
                     until => until.is_some() && lease.check(),
                 }
             };
-            let commands: Vec<_> =
-                self.waiting.commands().extract_if(.., is_allowed).map(|(_, command)| command).collect();
+            let commands = self.waiting.commands.take_if(is_allowed);
             if !commands.is_empty() {
-                return commands;
+                return commands.into_values().collect();
             }
             tokio::select! {
-                () = self.waiting.arrived.notified() => {}
+                () = self.waiting.commands.arrival() => {}
                 () = self.signals.changed.notified() => {}
                 () = tokio::time::sleep(next - now) => {}
             }
@@ -190,10 +198,7 @@ impl Inbox {
 
     /// Returns orders that could not be carried out, to be taken again unless newer ones have come.
     pub fn put_back(&self, commands: Vec<Command>) {
-        let mut waiting = self.waiting.commands();
-        for command in commands {
-            waiting.entry(command.bus).or_insert(command);
-        }
+        commands.into_iter().for_each(|command| self.waiting.commands.put_back(command.bus, command));
     }
 
     /// The lease of one of the buses.
@@ -201,8 +206,10 @@ impl Inbox {
         &self.leases[&bus]
     }
 
-    pub(crate) fn statuses(&self) -> DeviceStatuses {
-        self.statuses.clone()
+    /// Says how a visit to a device went: to its controller, and in the status.
+    pub fn report(&self, device: DeviceId, visit: Visit) {
+        self.waiting.conditions.put(device, visit.condition);
+        self.statuses.note(device, visit);
     }
 
     /// Says that the devices have taken these orders.

@@ -1,6 +1,7 @@
 //! What a driver knows of each real device, for the status.
 
 use crate::clock;
+use feederwide_controller::DeviceCondition;
 use feederwide_model::{DeviceId, Instant};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -48,6 +49,23 @@ pub struct DeviceStatus {
     pub failures: u64,
 }
 
+/// How a driver found a device.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Visit {
+    /// What its controller can count on.
+    pub condition: DeviceCondition,
+    /// Whether it is doing as it was told.
+    pub state: DeviceState,
+    /// What went wrong.
+    pub problem: Option<String>,
+}
+
+impl Visit {
+    /// What is known of a device before the first visit.
+    pub const NOT_YET: Self =
+        Self { condition: DeviceCondition::Unknown, state: DeviceState::Unconfirmed, problem: None };
+}
+
 /// Each device's status, and the time of its last visit.
 type Visits = BTreeMap<DeviceId, (DeviceStatus, Instant)>;
 
@@ -57,7 +75,7 @@ pub(crate) struct DeviceStatuses(Arc<Mutex<Visits>>);
 
 impl DeviceStatuses {
     /// Records a visit. Only a change is logged, so that a dead device cannot fill a log.
-    pub fn note(&self, device: DeviceId, state: DeviceState, problem: Option<String>) {
+    pub fn note(&self, device: DeviceId, Visit { state, problem, .. }: Visit) {
         let mut devices = self.devices();
         let first = DeviceStatus { device, state, age_s: 0.0, problem: None, failures: 0 };
         let (status, visited_at) = devices.entry(device).or_insert((first, Instant::default()));

@@ -2,7 +2,7 @@
 
 use crate::devices::DeviceStatuses;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
-use feederwide_controller::{Action, ClockId, Config, Controller, ForecastError};
+use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, ForecastError};
 use feederwide_model::{BusId, DeviceId, Epoch, Forecast, HostId, Instant, UnixTime};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
@@ -18,6 +18,8 @@ pub(super) struct HostedBus {
 pub(super) struct Hosted {
     hosted_buses: Vec<HostedBus>,
     places: HashMap<BusId, usize>,
+    /// The place of each device's controller, and its position among that one's devices.
+    devices: HashMap<DeviceId, (usize, usize)>,
     /// Those that have had an input since they were last polled.
     dirty: VecDeque<usize>,
     timers: BTreeSet<(Instant, usize)>,
@@ -48,7 +50,11 @@ impl Hosted {
                 is_dirty: true,
             });
         }
+        let devices = hosted_buses.iter().enumerate().flat_map(|(place, hosted_bus)| {
+            hosted_bus.devices.iter().enumerate().map(move |(position, &device)| (device, (place, position)))
+        });
         Ok(Self {
+            devices: devices.collect(),
             places: hosted_buses
                 .iter()
                 .enumerate()
@@ -63,6 +69,12 @@ impl Hosted {
 
     pub fn place_of(&self, bus: BusId) -> usize {
         self.places[&bus]
+    }
+
+    pub fn set_condition(&mut self, device: DeviceId, condition: DeviceCondition) {
+        if let Some(&(place, position)) = self.devices.get(&device) {
+            self.mark_dirty(place).on_device_condition(clock::now(), position, condition);
+        }
     }
 
     /// Lends a controller for an input, after which it will be polled.

@@ -74,6 +74,7 @@ impl Engine {
             requests,
             actions: Vec::new(),
         };
+        engine.take_notice(engine.devices.conditions());
         if let Some(observer) = &mut engine.observer {
             observer.started().map_err(NodeError::while_trying("to start recording events"))?;
         }
@@ -131,6 +132,7 @@ impl Engine {
         tracing::warn!(epoch = lineage.epoch.0, "starting the controllers again with a higher epoch");
         (self.fence, self.devices) = Fence::start(lineage, &self.bundle.part.sites, &*self.driver);
         self.hosted = Hosted::boot(&self.bundle, saved, lineage.epoch)?;
+        self.take_notice(self.devices.conditions());
         Ok(true)
     }
 
@@ -158,6 +160,7 @@ impl Engine {
                 let (devices, epoch) = (hosted_bus.devices.clone(), self.fence.epoch());
                 self.devices.command(Command { bus: hosted_bus.bus, devices, order, ticket, epoch });
             }
+            Action::ProbeDevices => self.devices.probe(&hosted_bus.devices),
             Action::Report(event) => {
                 self.event_log.note(hosted_bus.bus, &event);
                 if let Some(observer) = &mut self.observer {
@@ -188,6 +191,9 @@ impl Engine {
     fn take_notice(&mut self, notice: Notice) {
         match notice {
             Notice::Confirmed(commands) => self.confirmed(commands),
+            Notice::Conditions(conditions) => conditions
+                .into_iter()
+                .for_each(|(device, condition)| self.hosted.set_condition(device, condition)),
             Notice::LeaseWanted => self.fence.probe_wanted(&mut self.hosted, &self.devices),
         }
     }
@@ -255,6 +261,12 @@ impl Engine {
             oldest_session: buses.iter().map(|bus| bus.forecast).min().unwrap_or_default(),
             phases,
             devices,
+            left_out_devices: buses
+                .iter()
+                .flat_map(|bus| &bus.applied)
+                .map(|applied| applied.left_out.len())
+                .sum(),
+            proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
             clock_error_s: buses
                 .iter()

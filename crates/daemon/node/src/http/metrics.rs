@@ -81,6 +81,13 @@ impl Page {
     fn devices(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
         let count = |state: DeviceState| node.devices.get(&state).map_or(0.0, |&count| count as f64);
         self.gauges("devices", "Real devices by state", each("state", count));
+        let (left_out, void) = (node.left_out_devices as f64, node.proof_void_buses as f64);
+        self.gauge("left_out_devices", "Devices that the setpoints in force leave out", [left_out]);
+        self.gauge(
+            "proof_void_buses",
+            "Buses whose devices do not do what the newest proof counts on",
+            [void],
+        );
         let failures = buses.iter().flat_map(|bus| &bus.devices).map(|device| device.failures).sum();
         self.counter("device_failures", "Visits to devices that went wrong", failures);
     }

@@ -119,7 +119,7 @@ components:
         soc: { type: number, minimum: 0, maximum: 1, description: Its state of charge when the forecast was issued. }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, links_down, clock_error_s, events, reason, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, left_out_devices, proof_void_buses, links_down, clock_error_s, events, reason, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
@@ -131,6 +131,8 @@ components:
         oldest_session: { type: integer, description: The newest session of which every bus has one. }
         phases: { type: object, propertyNames: { $ref: "#/components/schemas/Phase" }, additionalProperties: { type: integer } }
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
+        left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
+        proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         links_down: { type: integer }
         clock_error_s: { type: [number, "null"], description: How far its wall clock is ahead of most of its tree's. Less than 3 s shows as 0. }
         events: { type: object, propertyNames: { $ref: "#/components/schemas/EventKind" }, additionalProperties: { type: integer } }
@@ -153,7 +155,7 @@ components:
             busy_s: { type: number }
     Bus:
       type: object
-      required: [bus, session, forecast, phase, is_centre, residual, applied, reason, cause, clock_error_s, corrupt_records, devices, links]
+      required: [bus, session, forecast, phase, is_centre, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices, links]
       properties:
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
@@ -172,6 +174,7 @@ components:
               description: The devices without a setpoint. The session was solved and proved with each at its fallback.
               type: array
               items: { type: integer }
+        proof_void: { type: [string, "null"], description: "Why the newest proof does not describe what its devices do." }
         reason: { type: [string, "null"], description: "Why the session failed, or what is holding it up." }
         cause: { oneOf: [{ $ref: "#/components/schemas/Cause" }, { type: "null" }] }
         clock_error_s: { type: [number, "null"], description: "As for the node, by this bus's tree." }

@@ -101,7 +101,16 @@ mod tests {
 
     fn strike(on: Trigger, effect: Effect) -> Strike {
         let (after, lasts) = (Duration::from_secs(1), Some(Duration::from_secs(5)));
-        Strike { bus: 7, session: Session(2), on, after, lasts, effect, is_aimed_at_machine: false }
+        Strike {
+            bus: 7,
+            device: None,
+            session: Session(2),
+            on,
+            after,
+            lasts,
+            effect,
+            is_aimed_at_machine: false,
+        }
     }
 
     fn drain(agenda: &mut Agenda) -> Vec<(u64, Step)> {

@@ -1,8 +1,7 @@
 //! Things that are due to happen at a bus, and the one order in which they do.
 
 use super::Agenda;
-use crate::host::Notice;
-use feederwide_controller::{Order, Ticket};
+use crate::host::{DriverNews, Notice, Remote};
 use feederwide_model::{Forecast, Instant};
 use std::cmp::Ordering;
 
@@ -26,24 +25,19 @@ pub(crate) enum Input {
     },
     /// With the time at which it was issued.
     Forecast(Box<Forecast>, Instant),
-    /// The controller's timer may be due.
+    /// A timer of the controller, of its driver or of a device may be due.
     Wake,
     /// The disk has finished a sync begun in this incarnation of the controller.
     Synced {
         incarnation: u32,
     },
-    /// The devices have taken an order given in this incarnation of the controller.
-    Confirmed {
+    /// The device driver of this incarnation of the controller has news for it.
+    Driver {
         incarnation: u32,
-        ticket: Ticket,
+        news: DriverNews,
     },
-    /// A standby's order has reached the devices. They confirm it to that actor.
-    RemoteOrder {
-        order: Box<Order>,
-        from: u32,
-        incarnation: u32,
-        ticket: Ticket,
-    },
+    /// Something passes between a standby and its bus's devices.
+    Remote(Box<Remote>),
     Notice(Box<Notice>),
     /// One of the host's strikes begins.
     FaultBegins(usize),

@@ -166,6 +166,7 @@ impl Faults {
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
                 | Effect::Delay { .. }
+                | Effect::Unreachable {}
                 | Effect::Forecast { .. } => {}
             }
         }
@@ -265,7 +266,7 @@ impl Host {
     }
 
     pub(super) fn kill(&mut self, damage: DiskDamage) {
-        self.controller = None;
+        (self.controller, self.driver) = (None, None);
         self.incarnation += 1;
         self.timer = None;
         self.backlog.clear();
@@ -276,6 +277,7 @@ impl Host {
     fn enter(&mut self, index: usize, stage: Stage, now: Instant, agenda: &mut Agenda) {
         let before = self.faults.now;
         self.faults.enter(index, stage);
+        self.cut_off_device(self.faults.strike(index), stage == Stage::Active, now, agenda);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         for (wire, &other) in self.wires.iter_mut().zip(&self.config.site.neighbours) {
             self.faults.impair(wire, Some(other), self.place.links);

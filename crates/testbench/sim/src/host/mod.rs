@@ -2,25 +2,32 @@
 
 mod candidacy;
 mod clock;
+mod devices;
 mod disk;
+mod driver;
 mod faults;
 mod machine;
+mod visits;
 mod wire;
 mod witness;
 
 pub(crate) use candidacy::{Candidacy, Notice};
+pub(crate) use driver::DriverNews;
 pub(crate) use machine::Machine;
+pub(crate) use visits::Remote;
 pub(crate) use wire::Wire;
 pub(crate) use witness::IterateDigest;
 
-use crate::Bug;
 use crate::engine::{Agenda, Input, Origin};
 use crate::log::{Entry, HostEvent};
+use crate::{Bug, DeviceOptions};
 use clock::{Clock, unix_time};
+use devices::Devices;
 use disk::Disk;
+use driver::Driver;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{Action, ClockId, Config, Controller, EventKind, Order, Status, Ticket};
+use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, EventKind, Status};
 use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Train};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
@@ -35,9 +42,6 @@ pub(crate) const HANDLING: Duration = Duration::from_micros(100);
 /// What a healthy disk takes to sync.
 const SYNC_MICROS: std::ops::Range<u64> = 1000..2000;
 
-/// What devices take to confirm an order.
-const DEVICE_ROUND_TRIP: Duration = Duration::from_millis(1);
-
 /// The datagrams that a socket holds for a controller that is not reading them.
 const SOCKET_DATAGRAMS: usize = 256;
 
@@ -45,6 +49,8 @@ pub(crate) struct Host {
     place: Place,
     /// `None` while it is dead.
     controller: Option<Controller>,
+    /// It lives and dies with the controller.
+    driver: Option<Driver>,
     /// Counts the controller's deaths.
     incarnation: u32,
     clock: Clock,
@@ -63,6 +69,8 @@ pub(crate) struct Host {
     sped_up: (Session, u32),
     wires: Vec<Wire>,
     disk: Disk,
+    /// Only those of the host on the home machine are used.
+    devices: Devices,
     meter: Meter,
     faults: Faults,
     /// Only runs with faults have one, since it costs time.
@@ -82,6 +90,7 @@ pub(crate) struct Place {
     /// Its bus's index in the case.
     pub bus: usize,
     pub links: Profile,
+    pub devices: DeviceOptions,
     pub bug: Option<Bug>,
     pub is_witnessed: bool,
 }
@@ -98,6 +107,7 @@ impl Host {
         Self {
             place,
             controller: None,
+            driver: None,
             incarnation: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),
             clock_id: ClockId::of_host(&place.bus.to_string()),
@@ -109,6 +119,7 @@ impl Host {
             sped_up: (Session(0), 1),
             wires,
             disk: Disk::default(),
+            devices: Devices::new(config.site.devices.len(), place.devices.timing.revert),
             meter,
             faults: Faults::default(),
             witness: place.is_witnessed.then(Box::default),
@@ -159,12 +170,17 @@ impl Host {
         if let Some(Bug::Boot(tamper)) = self.place.bug {
             tamper(&mut saved);
         }
-        let controller =
+        let mut controller =
             Controller::boot(self.config.clone(), saved, self.random.random(), self.clock.read(now));
         if let Some(witness) = &mut self.witness {
             witness.booted(&controller, &self.disk.contents(), self.wires.len());
         }
+        let devices = self.config.site.devices.len();
+        for device in 0..devices {
+            controller.on_device_condition(self.clock.read(now), device, DeviceCondition::Unknown);
+        }
         self.controller = Some(controller);
+        self.driver = Some(Driver::new(devices, self.place.devices, now));
         self.dirty = true;
         self.set_alarm(now, agenda);
         if let Some((forecast, issued)) = self.forecast.clone() {
@@ -200,14 +216,10 @@ impl Host {
                 self.offer(now, input, agenda);
             }
             Input::Notice(notice) => self.take_notice(*notice, now, agenda),
-            Input::RemoteOrder { order, from, incarnation, ticket } => {
-                self.tell_devices(*order, now, agenda);
-                let confirmed = Input::Confirmed { incarnation, ticket };
-                self.origin.post(now + DEVICE_ROUND_TRIP + self.remote_delay(), from, confirmed, agenda);
-            }
-            Input::Synced { incarnation } | Input::Confirmed { incarnation, .. }
+            Input::Remote(remote) => self.take_remote(*remote, now, agenda),
+            Input::Synced { incarnation } | Input::Driver { incarnation, .. }
                 if incarnation != self.incarnation => {}
-            Input::Synced { .. } | Input::Confirmed { .. } => self.offer(now, input, agenda),
+            Input::Synced { .. } | Input::Driver { .. } => self.offer(now, input, agenda),
         }
     }
 
@@ -215,6 +227,7 @@ impl Host {
     pub fn react(&mut self, now: Instant, agenda: &mut Agenda) {
         self.follow_lease(now, agenda);
         self.run_controller(now, agenda);
+        self.run_devices(now, agenda);
         let observations = self.witness.as_mut().map(|witness| std::mem::take(&mut witness.observations));
         observations
             .into_iter()
@@ -276,7 +289,12 @@ impl Host {
                 // Refusing a forecast that comes out of order is the controller's job, and no error of the run.
                 let _ = controller.on_forecast(reading, *forecast, unix_time(issued, 0.0));
             }
-            Input::Confirmed { ticket, .. } => controller.on_devices_confirmed(reading, ticket),
+            Input::Driver { news: DriverNews::Confirmed(ticket), .. } => {
+                controller.on_devices_confirmed(reading, ticket)
+            }
+            Input::Driver { news: DriverNews::Condition(device, condition), .. } => {
+                controller.on_device_condition(reading, device, condition)
+            }
             Input::Synced { .. } => {
                 self.disk.finish_sync(&mut self.random, |ticket| controller.on_saved(reading, ticket));
                 self.begin_sync(now, agenda);
@@ -331,6 +349,7 @@ impl Host {
                 self.disk.save(ticket, slot, record);
             }
             Action::Command { ticket, order } => self.command(order, ticket, now, agenda),
+            Action::ProbeDevices => self.driver.iter_mut().for_each(|driver| driver.probe(now)),
             Action::Report(event) => {
                 let (kind, session) = (event.kind, event.session);
                 agenda.work.votes += u64::from(kind == EventKind::Converged);
@@ -338,24 +357,6 @@ impl Host {
                 self.set_off_faults(kind, session, now, agenda);
             }
         }
-    }
-
-    fn command(&mut self, order: Order, ticket: Ticket, now: Instant, agenda: &mut Agenda) {
-        let incarnation = self.incarnation;
-        if self.is_home() {
-            self.tell_devices(order, now, agenda);
-            let confirmed = Input::Confirmed { incarnation, ticket };
-            self.schedule(now + self.faults.slowed(DEVICE_ROUND_TRIP), confirmed, agenda);
-        } else {
-            let order =
-                Input::RemoteOrder { order: Box::new(order), from: self.place.actor, incarnation, ticket };
-            self.origin.post(now + self.remote_delay(), self.devices_actor(), order, agenda);
-        }
-    }
-
-    fn tell_devices(&mut self, order: Order, now: Instant, agenda: &mut Agenda) {
-        self.meter.order(now.as_secs_f64(), order.setpoints());
-        self.log(now, HostEvent::Told(order), agenda);
     }
 
     /// Sends to the neighbour on the machine named, or else on every machine that can run it.

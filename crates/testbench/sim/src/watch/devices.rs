@@ -5,6 +5,7 @@ use crate::log::{HostEvent, Outage};
 use feederwide_controller::{EventKind, Order};
 use feederwide_grid::Network;
 use feederwide_model::Session;
+use feederwide_plant::Mode;
 use feederwide_record::Promise;
 use std::collections::BTreeSet;
 
@@ -13,6 +14,8 @@ pub(super) struct Devices<'a> {
     /// For each tree, the sessions in which its centre has voted. That vote is the only way to a commit.
     certified: Vec<BTreeSet<Session>>,
     buses: Vec<Bus>,
+    /// By device index, the session whose setpoint it holds. One that is out of reach lags behind its bus's orders.
+    holding: Vec<Option<Session>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -25,7 +28,8 @@ struct Bus {
 impl<'a> Devices<'a> {
     pub fn new(network: &'a Network) -> Self {
         let certified = vec![BTreeSet::new(); network.trees().len()];
-        Self { network, certified, buses: vec![Bus::default(); network.sites().len()] }
+        let holding = vec![None; network.devices().len()];
+        Self { network, certified, holding, buses: vec![Bus::default(); network.sites().len()] }
     }
 
     pub fn see(&mut self, bus: usize, happening: &HostEvent) -> Result<(), Offence> {
@@ -39,6 +43,10 @@ impl<'a> Devices<'a> {
             HostEvent::Down(Outage::Kill) | HostEvent::LeaseGained { .. } => self.buses[bus].has_died = true,
             HostEvent::Told(Order::Release) => return self.release(tree, bus),
             HostEvent::Told(Order::Apply { session, .. }) => return self.apply(tree, bus, *session),
+            &HostEvent::Device(nth, mode) => {
+                let session = if let Mode::Setpoint(session, _) = mode { Some(session) } else { None };
+                self.holding[self.network.devices_at(bus).start + nth] = session;
+            }
             _ => {}
         }
         Ok(())
@@ -64,14 +72,18 @@ impl<'a> Devices<'a> {
                 "gave its devices setpoints that were never certified".into(),
             ));
         }
-        let mut neighbours =
-            self.network.links(bus).iter().filter_map(|&(other, _)| self.buses[other].applying);
-        neighbours.find(|&theirs| theirs != session).map_or(Ok(()), |theirs| {
-            Err((
-                Promise::Adjacent,
-                session,
-                format!("gave orders next to devices that apply session {theirs}"),
-            ))
-        })
+        let near = || self.network.links(bus).iter().map(|&(other, _)| other).chain([bus]);
+        let held = near().flat_map(|bus| &self.holding[self.network.devices_at(bus)]).flatten().copied();
+        near()
+            .filter_map(|bus| self.buses[bus].applying)
+            .chain(held)
+            .find(|&theirs| theirs != session)
+            .map_or(Ok(()), |theirs| {
+                Err((
+                    Promise::Adjacent,
+                    session,
+                    format!("gave orders next to devices that apply session {theirs}"),
+                ))
+            })
     }
 }

@@ -3,6 +3,7 @@
 mod awkward;
 mod batteries;
 mod calm;
+mod devices;
 mod kept;
 mod planted_bugs;
 mod scripted;

@@ -8,9 +8,9 @@
 //! A limit stands for a setpoint only on a solar inverter. A function without a revert timer is not used at all.
 
 use super::Fault;
-use super::control::{Control, DISABLED, Scale};
+use super::control::{Control, DISABLED, absolute, limit, per_cent};
 use super::modbus::{Connection, Register};
-use feederwide_model::{Device, DeviceKind};
+use feederwide_model::{Device, DeviceKind, Resolution};
 use sunspec::client::{AsyncClient, AsyncDevice, Config};
 use sunspec::models::model123::{Model123, VArPctMod};
 use sunspec::models::model704::{Model704, VarSetMod, WSetMod};
@@ -25,6 +25,10 @@ pub(super) struct Controls {
 }
 
 impl Controls {
+    pub fn resolution(&self) -> Resolution {
+        Resolution { p: Some(self.real.levels), q: self.reactive.as_ref().map(|control| control.levels) }
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Control> {
         std::iter::once(&self.real).chain(&self.reactive)
     }
@@ -72,7 +76,7 @@ fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
         settings: [mode].into_iter().chain(model.w_set_ena_rvrt.and(Some(afterwards))).collect(),
         timer: Register::of("WSetRvrtTms", at, Model704::W_SET_RVRT_TMS),
         value: Register::of("WSet", at, Model704::W_SET),
-        scale: Scale::absolute(model.w_set_sf?),
+        levels: absolute(model.w_set_sf?),
         enable: Register::of("WSetEna", at, Model704::W_SET_ENA),
     })
 }
@@ -85,7 +89,7 @@ fn limit_704(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> O
         settings: model.w_max_lim_pct_ena_rvrt.and(Some(afterwards)).into_iter().collect(),
         timer: Register::of("WMaxLimPctRvrtTms", at, Model704::W_MAX_LIM_PCT_RVRT_TMS),
         value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
-        scale: Scale::limit(model.w_max_lim_pct_sf?, w_max),
+        levels: limit(model.w_max_lim_pct_sf?, w_max)?,
         enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
     })
 }
@@ -98,7 +102,7 @@ fn vars_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
         settings: [mode].into_iter().chain(model.var_set_ena_rvrt.and(Some(afterwards))).collect(),
         timer: Register::of("VarSetRvrtTms", at, Model704::VAR_SET_RVRT_TMS),
         value: Register::of("VarSet", at, Model704::VAR_SET),
-        scale: Scale::absolute(model.var_set_sf?),
+        levels: absolute(model.var_set_sf?),
         enable: Register::of("VarSetEna", at, Model704::VAR_SET_ENA),
     })
 }
@@ -110,7 +114,7 @@ fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> O
         settings: model.w_max_lim_pct_win_tms.and(Some(at_once)).into_iter().collect(),
         timer: Register::of("WMaxLimPct_RvrtTms", at, Model123::W_MAX_LIM_PCT_RVRT_TMS),
         value: Register::of("WMaxLimPct", at, Model123::W_MAX_LIM_PCT),
-        scale: Scale::limit(model.w_max_lim_pct_sf, scaled(ratings.w_max, ratings.w_max_sf)),
+        levels: limit(model.w_max_lim_pct_sf, scaled(ratings.w_max, ratings.w_max_sf))?,
         enable: Register::of("WMaxLim_Ena", at, Model123::W_MAX_LIM_ENA),
     })
 }
@@ -130,7 +134,7 @@ fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Op
         settings: [mode].into_iter().chain(model.v_ar_pct_win_tms.and(Some(at_once))).collect(),
         timer: Register::of("VArPct_RvrtTms", at, Model123::V_AR_PCT_RVRT_TMS),
         value,
-        scale: Scale::per_cent(model.v_ar_pct_sf?, full),
+        levels: per_cent(model.v_ar_pct_sf?, full)?,
         enable: Register::of("VArPct_Ena", at, Model123::V_AR_PCT_ENA),
     })
 }

@@ -17,9 +17,10 @@ use crate::SunSpecConfig;
 use feederwide_controller::{Order, Ticket};
 use feederwide_model::{BusId, DeviceId, Site};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 use supervisor::{Goal, Supervisor};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 /// What a device is to do, and the order that says so.
@@ -32,7 +33,7 @@ struct Assignment {
 
 impl Driver for SunSpecConfig {
     fn write_delay(&self) -> Option<Duration> {
-        Some(Duration::from_secs(self.write_delay_s.into()))
+        Some(self.timing().write_delay)
     }
 
     /// Starts a supervisor for each device, so that one that is slow holds up no other.
@@ -41,21 +42,27 @@ impl Driver for SunSpecConfig {
         let mut supervisors = BTreeMap::new();
         for site in sites {
             for device in &site.devices {
-                let (order, assignments) = watch::channel(None);
-                let supervisor =
-                    Supervisor::new(*device, self, inbox.lease(site.bus).clone(), inbox.statuses());
-                tasks.spawn(supervisor.run(assignments, report.clone()));
-                supervisors.insert(device.id, order);
+                let ((order, assignments), probe) = (watch::channel(None), Arc::new(Notify::new()));
+                let supervisor = Supervisor::new(*device, self, site.bus, inbox.clone());
+                tasks.spawn(supervisor.run(assignments, Arc::clone(&probe), report.clone()));
+                supervisors.insert(device.id, Remote { order, probe });
             }
         }
         tasks.spawn(Dispatcher { inbox, supervisors, done, open: BTreeMap::new() }.run());
     }
 }
 
+/// The dispatcher's hold on one supervisor.
+struct Remote {
+    order: watch::Sender<Option<Assignment>>,
+    /// Brings its next visit forward.
+    probe: Arc<Notify>,
+}
+
 /// Hands each bus's orders to the supervisors of its devices, and confirms those that all of them have met.
 struct Dispatcher {
     inbox: Inbox,
-    supervisors: BTreeMap<DeviceId, watch::Sender<Option<Assignment>>>,
+    supervisors: BTreeMap<DeviceId, Remote>,
     done: mpsc::UnboundedReceiver<(DeviceId, Assignment)>,
     /// Each bus's newest order, with the devices that have yet to meet it.
     open: BTreeMap<BusId, (Command, BTreeSet<DeviceId>)>,
@@ -66,9 +73,14 @@ impl Dispatcher {
         loop {
             tokio::select! {
                 commands = self.inbox.take() => commands.into_iter().for_each(|command| self.hand_out(command)),
+                devices = self.inbox.take_probes() => self.probe(&devices),
                 Some((device, assignment)) = self.done.recv() => self.tick_off(device, assignment),
             }
         }
+    }
+
+    fn probe(&self, devices: &[DeviceId]) {
+        devices.iter().for_each(|device| self.supervisors[device].probe.notify_one());
     }
 
     fn hand_out(&mut self, command: Command) {
@@ -79,7 +91,7 @@ impl Dispatcher {
                 Order::Release => Goal::Release,
                 Order::Apply { setpoints, .. } => setpoints[index].map_or(Goal::Release, Goal::Hold),
             };
-            self.supervisors[device].send_replace(Some(Assignment {
+            self.supervisors[device].order.send_replace(Some(Assignment {
                 bus: command.bus,
                 ticket: command.ticket,
                 goal,
@@ -122,6 +134,6 @@ enum Fault {
     Modbus { verb: &'static str, point: &'static str, error: sunspec::client::ModbusError },
     #[error("{point} was set to {written} and reads back as {read}")]
     ReadBack { point: &'static str, written: i32, read: i32 },
-    #[error("{point} cannot express {wanted:.0} W or var")]
-    OutOfRange { point: &'static str, wanted: f64 },
+    #[error("{point} cannot express {wanted:.3} W or var, so its scale has changed since the vote")]
+    Inexpressible { point: &'static str, wanted: f64 },
 }

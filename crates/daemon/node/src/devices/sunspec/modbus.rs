@@ -3,7 +3,7 @@
 use super::Fault;
 use crate::devices::Lease;
 use crate::{SunSpecUnit, clock};
-use feederwide_model::Instant;
+use feederwide_model::{DeviceTiming, Instant};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,8 +15,7 @@ use tokio::time::timeout;
 use tokio_modbus::client::{Client, Context, tcp};
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
-/// The time for connecting, and for each request.
-pub(super) const ANSWER_TIME: Duration = Duration::from_secs(2);
+const ANSWER_TIME: Duration = DeviceTiming::ANSWER_TIME;
 
 /// How long a write waits for the lease to be extended. An answer that takes longer is too old to extend it.
 pub(super) const LEASE_WAIT: Duration = Duration::from_secs(5);

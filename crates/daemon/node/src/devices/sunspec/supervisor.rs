@@ -13,31 +13,24 @@
 //! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops if the setpoint or the timer's length is not its own. We *claim* the device by changing that length |
 
 use super::discovery::{Controls, discover};
-use super::modbus::{ANSWER_TIME, Connection, LEASE_WAIT, Permit};
+use super::modbus::{Connection, LEASE_WAIT, Permit};
 use super::{Assignment, Fault};
-use crate::devices::{DeviceState, DeviceStatuses, Lease};
+use crate::devices::{DeviceState, Inbox, Lease, Visit};
 use crate::{SunSpecConfig, SunSpecUnit, clock};
-use feederwide_model::{Device, DeviceId, Instant, Power};
+use feederwide_controller::DeviceCondition;
+use feederwide_model::{BusId, Device, DeviceId, DeviceTiming, Instant, Power, Resolution};
+use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{sleep, timeout};
-
-const WATTS_PER_MEGAWATT: f64 = 1e6;
 
 /// One visit: connecting, discovery, and all its reads and writes.
 const VISIT_TIME: Duration = Duration::from_secs(20);
-const RETRY_AFTER: Duration = Duration::from_secs(2);
-
-/// Renewals for each length of the revert timer, so that one or two can fail.
-const RENEWALS_PER_TIMER: u32 = 4;
 
 /// A write can land later than the write delay allows for. So after one that may be under way, the device is read again
 /// every second, and then after this share of the time since. A write that is 40 s late is found within 5 s.
 const WATCH_SHARE: f64 = 0.125;
 const CLOSEST_WATCH: Duration = Duration::from_secs(1);
-
-/// How much slower than ours a device's clock may run.
-const SLOW_CLOCK: f64 = 1.05;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Goal {
@@ -54,10 +47,11 @@ pub(super) enum Goal {
 pub(super) struct Supervisor {
     device: Device,
     unit: SunSpecUnit,
-    revert: Duration,
-    write_delay: Duration,
+    timing: DeviceTiming,
     lease: Lease,
-    statuses: DeviceStatuses,
+    inbox: Inbox,
+    /// What its registers could express when they were last read.
+    resolution: Resolution,
     goal: Goal,
     /// Whether the device has met the goal before, so that a difference is someone else's doing.
     has_met_goal: bool,
@@ -81,16 +75,16 @@ pub(super) struct Supervisor {
 }
 
 impl Supervisor {
-    pub fn new(device: Device, config: &SunSpecConfig, lease: Lease, statuses: DeviceStatuses) -> Self {
-        statuses.note(device.id, DeviceState::Unconfirmed, None);
+    pub fn new(device: Device, config: &SunSpecConfig, bus: BusId, inbox: Inbox) -> Self {
+        inbox.report(device.id, Visit::NOT_YET);
         let now = clock::now();
         Self {
             device,
             unit: config.unit_of(device.id).expect("a checked bundle has a unit for each device"),
-            revert: Duration::from_secs(config.revert_s.into()),
-            write_delay: Duration::from_secs(config.write_delay_s.into()),
-            lease,
-            statuses,
+            timing: config.timing(),
+            lease: inbox.lease(bus).clone(),
+            inbox,
+            resolution: Resolution::default(),
             goal: Goal::Adopt,
             has_met_goal: false,
             changed_at: None,
@@ -110,6 +104,7 @@ impl Supervisor {
     pub async fn run(
         mut self,
         mut assignments: watch::Receiver<Option<Assignment>>,
+        probe: Arc<Notify>,
         done: mpsc::UnboundedSender<(DeviceId, Assignment)>,
     ) {
         let mut unmet = None;
@@ -122,14 +117,14 @@ impl Supervisor {
             let (began, had_begun) = (clock::now(), self.lease.terms().former_until.is_some());
             let outcome = self.visit().await;
             let state = self.state_after(&outcome, began);
-            self.statuses.note(self.device.id, state, outcome.as_ref().err().map(Fault::to_string));
+            self.report(state, outcome.as_ref().err());
             if self.is_met_by(state) {
                 self.has_met_goal = outcome.is_ok();
                 // Nobody listens once the node is shutting down.
                 let _ = unmet.take().map(|assignment| done.send((self.device.id, assignment)));
             }
             if outcome.is_err() {
-                sleep(RETRY_AFTER).await;
+                sleep(DeviceTiming::RETRY_AFTER).await;
                 continue;
             }
             tokio::select! {
@@ -137,10 +132,22 @@ impl Supervisor {
                     let Ok(()) = changed else { return };
                     assignments.mark_changed();
                 }
+                () = probe.notified() => {}
                 () = self.lease.begun(), if !had_begun => {}
                 () = sleep(self.pause(began)) => {}
             }
         }
+    }
+
+    fn report(&self, state: DeviceState, fault: Option<&Fault>) {
+        let condition = match fault {
+            // After these it can still take the next session's setpoint.
+            None | Some(Fault::NoLease | Fault::Changed | Fault::Inexpressible { .. }) => {
+                DeviceCondition::Ready(self.resolution)
+            }
+            Some(_) => DeviceCondition::OutOfReach,
+        };
+        self.inbox.report(self.device.id, Visit { condition, state, problem: fault.map(Fault::to_string) });
     }
 
     /// The time to the next visit, after one that `began` then and went well.
@@ -150,7 +157,7 @@ impl Supervisor {
         let renewal = matches!(self.goal, Goal::Keep(_) | Goal::Hold(_)).then_some(self.renewal_due);
         let settled = self.settled_at().filter(|&settled_at| settled_at > began);
         let due = [renewal, settled].into_iter().flatten().map(|time| time - now);
-        due.fold(watch.min(self.revert / RENEWALS_PER_TIMER), Duration::min)
+        due.fold(watch.min(self.timing.renewal_interval()), Duration::min)
     }
 
     fn state_after(&mut self, outcome: &Result<DeviceState, Fault>, began: Instant) -> DeviceState {
@@ -177,7 +184,7 @@ impl Supervisor {
 
     /// When the last write of any former incarnation will have landed, once that is known.
     fn formers_settled_at(&self) -> Option<Instant> {
-        self.lease.terms().former_until.map(|until| until + self.write_delay)
+        self.lease.terms().former_until.map(|until| until + self.timing.write_delay)
     }
 
     /// From when a reading of the device can be relied on, because no write is under way.
@@ -186,7 +193,7 @@ impl Supervisor {
     }
 
     fn is_timer_out(&self, now: Instant) -> bool {
-        let is_out = |started: Instant| started + self.revert.mul_f64(SLOW_CLOCK) <= now;
+        let is_out = |started: Instant| started + self.timing.longest_hold() <= now;
         self.timer_started_by
             .is_none_or(|ours| self.formers_settled_at().is_some_and(|formers| is_out(ours.max(formers))))
     }
@@ -198,7 +205,7 @@ impl Supervisor {
         // The connection is reset as it is dropped, so from now on the kernel repeats nothing.
         let mut landed_by = clock::now();
         if connection.has_write_in_doubt() {
-            (self.doubted_at, landed_by) = (landed_by, landed_by + self.write_delay);
+            (self.doubted_at, landed_by) = (landed_by, landed_by + self.timing.write_delay);
             self.unsettled_until = self.unsettled_until.max(landed_by);
         }
         if std::mem::take(&mut self.has_renewed) && connection.has_written() {
@@ -209,6 +216,7 @@ impl Supervisor {
 
     async fn pursue_goal(&mut self, device: &Connection) -> Result<DeviceState, Fault> {
         let controls = discover(device, self.unit.unit, &self.device).await?;
+        self.resolution = controls.resolution();
         if self.goal == Goal::Adopt {
             self.adopt(device, &controls).await?;
         }
@@ -241,7 +249,7 @@ impl Supervisor {
         let timer_s = controls.real.timer_s(device).await?;
         let mut held = [Some(0.0); 2];
         for (control, held) in controls.all().zip(&mut held) {
-            *held = control.held(device, timer_s).await?.map(|(quantity, _)| quantity / WATTS_PER_MEGAWATT);
+            *held = control.held(device, timer_s).await?.map(|(quantity, _)| quantity);
         }
         self.goal = Goal::Leave;
         if let ([Some(p), Some(q)], 1..) = (held, timer_s) {
@@ -256,7 +264,7 @@ impl Supervisor {
         if self.is_claimed || terms.former_until.is_none() || !terms.renews_for_ever() {
             return Ok(());
         }
-        let (revert_s, found_s) = (self.revert.as_secs() as i32, controls.real.timer_s(device).await?);
+        let (revert_s, found_s) = (self.timing.revert.as_secs() as i32, controls.real.timer_s(device).await?);
         let timer_s = *self.claiming_s.get_or_insert(revert_s - i32::from(found_s == revert_s));
         if is_any_enabled(device, controls).await? {
             // A node that is cut off must still get to its renewal.
@@ -270,7 +278,8 @@ impl Supervisor {
         }
         (self.timer_s, self.is_claimed) = (timer_s, true);
         // A former incarnation may have read the device just before.
-        self.unsettled_until = self.unsettled_until.max(clock::now() + ANSWER_TIME + self.write_delay);
+        self.unsettled_until =
+            self.unsettled_until.max(clock::now() + DeviceTiming::ANSWER_TIME + self.timing.write_delay);
         Ok(())
     }
 
@@ -284,9 +293,7 @@ impl Supervisor {
         let began = clock::now();
         for (control, megawatts) in controls.all().zip([setpoint.p, setpoint.q]) {
             let held = control.held(device, self.timer_s).await?;
-            let Some((_, read_at)) =
-                held.filter(|&(held, _)| control.is_same(held, megawatts * WATTS_PER_MEGAWATT))
-            else {
+            let Some((_, read_at)) = held.filter(|&(held, _)| control.is_same(held, megawatts)) else {
                 return Ok(false);
             };
             if self.renewal_due <= began {
@@ -295,7 +302,7 @@ impl Supervisor {
             }
         }
         if self.renewal_due <= began {
-            self.renewal_due = began + self.revert / RENEWALS_PER_TIMER;
+            self.renewal_due = began + self.timing.renewal_interval();
         }
         Ok(true)
     }
@@ -306,6 +313,9 @@ impl Supervisor {
         controls: &Controls,
         setpoint: Power,
     ) -> Result<DeviceState, Fault> {
+        let counts =
+            controls.all().zip([setpoint.p, setpoint.q]).map(|(control, value)| control.counts_of(value));
+        let counts: Vec<_> = counts.collect::<Result<_, _>>()?;
         if self.changed_at.is_none() {
             if self.renew(device, controls, setpoint).await? {
                 return Ok(DeviceState::Following);
@@ -316,14 +326,14 @@ impl Supervisor {
         }
         self.rule_out_successor().await?;
         self.has_renewed = true;
-        for (control, megawatts) in controls.all().zip([setpoint.p, setpoint.q]) {
-            control.prepare(device, megawatts * WATTS_PER_MEGAWATT, self.timer_s).await?;
+        for (control, counts) in controls.all().zip(counts) {
+            control.prepare(device, counts, self.timer_s).await?;
         }
         let began = clock::now();
         for control in controls.all() {
             control.enable(device, Permit::Change).await?;
         }
-        (self.changed_at, self.renewal_due) = (None, began + self.revert / RENEWALS_PER_TIMER);
+        (self.changed_at, self.renewal_due) = (None, began + self.timing.renewal_interval());
         Ok(DeviceState::Following)
     }
 
@@ -356,7 +366,7 @@ impl Supervisor {
 
     fn note_change(&mut self) {
         self.changed_at = Some(clock::now());
-        self.statuses.note(self.device.id, DeviceState::Unconfirmed, Some(Fault::Changed.to_string()));
+        self.report(DeviceState::Unconfirmed, Some(&Fault::Changed));
     }
 }
 

@@ -1,0 +1,153 @@
+//! What the controller knows of its devices, and what that does to the problem of a session.
+//!
+//! **Probes.** When a forecast arrives, the host is asked to contact every device. The bus solves meanwhile, but does
+//! not vote until it has heard about each one that was in reach before.
+//!
+//! **Devices out of reach** are *left out*: solved and proved as fixed at their fallback, and given no setpoint. Such
+//! a device may still hold an older setpoint when the bus votes. That is safe, because the bus confirms its release
+//! only when the device has surely fallen back, and neither it nor a neighbour applies before that. So the device's
+//! revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
+//!
+//! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
+//! answer is rounded before the vote. The certificate gets the range as it was forecast, so the cost is still measured
+//! against the optimum without any steps.
+
+use feederwide_model::{DeviceRange, Forecast, Power, Resolution, Site};
+use serde::{Deserialize, Serialize};
+
+/// What a host has found out about one device.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceCondition {
+    /// It has not been contacted yet. The bus does not vote until it has.
+    Unknown,
+    /// It takes orders, and its registers can express these setpoints.
+    Ready(Resolution),
+    /// It does not answer, or cannot be driven.
+    OutOfReach,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Devices {
+    states: Vec<State>,
+    needs_probe: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct State {
+    /// `None` if the host has never said. Such a device takes any setpoint, and is not probed.
+    condition: Option<DeviceCondition>,
+    /// Whether the host has yet to answer this session's probe.
+    is_probing: bool,
+    is_left_out: bool,
+}
+
+/// One bus's part of a session's problem, as its devices' conditions have shaped it.
+#[derive(Clone, Debug)]
+pub(crate) struct Problem {
+    /// With each device that is left out fixed at its fallback.
+    pub site: Site,
+    /// Likewise.
+    pub forecast: Forecast,
+    /// The ranges for the solver.
+    pub narrowed: Vec<DeviceRange>,
+    /// `None` for a device that gets no setpoint.
+    resolutions: Vec<Option<Resolution>>,
+}
+
+impl Devices {
+    pub fn new(site: &Site) -> Self {
+        Self { states: vec![State::default(); site.devices.len()], needs_probe: false }
+    }
+
+    /// Leaves out the devices that a former incarnation had left out of its session.
+    pub fn restore(&mut self, left_out: &[bool]) {
+        self.states.iter_mut().zip(left_out).for_each(|(state, &saved)| state.is_left_out = saved);
+    }
+
+    pub fn left_out(&self) -> Vec<bool> {
+        self.states.iter().map(|state| state.is_left_out).collect()
+    }
+
+    pub fn begin_session(&mut self) {
+        for state in &mut self.states {
+            state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
+            state.is_probing = state.condition.is_some();
+            self.needs_probe |= state.is_probing;
+        }
+    }
+
+    /// Whether the host is to be asked for a probe now.
+    pub fn take_probe(&mut self) -> bool {
+        std::mem::take(&mut self.needs_probe)
+    }
+
+    /// Returns whether that changes the problem.
+    pub fn set_condition(&mut self, device: usize, condition: DeviceCondition) -> bool {
+        let state = &mut self.states[device];
+        let before = state.resolution();
+        state.condition = Some(condition);
+        if condition != DeviceCondition::Unknown {
+            let stays_out = !std::mem::take(&mut state.is_probing) && state.is_left_out;
+            state.is_left_out = stays_out || condition == DeviceCondition::OutOfReach;
+        }
+        state.resolution() != before
+    }
+
+    /// Whether every device that would get a setpoint has been heard of since the forecast arrived.
+    pub fn are_known(&self) -> bool {
+        let is_awaited =
+            |state: &State| state.is_probing || state.condition == Some(DeviceCondition::Unknown);
+        self.states.iter().all(|state| state.is_left_out || !is_awaited(state))
+    }
+
+    pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {
+        let (mut site, mut forecast) = (site.clone(), forecast.clone());
+        let (mut narrowed, mut resolutions) = (Vec::new(), Vec::new());
+        for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
+            // A device that cannot be told any setpoint in its range is left out too.
+            let usable = state.resolution().and_then(|steps| Some((steps, steps.narrow(device, *range)?)));
+            if usable.is_none() {
+                (*device, *range) = device.fixed_at_fallback(*range);
+            }
+            narrowed.push(usable.map_or(*range, |(_, range)| range));
+            resolutions.push(usable.map(|(resolution, _)| resolution));
+        }
+        Problem { site, forecast, narrowed, resolutions }
+    }
+}
+
+impl State {
+    fn resolution(&self) -> Option<Resolution> {
+        match self.condition {
+            _ if self.is_left_out => None,
+            Some(DeviceCondition::Ready(resolution)) => Some(resolution),
+            _ => Some(Resolution::default()),
+        }
+    }
+}
+
+impl Problem {
+    /// The forecast as the solver is to see it.
+    pub fn narrowed_forecast(&self) -> Forecast {
+        Forecast { ranges: self.narrowed.clone(), ..self.forecast.clone() }
+    }
+
+    /// What each device will inject if the solver's `wanted` setpoints are committed.
+    pub fn injections(&self, wanted: &[Power]) -> Vec<Power> {
+        let devices = self.site.devices.iter().zip(&self.narrowed).zip(&self.resolutions).zip(wanted);
+        let injections = devices.map(|(((device, &range), resolution), &wanted)| match resolution {
+            Some(resolution) => resolution.round(device, range, wanted),
+            None => device.fallback(range),
+        });
+        injections.collect()
+    }
+
+    /// What each device is to be told, for these [`injections`](Self::injections).
+    pub fn setpoints(&self, injections: &[Power]) -> Vec<Option<Power>> {
+        self.resolutions
+            .iter()
+            .zip(injections)
+            .map(|(resolution, &power)| resolution.and(Some(power)))
+            .collect()
+    }
+}

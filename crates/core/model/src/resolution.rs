@@ -1,0 +1,153 @@
+//! The setpoints that a device's registers can express.
+//!
+//! A register holds a whole number of steps. With steps of 100 W, a device can be told 1.2 kW or 1.3 kW, and nothing
+//! between. So controllers round *before* they vote, and the proof is about what the device will really be told.
+
+use crate::{Device, DeviceRange, Power, tolerance};
+use serde::{Deserialize, Serialize};
+
+/// A value this close to a level, in steps, differs from it only by floating-point error.
+const SAME_LEVEL: f64 = 1e-6;
+
+/// A range that holds no level may still use one that lies this far outside it. It is within the published tolerance.
+const RANGE_SLACK_MW: f64 = 0.49 * tolerance::DEVICE_MW;
+
+/// The values of one register, in MW or Mvar: the multiples of `step` from `least` to `most`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Levels {
+    /// The distance between two levels; above 0.
+    pub step: f64,
+    /// No level is below this.
+    pub least: f64,
+    /// No level is above this.
+    pub most: f64,
+}
+
+/// The levels of a device's two setpoints. A setpoint without levels can take any value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resolution {
+    /// Of real power.
+    pub p: Option<Levels>,
+    /// Of reactive power. They do not matter to a device whose `q` follows from its `p`.
+    pub q: Option<Levels>,
+}
+
+impl Levels {
+    /// Every multiple of `step`.
+    pub fn unbounded(step: f64) -> Self {
+        Self { step, least: f64::MIN, most: f64::MAX }
+    }
+
+    /// The number of steps that make `value`, if it is one of the levels.
+    pub fn count(self, value: f64) -> Option<f64> {
+        self.within(value, value).map(|(level, _)| (level / self.step).round())
+    }
+
+    /// The lowest and the highest level from `low` to `high`, if there is any.
+    fn within(self, low: f64, high: f64) -> Option<(f64, f64)> {
+        let first = (low.max(self.least) / self.step - SAME_LEVEL).ceil();
+        let last = (high.min(self.most) / self.step + SAME_LEVEL).floor();
+        (first <= last && !(low + high).is_nan()).then_some((first * self.step, last * self.step))
+    }
+
+    /// The multiples of the step on either side of `value`.
+    fn around(self, value: f64) -> [f64; 2] {
+        let steps = value / self.step;
+        [steps.floor() * self.step, steps.ceil() * self.step]
+    }
+}
+
+impl Resolution {
+    /// Steps of the same size for both setpoints.
+    pub fn uniform(step: f64) -> Self {
+        let levels = Some(Levels::unbounded(step));
+        Self { p: levels, q: levels }
+    }
+
+    /// `range` with both ends moved inwards to the nearest level in the device's circle, unless it holds none.
+    pub fn narrow(self, device: &Device, range: DeviceRange) -> Option<DeviceRange> {
+        let Some(levels) = self.p else { return Some(range) };
+        let reach = device.s_max_mva / device.q_per_p.unwrap_or(0.0).hypot(1.0);
+        let within = |slack| levels.within(range.p_min.max(-reach) - slack, range.p_max.min(reach) + slack);
+        let (p_min, p_max) = within(0.0).or_else(|| within(RANGE_SLACK_MW))?;
+        Some(DeviceRange { p_min, p_max, ..range })
+    }
+
+    /// The setpoint nearest to `wanted` that the device can be told, within its circle and within a range that
+    /// [`narrow`](Self::narrow) has returned.
+    pub fn round(self, device: &Device, range: DeviceRange, wanted: Power) -> Power {
+        if self == Self::default() {
+            return wanted;
+        }
+        let choices = self.p.map_or([wanted.p; 2], |levels| levels.around(wanted.p));
+        let [down, up] =
+            choices.map(|p| self.with_level_q(device, device.nearest(range, Power { p, ..wanted })));
+        let distance = |setpoint: Power| (setpoint.p - wanted.p).hypot(setpoint.q - wanted.q);
+        if distance(up) < distance(down) { up } else { down }
+    }
+
+    /// Moves `q` to the nearest level that keeps the setpoint in the circle.
+    fn with_level_q(self, device: &Device, Power { p, q }: Power) -> Power {
+        let Some(levels) = self.q.filter(|_| device.q_per_p.is_none()) else { return Power { p, q } };
+        let room = (device.s_max_mva.powi(2) - p * p).max(0.0).sqrt();
+        let (least, most) = levels.within(-room, room).unwrap_or_default();
+        Power { p, q: ((q / levels.step).round() * levels.step).clamp(least, most) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DeviceId, DeviceKind};
+
+    const INVERTER: Device = Device {
+        id: DeviceId(0),
+        kind: DeviceKind::Solar,
+        s_max_mva: 5.0,
+        q_per_p: None,
+        cost_p: 0.0,
+        cost_pp: 0.0,
+        cost_qq: 0.0,
+        fallback_mw: None,
+    };
+
+    fn range(p_min: f64, p_max: f64) -> DeviceRange {
+        DeviceRange { p_ref: p_max, p_min, p_max }
+    }
+
+    fn rounded(resolution: Resolution, p_max: f64, (p, q): (f64, f64)) -> (f64, f64) {
+        let range = resolution.narrow(&INVERTER, range(0.0, p_max)).unwrap();
+        let Power { p, q } = resolution.round(&INVERTER, range, Power { p, q });
+        (p, q)
+    }
+
+    #[test]
+    fn the_nearest_level_is_taken_unless_it_is_outside_the_range_or_the_circle() {
+        let whole = Resolution::uniform(1.0);
+        assert_eq!(rounded(whole, 4.0, (1.7, -0.6)), (2.0, -1.0));
+        assert_eq!(rounded(whole, 3.9, (3.9, 0.0)), (3.0, 0.0));
+        assert_eq!(rounded(whole, 9.0, (2.0, 4.58)), (2.0, 4.0));
+        assert_eq!(rounded(whole, 9.0, (4.6, 1.9)), (4.0, 2.0));
+    }
+
+    #[test]
+    fn a_register_s_own_bounds_count() {
+        let levels = Some(Levels { step: 0.5, least: -1.0, most: 2.0 });
+        assert_eq!(rounded(Resolution { p: levels, q: levels }, 4.0, (3.0, -3.0)), (2.0, -1.0));
+    }
+
+    #[test]
+    fn a_range_between_two_levels_holds_none_unless_it_is_within_tolerance_of_one() {
+        assert_eq!(Resolution::uniform(1e-4).narrow(&INVERTER, range(1.1e-4, 1.9e-4)), None);
+        assert!(Resolution::uniform(1e-4).narrow(&INVERTER, range(1.004e-4, 1.9e-4)).is_some());
+    }
+
+    #[test]
+    fn only_a_level_has_a_count() {
+        let levels = Levels { step: 1e-4, least: 0.0, most: 1.0 };
+        assert_eq!(
+            [3e-4, 3.1e-4, -1e-4, f64::NAN].map(|value| levels.count(value)),
+            [Some(3.0), None, None, None]
+        );
+    }
+}
