@@ -69,6 +69,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The wall clock of {{ $labels.instance }} disagrees with most of its tree's." }
 
+      - alert: NodeRunsTwice
+        expr: feederwide_second_copy_seen > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "A second copy of {{ $labels.instance }} has been running." }
+
       - alert: LinkDown
         expr: feederwide_links_down > 0
         for: 2m

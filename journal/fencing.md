@@ -1,0 +1,105 @@
+# Fencing: late writes, and two copies of one node
+
+## The problem, and how we knew
+An outside audit of `e2e055f` ran real nodes against its own SunSpec devices, and broke promises in five ways.
+
+| what was done | what happened |
+| --- | --- |
+| a device carried out one write 6 s late, or 1 s late while its node restarted | the device went back a session for 29 s, and the status said `following` |
+| a node was frozen, replaced and woken | it kept writing its old setpoints over the replacement's |
+| a host was retired but left on | the same |
+| a node was cloned | one copy reported `failed` for sessions that the other helped to apply |
+| a second copy had the address for 3 s | the original never shook hands again, so its tree stopped |
+
+There were two causes. We had treated a write that we gave up on as one that had not happened. And "former incarnation"
+had always meant "dead", so the links accepted whichever incarnation spoke last, and the devices obeyed anyone.
+
+## Ordering incarnations
+With "the last to answer a challenge wins", two live copies can each be accepted by a different neighbour. So incarnations
+now have epochs, and a link never goes down in epoch. A new copy acts only when every neighbour has accepted it, which
+gives the one fact that the rest builds on: *an answer from any neighbour shows that no higher copy had begun to act*.
+
+| where the epoch could come from | verdict |
+| --- | --- |
+| a counter on the disk | a replacement has an empty disk, and a clone has the same counter |
+| ask the neighbours first | one more round trip at every start, and it needs the same rule for ties |
+| **the wall clock, corrected by the neighbours' refusal** | free when the clock is right. When it is behind, the start costs a second handshake |
+
+A copy that was displaced may take over again only when the neighbours say that its rival is silent. Two details of that:
+
+- "Silent" means *does not answer probes*, not *sends nothing*. A copy that has lost its address keeps sending heartbeats
+  for ever, and would keep the reachable copy displaced.
+- We first meant a link end that hears nothing to stop its data and go back to hellos. On a link that is cut one way, that
+  would have stopped outcomes which get through today. So it sends hellos *as well*.
+
+From a boot to the first value at the neighbour, over 2,000 restarts of one link end on each emulated profile:
+
+| | `field` | `bursty` | `radio` | `uniform` |
+| --- | --- | --- | --- | --- |
+| median | 0.41 s | 0.27 s | 0.33 s | 1.15 s |
+| 99th percentile | 0.96 s | 2.12 s | 1.81 s | 2.04 s |
+
+## The devices
+Modbus has no fencing token, so the former copy must stop by itself. Promise 3 stands in the way: a node that is merely cut
+off must keep its setpoints up, and it cannot tell the two cases apart.
+
+| option | verdict |
+| --- | --- |
+| every write needs a lease | every partition longer than the revert timer drops setpoints. That is for standbys, which take them over |
+| no lease; read before each write | a frozen node wakes with an order in hand, finds the device released as it expects, and applies an old session |
+| **a change needs a lease; a renewal only needs to find its own setpoint** | chosen |
+
+The lease is 5 s from the sending of a probe that a neighbour on another host has echoed. It must exceed the worst round
+trip of 4 s. Probes are sent only when a driver wants to write, so an idle node sends nothing more, and a changeover waits
+for one more round trip. The price is paid at the start: a node with real devices is `ready` 15.1 s after it has caught up.
+Our own plant checks epochs instead, so `run` waits for nothing.
+
+**A renewal is a read and then a write,** and the new copy's release can fall between the two. Waiting out the write delay
+after each first release would close that, but would keep the bus and its neighbours under local control for 12 s after
+every restart. Instead the new copy changes the *length of the revert timer* by a second as soon as it has caught up. The
+former no longer recognises the setpoint and stops, and its last renewal lands during the wait that we had anyway.
+
+**An adopted setpoint is never written.** A node that starts keeps up what it finds. It used to do so by writing the value
+again, which a second copy would go on doing long after that value was stale.
+
+**Our wrong guess** was that anything may be done under a live lease, since the successor waits it out. In the audit's
+retired host, the successor released a device 2 s after the swap. The former still had half a second of lease, took the
+release for a restarted inverter, and put the setpoint back. No neighbour had moved on, but the device flapped. Undoing a
+change now needs a probe that was sent *after* the change was seen.
+
+## Late writes
+A write is in doubt unless it reads back, or is refused with an exception other than "acknowledged" or "the gateway's
+target did not answer". It then counts as under way for `write_delay_s`. Only a *release* waits for that: whatever lands
+before the release is confirmed is harmless, and by then nothing older is left. The default of 10 s is a guess, with no
+physical gateway behind it. It must stay short enough that a release still fits into the 60 s.
+
+## Why not Noise
+We were asked to put a reviewed handshake in place of ours. We measured `Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s` from
+`snow` 0.10.3 with its default primitives, in a release build, as the best of 15 runs on a busy machine.
+
+| | ours | Noise |
+| --- | --- | --- |
+| crossings before the neighbour may act | 3 | 3: a new responder accepted a replayed first message, so it must wait for the third |
+| the first two messages | 55 and 68 bytes in all | 48 bytes each, before the address, epoch, host and stamps |
+| processor time of a handshake, both ends | 5 µs | 220 µs |
+| processor time of a 40-byte value, both ends | 0.37 µs for all that the link does | 3.35 µs for the cipher alone |
+| the same for 200 bytes | 0.73 µs | 4.03 µs |
+| tag | 8 bytes | 16 bytes |
+| an urgent 48-byte value, one hop on `field` | 61.7 ms | 62.1 ms |
+| the same on `uniform`, `bursty`, `radio` | 67.1, 63.1, 78.2 ms | 67.8, 63.2, 78.9 ms |
+
+The last two rows are our link with 8 more bytes in each value, 20,000 values each.
+
+**The network costs are small,** at 0.4 ms a hop, and would not alone be a reason. The processor's would be felt only in
+the simulator. We kept ours for three other reasons.
+
+1. Noise would replace the part that has never failed: one keyed hash of a challenge. Every fault above was in deciding
+   *which* authentic incarnation to follow. Noise leaves that to its user, along with retries, simultaneous starts and
+   replayed first messages, so all of `handshake.rs` would stay, on top of it.
+2. A Noise handshake is state that only one conversation can use. Answering two copies and a replay at once needs a table
+   of half-open handshakes, and a Diffie-Hellman operation for each replayed hello. Ours keeps one challenge.
+3. `snow`'s states cannot be cloned, which the fuzz targets need of a controller, and its own README says that it has had
+   no formal audit.
+
+What we go without is encryption and forward secrecy. If those are ever wanted, Noise is the way to get them, and the
+table says that the links can afford it.
