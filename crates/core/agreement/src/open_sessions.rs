@@ -159,6 +159,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
         }
     }
 
+    /// Whether `session` is yet to be answered for.
+    pub fn contains(&self, session: Session) -> bool {
+        self.entries.iter().any(|entry| entry.session == session)
+    }
+
     /// Whether `session` has passed its deadline unanswered.
     pub fn is_overdue(&self, session: Session) -> bool {
         self.entries.iter().any(|entry| entry.session == session && entry.overdue)
@@ -193,7 +198,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
             if !is_due {
                 return true;
             }
-            if let Some(reason) = failure {
+            if let Some(reason) = failure.filter(|_| past.was_sole_at(entry.start.after(DEADLINE))) {
                 events.push(Event::Failed(Failure { session, reason }));
                 return false;
             }

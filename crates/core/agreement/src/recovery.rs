@@ -15,7 +15,7 @@
 
 use crate::Outcomes;
 use crate::timing::Start;
-use feederwide_model::Session;
+use feederwide_model::{Instant, Session};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -134,9 +134,16 @@ pub(crate) struct Past {
     pub seen_voting: Session,
     /// The newest session of which every bus says that it began before its boot.
     pub tree_restarted_since: Session,
+    /// If a second copy of this bus is known of: until when this one is sure to have been the only one that could vote.
+    pub sole_until: Option<Instant>,
 }
 
 impl Past {
+    /// Whether no second copy of this bus can have voted, unknown to this one, in a session with this `deadline`.
+    pub fn was_sole_at(self, deadline: Instant) -> bool {
+        self.sole_until.is_none_or(|sole_until| self.watermark.is_some() && deadline <= sole_until)
+    }
+
     /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.
     pub fn covers(self, session: Session, issued: Option<Start>) -> bool {
         self.watermark.is_some_and(|watermark| {

@@ -48,10 +48,14 @@ impl Inquiry {
 impl Snapshot {
     /// The first thing on this node that wants an operator's attention, causes before their effects.
     pub fn trouble(&self) -> Option<String> {
-        [device_trouble, link_trouble, void_proof, session_trouble]
+        [second_copy, device_trouble, link_trouble, void_proof, session_trouble]
             .iter()
             .find_map(|trouble| self.buses.iter().find_map(trouble))
     }
+}
+
+fn second_copy(bus: &BusStatus) -> Option<String> {
+    (bus.phase == Phase::Displaced).then(|| "a second copy of this node has taken its place".to_owned())
 }
 
 fn device_trouble(bus: &BusStatus) -> Option<String> {

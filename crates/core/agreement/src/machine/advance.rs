@@ -227,6 +227,7 @@ impl<P: Payload> Agreement<P> {
             booted_at: self.booted_at,
             watermark: self.watermark,
             seen_voting: self.seen_voting,
+            sole_until: self.sole_until,
             voted: self.watermark.map_or_else(voted_so_far, Watermark::voted),
             tree_restarted_since: others.fold(self.restarted_since, Session::min),
         }

@@ -140,6 +140,14 @@ impl<P: Payload> Agreement<P> {
         self.peers[port].note_incarnation(false, self.session);
     }
 
+    /// Says that a second copy of this bus may be running, but that no higher one had caught up by `time`.
+    ///
+    /// "I never voted" proves nothing about the other copy. So from the first call on, the bus reports and shows a
+    /// session as failed only once it has caught up, and has been given a time past that session's deadline.
+    pub fn set_sole_until(&mut self, time: Instant) {
+        self.dirty |= self.sole_until.replace(time) != Some(time);
+    }
+
     /// The link layer has new measurements.
     pub fn set_link(&mut self, port: Port, link: Link) {
         self.dirty |= self.peers[port].link.silent != link.silent;

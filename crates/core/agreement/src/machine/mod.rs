@@ -33,6 +33,8 @@ pub struct Agreement<P: Payload> {
     seen_voting: Session,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
+    /// See [`set_sole_until`](Self::set_sole_until).
+    sole_until: Option<Instant>,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: Session,
@@ -89,6 +91,7 @@ impl<P: Payload> Agreement<P> {
             restarted_since: boot.forecast.unwrap_or_default(),
             seen_voting: votes.iter().map(|vote| vote.session).max().unwrap_or_default(),
             watermark: None,
+            sole_until: None,
             session: Session(0),
             heard_at: Start::at(now),
             own_start: None,

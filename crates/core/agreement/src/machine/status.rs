@@ -44,6 +44,7 @@ impl<P: Payload> Agreement<P> {
 
     fn phase(&self) -> Phase {
         let session = self.session;
+        let is_withheld = self.sole_until.is_some() && self.open_sessions.contains(session);
         if !self.is_caught_up() {
             Phase::CatchingUp
         } else if session == Session(0) {
@@ -54,7 +55,7 @@ impl<P: Payload> Agreement<P> {
             Phase::Idle
         } else if self.outcomes.committed() == session {
             if self.commit_record.chosen.is_some() { Phase::Switching } else { Phase::LocalControl }
-        } else if self.outcomes.why_failed(session).is_some() {
+        } else if self.outcomes.why_failed(session).is_some() && !is_withheld {
             Phase::Failed
         } else if self.open_sessions.is_overdue(session) {
             Phase::InDoubt

@@ -60,6 +60,8 @@ pub struct Bus {
     orders: VecDeque<(Receipt, Order<Plan>)>,
     /// The session that the devices may be following: from the order to apply until a release is confirmed.
     pub following: Option<Session>,
+    /// Whether its orders reach the devices.
+    pub has_lease: bool,
 }
 
 impl Bus {
@@ -77,6 +79,7 @@ impl Bus {
             writing: None,
             orders: VecDeque::new(),
             following: None,
+            has_lease: true,
         }
     }
 
@@ -241,6 +244,7 @@ impl Bus {
                     self.agreement.on_done(receipt);
                 }
             }
+            Output::Command { .. } if !self.has_lease => {}
             Output::Command { receipt, order } => {
                 if let Order::Apply { session, setpoints } = &order {
                     history.check_order(self.index, *session, setpoints);

@@ -76,6 +76,9 @@ keeps_every_promise! {
     every_disk_is_lost_and_the_clocks_are_compared_late: PAIR {
         restarts: 2, lossy_disks: true, late_clock: true, deadline: true
     };
+    a_second_copy: CHAIN_OF_3 { history: 1, restarts: 1, lossy_disks: true, second_copy: true };
+    a_second_copy_at_the_deadline: PAIR { history: 1, restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
+    a_second_copy_in_a_changeover: PAIR { history: 1, restarts: 1, lossy_disks: true, second_copy: true, slow_devices: true };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
 
     #[ignore = "deep"]
@@ -100,6 +103,12 @@ keeps_every_promise! {
     };
     #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
+    #[ignore = "deep"]
+    deep_a_second_copy_at_the_deadline: CHAIN_OF_3 { restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
+    #[ignore = "deep"]
+    deep_a_second_copy_in_two_sessions: PAIR {
+        sessions: 2, restarts: 1, lossy_disks: true, second_copy: true, slow_devices: true
+    };
 }
 
 finds_the_bug! {
@@ -108,6 +117,12 @@ finds_the_bug! {
     finds_a_hasty_release: HastyRelease breaks Aligned on PAIR { history: 1, slow_devices: true };
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
     finds_a_missing_fence: NoFence breaks Recovers on PAIR { restarts: 1 };
+    finds_unconfirmed_failures: UnconfirmedFailures breaks FailedForGood on PAIR {
+        restarts: 1, second_copy: true, deadline: true
+    };
+    finds_a_missing_lease: NoLease breaks NothingStale on PAIR {
+        restarts: 1, lossy_disks: true, second_copy: true, slow_devices: true
+    };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };

@@ -3,7 +3,7 @@
 use crate::bus::Bus;
 use crate::history::{Promise, Story};
 use crate::scenario::Scenario;
-use crate::world::{Shared, Step, World};
+use crate::world::{Step, World};
 use feederwide_agreement::{Phase, Reason};
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -62,19 +62,20 @@ fn statuses_are_true(world: &World) -> bool {
 /// Holds whatever the links do. A bus has until 60 s after its own forecast.
 fn is_answered(world: &World) -> bool {
     world.history.stories().all(|(session, story)| {
-        let is_on_record = |(bus, announced): (&Shared<Bus>, Option<_>)| {
-            announced.is_some() || !bus.has_fresh_forecast(session)
-        };
-        world.buses.iter().zip(story.announced).all(is_on_record)
-            && owing(world, session, story) & !story.answered == 0
+        let is_on_record = |bus: usize| story.announced[bus].is_some() || !must_answer(world, bus, session);
+        (0..world.buses.len()).all(is_on_record) && owing(world, session, story) & !story.answered == 0
     })
+}
+
+/// A bus that runs twice may have to hold its answer back, since the other copy may have voted.
+fn must_answer(world: &World, bus: usize, session: Session) -> bool {
+    world.buses[bus].has_fresh_forecast(session) && !world.runs_twice(bus)
 }
 
 /// The buses that have been up since this session began, and whose deadline for it has passed.
 fn owing(world: &World, session: Session, story: &Story) -> u8 {
     let is_due = |bus: usize| story.announced[bus].is_some_and(|at| world.now() - at >= DEADLINE);
-    let buses =
-        (0..world.buses.len()).filter(|&bus| is_due(bus) && world.buses[bus].has_fresh_forecast(session));
+    let buses = (0..world.buses.len()).filter(|&bus| is_due(bus) && must_answer(world, bus, session));
     buses.map(|bus| 1 << bus).sum()
 }
 

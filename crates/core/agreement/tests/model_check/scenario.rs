@@ -17,6 +17,9 @@ pub struct Scenario {
     pub lossy_disks: bool,
     /// Whether it may come back on a standby, with that one's copy of its disk.
     pub takeovers: bool,
+    /// Whether the former incarnation keeps running. It keeps each link until that has a handshake, and the devices
+    /// until the new one confirms a release. Both know that there are two of them.
+    pub second_copy: bool,
     /// Whether anything may happen between a write and its sync.
     pub slow_disks: bool,
     /// Whether anything may happen between an order and its confirmation.
@@ -49,6 +52,7 @@ impl Scenario {
             restarts: 0,
             lossy_disks: false,
             takeovers: false,
+            second_copy: false,
             slow_disks: false,
             slow_devices: false,
             deadline: false,
@@ -105,6 +109,10 @@ pub enum Bug {
     TrustedDisk,
     /// Messages from a former incarnation are still accepted after the handshake.
     NoFence,
+    /// A former incarnation that keeps running reports failures as if it were alone. The system had this one.
+    UnconfirmedFailures,
+    /// It also keeps writing to the devices. The system had this one too.
+    NoLease,
     /// Messages do not say how old the session is.
     NoAges,
     /// An offered vote counts for whatever session the receiver is in.

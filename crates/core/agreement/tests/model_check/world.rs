@@ -36,6 +36,12 @@ pub enum Step {
     Forecast(usize, Session),
     Move(usize),
     Restart(usize, Disk),
+    /// A former incarnation that is still running gets a forecast.
+    FormerForecast(Session),
+    /// Its devices' confirmation of an order reaches it.
+    FormerConfirm,
+    /// A neighbour that still accepts it answers a probe.
+    FormerProbe,
     Tick,
 }
 
@@ -81,9 +87,19 @@ struct Wire {
     queue: Vec<Shared<Datagram>>,
 }
 
+/// An incarnation that runs on after its bus has restarted.
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Former {
+    index: usize,
+    bus: Shared<Bus>,
+    /// The neighbours that have not accepted the new one yet.
+    neighbours: Vec<usize>,
+}
+
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct World {
     pub buses: Vec<Shared<Bus>>,
+    former: Option<Former>,
     /// Two for each link, found by [`wire`].
     wires: Vec<Wire>,
     pub history: Shared<History>,
@@ -101,6 +117,7 @@ impl World {
     pub fn new(scenario: &Scenario) -> Self {
         let mut world = Self {
             buses: (0..scenario.buses()).map(|index| Shared::new(Bus::new(scenario, index))).collect(),
+            former: None,
             wires: vec![Wire::default(); 2 * scenario.parents.len()],
             history: Shared::new(History::default()),
             ticks: 0,
@@ -127,9 +144,10 @@ impl World {
                 let places = 0..self.wires[wire(from, to)].queue.len();
                 steps.extend(places.map(|place| Step::Deliver { from, to, place }));
             }
-            steps.extend(
-                (!self.wires[wire(parent, child)].joined).then_some(Step::Handshake { parent, child }),
-            );
+            let is_joined = self.wires[wire(parent, child)].joined
+                && !self.is_former(parent, child)
+                && !self.is_former(child, parent);
+            steps.extend((!is_joined).then_some(Step::Handshake { parent, child }));
         }
         for (index, bus) in self.buses.iter().enumerate() {
             steps.extend(bus.is_writing().then_some(Step::Sync(index)));
@@ -157,6 +175,14 @@ impl World {
                 scenario.neighbours(index).filter(is_idle).map(|to| Step::Duplicate { from: index, to }),
             );
         }
+        if let Some(former) = &self.former {
+            let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
+            let unsent =
+                sessions.filter(|session| forecasts_arrive && !former.bus.forecasts.contains(session));
+            steps.extend(unsent.map(Step::FormerForecast));
+            steps.extend(former.bus.has_orders().then_some(Step::FormerConfirm));
+            steps.extend((self.ticks == 2 && !former.neighbours.is_empty()).then_some(Step::FormerProbe));
+        }
         let last_tick = if scenario.restarts == 0 { 3 } else { 2 };
         steps.extend((scenario.deadline && self.ticks < last_tick).then_some(Step::Tick));
         steps
@@ -174,11 +200,15 @@ impl World {
             Step::Sync(bus) => self.mark_dirty(scenario, bus, |bus| bus.finish_write(scenario)),
             Step::Confirm(bus) => self.mark_dirty(scenario, bus, Bus::confirm_order),
             Step::Forecast(bus, session) => {
-                let mut history = History::clone(&self.history);
-                history.story(session).began.get_or_insert(now);
-                self.history = Shared::new(history);
+                self.begin(session);
                 self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now));
             }
+            Step::FormerForecast(session) => {
+                self.begin(session);
+                self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now));
+            }
+            Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
+            Step::FormerProbe => self.run_former(scenario, |bus| bus.agreement.set_sole_until(now)),
             Step::Move(bus) => {
                 self.moves_left -= 1;
                 self.mark_dirty(scenario, bus, Bus::move_setpoints);
@@ -186,9 +216,47 @@ impl World {
             Step::Restart(bus, disk) => self.restart(scenario, bus, disk),
             Step::Tick => {
                 self.ticks += 1;
+                self.run_former(scenario, |_| {});
                 (0..scenario.buses()).for_each(|bus| self.mark_dirty(scenario, bus, |_| {}));
             }
         }
+    }
+
+    fn begin(&mut self, session: Session) {
+        let mut history = History::clone(&self.history);
+        history.story(session).began.get_or_insert(self.now());
+        self.history = Shared::new(history);
+    }
+
+    /// Whether two incarnations of `bus` are running.
+    pub fn runs_twice(&self, bus: usize) -> bool {
+        self.former.as_ref().is_some_and(|former| former.index == bus)
+    }
+
+    /// Whether it is the former incarnation of `bus` that `neighbour` talks to.
+    fn is_former(&self, bus: usize, neighbour: usize) -> bool {
+        self.former
+            .as_ref()
+            .is_some_and(|former| former.index == bus && former.neighbours.contains(&neighbour))
+    }
+
+    /// As [`mark_dirty`](Self::mark_dirty), for the former incarnation. It shares its devices with the new one.
+    fn run_former(&mut self, scenario: &Scenario, input: impl FnOnce(&mut Bus)) {
+        let Some(Former { index, bus, neighbours }) = self.former.clone() else { return };
+        let (mut bus, mut history) = (Bus::clone(&bus), History::clone(&self.history));
+        let mut current = Bus::clone(&self.buses[index]);
+        bus.following = current.following;
+        input(&mut bus);
+        let ports = bus.run(scenario, self.now(), &mut history);
+        let following = bus.following.take();
+        if bus.has_lease {
+            current.following = following;
+        }
+        (self.buses[index], self.history) = (Shared::new(current), Shared::new(history));
+        self.former = Some(Former { index, bus: Shared::new(bus), neighbours: neighbours.clone() });
+        let told =
+            neighbours.into_iter().filter(|&neighbour| ports.contains(&scenario.port(index, neighbour)));
+        told.for_each(|neighbour| self.send(scenario, index, neighbour));
     }
 
     /// Gives every bus a forecast, with no faults from then on.
@@ -217,18 +285,27 @@ impl World {
         if history != *self.history {
             self.history = Shared::new(history);
         }
+        if let Some(former) = self.former.as_mut().filter(|former| former.index == index)
+            && self.buses[index].agreement.message(0).released > before.agreement.message(0).released
+        {
+            let mut bus = Bus::clone(&former.bus);
+            bus.has_lease = scenario.bug == Some(Bug::NoLease);
+            former.bus = Shared::new(bus);
+        }
         for (port, neighbour) in scenario.neighbours(index).enumerate() {
             let message = self.buses[index].agreement.message(port);
             let is_overlooked = scenario.bug == Some(Bug::AgeIsNoNews)
                 && *message == Message { dated: message.dated, ..before.agreement.message(port).clone() };
-            if ports.contains(&port) && !is_overlooked {
+            if ports.contains(&port) && !is_overlooked && !self.is_former(index, neighbour) {
                 self.send(scenario, index, neighbour);
             }
         }
     }
 
     fn send(&mut self, scenario: &Scenario, from: usize, to: usize) {
-        let (agreement, port, now) = (&self.buses[from].agreement, scenario.port(from, to), self.now());
+        let former = self.former.as_ref().filter(|_| self.is_former(from, to));
+        let sender = former.map_or(&self.buses[from], |former| &former.bus);
+        let (agreement, port, now) = (&sender.agreement, scenario.port(from, to), self.now());
         let wire = &mut self.wires[wire(from, to)];
         if wire.joined {
             if wire.queue.len() >= scenario.in_flight && scenario.bug != Some(Bug::NoFence) {
@@ -254,13 +331,17 @@ impl World {
             }
             _ => {}
         }
-        self.mark_dirty(scenario, to, |bus| {
-            bus.agreement.hear(scenario.port(to, from), message, timing, sent_at)
-        });
+        let hear = |bus: &mut Bus| bus.agreement.hear(scenario.port(to, from), message, timing, sent_at);
+        if self.is_former(to, from) {
+            self.run_former(scenario, hear)
+        } else {
+            self.mark_dirty(scenario, to, hear)
+        }
     }
 
     /// What the former incarnation sent can still arrive, until the handshake.
     fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk) {
+        let former = scenario.second_copy.then(|| (self.buses[bus].clone(), self.wires.clone()));
         for neighbour in scenario.neighbours(bus) {
             self.wires[wire(bus, neighbour)].joined = false;
             self.wires[wire(neighbour, bus)] = Wire::default();
@@ -276,12 +357,27 @@ impl World {
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
         let missed = begun.map(|(session, _)| session).collect();
         self.mark_dirty(scenario, bus, |bus| bus.restart(scenario, disk, now, missed));
+        if let Some((former, wires)) = former {
+            self.wires = wires;
+            self.former =
+                Some(Former { index: bus, bus: former, neighbours: scenario.neighbours(bus).collect() });
+            // No higher incarnation is to come, so the new one has only to catch up.
+            self.mark_dirty(scenario, bus, |bus| {
+                bus.agreement.set_sole_until(Instant::from_micros(u64::MAX))
+            });
+            if scenario.bug != Some(Bug::UnconfirmedFailures) {
+                self.run_former(scenario, |bus| bus.agreement.set_sole_until(Instant::default()));
+            }
+        }
         if self.restarts_left == 0 {
             (0..scenario.buses()).for_each(|bus| self.mark_dirty(scenario, bus, |_| {}));
         }
     }
 
     fn shake_hands(&mut self, scenario: &Scenario, parent: usize, child: usize) {
+        if let Some(former) = self.former.as_mut().filter(|former| [parent, child].contains(&former.index)) {
+            former.neighbours.retain(|neighbour| ![parent, child].contains(neighbour));
+        }
         for (from, to) in [(parent, child), (child, parent)] {
             let wire = &mut self.wires[wire(from, to)];
             wire.joined = true;

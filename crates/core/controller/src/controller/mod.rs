@@ -174,6 +174,12 @@ impl Controller {
         self.links[port].confirmed_at()
     }
 
+    /// For a host that knows of a second copy: no higher incarnation of this bus had caught up by `time`. From the first
+    /// call on, a session is reported as failed only once this has been called with a time past its deadline.
+    pub fn set_sole_until(&mut self, time: Instant) {
+        self.voting.agreement.set_sole_until(time);
+    }
+
     /// Whether every neighbour has accepted this incarnation and answered it.
     pub fn is_caught_up(&self) -> bool {
         self.voting.agreement.is_caught_up()

@@ -4,6 +4,7 @@ mod feeder;
 mod forecasts;
 mod parameters;
 mod restarts;
+mod second_copy;
 mod session_numbers;
 mod staleness;
 mod time_scale;

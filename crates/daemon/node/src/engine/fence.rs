@@ -110,14 +110,12 @@ impl Fence {
             return;
         }
         let (index, controller) = (self.component_of[place], hosted.controller(place));
-        let mut has_changed = self.components[index].update(place, controller);
+        let has_changed = self.components[index].update(place, controller);
         if controller.is_contested() && !self.lineage.has_seen_second_copy {
             tracing::error!("a second copy of this node is running; switch one of them off");
             (self.lineage.has_seen_second_copy, self.next_probes) = (true, Some(clock::now()));
-            (0..self.components.len()).for_each(|index| self.publish(index, hosted, devices));
-            has_changed = false;
-        }
-        if has_changed {
+            self.publish_all(hosted, devices);
+        } else if has_changed {
             self.publish(index, hosted, devices);
         }
     }
@@ -133,14 +131,24 @@ impl Fence {
     /// Tells a component's driver and controllers how far they are confirmed.
     fn publish(&self, index: usize, hosted: &mut Hosted, devices: &Devices) {
         let component = &self.components[index];
-        let Some(caught_up_at) = component.caught_up_at else { return };
-        if self.write_delay.is_some() {
+        if self.lineage.has_seen_second_copy {
+            component
+                .places
+                .iter()
+                .for_each(|&place| hosted.mark_dirty(place).set_sole_until(component.confirmed_at));
+        }
+        if let (Some(caught_up_at), Some(_)) = (component.caught_up_at, self.write_delay) {
             let former_until = Some(caught_up_at + LEASE.mul_f64(CLOCK_MARGIN));
             let confirmed_at = component.confirmed_at;
             let terms =
                 Terms { change_until: confirmed_at + LEASE, confirmed_at, former_until, ..Terms::RENEW_ONLY };
             devices.lease(hosted.hosted_bus(component.places[0]).bus).set(terms);
         }
+    }
+
+    /// Tells all components, as is needed once the controllers have booted.
+    pub fn publish_all(&self, hosted: &mut Hosted, devices: &Devices) {
+        (0..self.components.len()).for_each(|index| self.publish(index, hosted, devices));
     }
 
     /// Extends the leases that the driver is waiting for.

@@ -133,6 +133,7 @@ impl Engine {
         (self.fence, self.devices) = Fence::start(lineage, &self.bundle.part.sites, &*self.driver);
         self.hosted = Hosted::boot(&self.bundle, saved, lineage.epoch)?;
         self.take_notice(self.devices.conditions());
+        self.fence.publish_all(&mut self.hosted, &self.devices);
         Ok(true)
     }
 
