@@ -87,9 +87,11 @@ impl Bus {
         self.incarnation > 0
     }
 
-    /// Whether this incarnation has been sent the forecast of `session`, and was up when that was issued.
+    /// Whether this incarnation has been sent the forecast of `session`, and knows that it was up when that was
+    /// issued. Until the clocks have been compared it cannot know, and so has no safe answer to give.
     pub fn has_fresh_forecast(&self, session: Session) -> bool {
-        self.forecasts.contains(&session) && !self.missed.contains(&session)
+        let is_dated = self.undated.iter().all(|(waiting, ..)| *waiting != session);
+        self.forecasts.contains(&session) && !self.missed.contains(&session) && is_dated
     }
 
     pub fn is_writing(&self) -> bool {
