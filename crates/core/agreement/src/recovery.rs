@@ -120,8 +120,8 @@ impl Watermark {
 ///
 /// Two things show that every bus has restarted since a forecast was issued. Each bus that has the forecast can compare
 /// its time of issue with its own boot, which is exact. For those that lack it, the recovery replies give uptimes.
-/// If a bus lacks the forecast *and* booted within [`UPTIME_ERROR`] of its issue, neither helps, and a forecast from
-/// before the boot stays off the record.
+/// If some bus lacks the forecast *and* some bus booted within [`UPTIME_ERROR`] of its issue, neither helps, and a
+/// forecast from before the boot stays off the record.
 #[derive(Clone, Copy)]
 pub(crate) struct Past {
     pub booted_at: Start,

@@ -19,6 +19,7 @@ struct Uptime {
     /// A bus that goes down again before it has shown that it caught up has had one outage, not two.
     outages: Vec<Range<Instant>>,
     has_caught_up: bool,
+    restarts: Vec<Instant>,
 }
 
 /// The margin that controllers leave for an uptime's error, and that error itself.
@@ -37,7 +38,10 @@ impl Deliveries {
         match (&entry.what, bus.outages.last_mut()) {
             (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
             (HostEvent::Down(_), _) => bus.outages.push(entry.at..FOR_EVER),
-            (HostEvent::Up(_), Some(last)) => (last.end, bus.has_caught_up) = (entry.at, false),
+            (HostEvent::Up(_), Some(last)) => {
+                (last.end, bus.has_caught_up) = (entry.at, false);
+                bus.restarts.push(entry.at);
+            }
             (HostEvent::Report(event), _) => {
                 bus.has_caught_up |= !matches!(event.kind, EventKind::Forecast | EventKind::Failed)
             }
@@ -48,14 +52,14 @@ impl Deliveries {
     /// Whether the faults kept the forecast from these `buses`, a whole tree.
     ///
     /// That includes the one case in which `docs/guarantees.md` lets buses leave a forecast off the record: they get it
-    /// only after a restart, and the bus that could tell them how the session stands booted too near its issue.
+    /// only after a restart, some bus never gets it, and some bus booted so near its issue that nobody can tell which
+    /// came first.
     pub fn is_withheld(&self, mut buses: Range<usize>, session: Session) -> bool {
         let issued = self.issued(session);
-        let outages = |bus: usize| self.buses[bus].outages.iter();
-        let came_back_then =
-            |bus| outages(bus).any(|outage| (outage.end - issued).max(issued - outage.end) < CLOSE_CALL);
-        let was_down = |bus| outages(bus).any(|outage| outage.contains(&issued));
-        let is_close_call = buses.clone().any(|bus| self.never_reached(bus, session) && came_back_then(bus));
+        let mut restarts = self.buses[buses.clone()].iter().flat_map(|bus| &bus.restarts);
+        let is_close_call = restarts.any(|&at| (at - issued).max(issued - at) < CLOSE_CALL)
+            && buses.clone().any(|bus| self.never_reached(bus, session));
+        let was_down = |bus: usize| self.buses[bus].outages.iter().any(|outage| outage.contains(&issued));
         buses.all(|bus| self.never_reached(bus, session) || (is_close_call && was_down(bus)))
     }
 
