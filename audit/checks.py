@@ -143,10 +143,13 @@ def was_ready(record, bus, time):
 
 @check
 def doubt_needs_a_vote(record):
+    """Or else nothing was committed, and every node has restarted since the forecast was issued."""
     voted = {(bus, session) for bus, session, _ in record.votes}
-    for session in record.issues:
+    for session, issue in record.issues.items():
         for event in record.events.get((session, "in_doubt"), []):
-            if (event["bus"], session) not in voted:
+            restarted = {start["node"] for start in record.notes["start"] if issue["time"] <= start["time"] <= event["time"]}
+            is_unknowable = session not in record.commits and restarted >= set(record.node_of.values())
+            if (event["bus"], session) not in voted and not is_unknowable:
                 yield f"bus {event['bus']} was in doubt of session {session} without having voted"
 
 

@@ -69,7 +69,8 @@ def live_buses_report(record):
 def doubt_needs_a_vote(record):
     down = record.notes["fault"][-1]["node"]
     bus = next(bus for bus, node in record.node_of.items() if node == down)
-    record.events[session_of(record, "outage"), "in_doubt"].append(dict(bus=bus))
+    session = session_of(record, "outage")
+    record.events[session, "in_doubt"].append(dict(bus=bus, time=record.issues[session]["time"] + 60))
 
 
 def doubt_is_resolved(record):
