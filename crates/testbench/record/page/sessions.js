@@ -20,7 +20,7 @@ function showTotals() {
     [`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`],
     [`${figure(gaps.some(Number.isFinite) ? extent(gaps)[1] : NaN)}%`, "largest certified cost gap"],
     [`${figure(broken("without"))} → ${figure(broken("with"))}`, "sessions that end out of limits, without → with control"],
-    [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "out of tolerance with control, as while new setpoints were on their way"],
+    [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "out of tolerance along the way, with control"],
     saving("cost_per_hour", 1, "", "cost"),
     saving("losses_mw", 1000, " kWh", "losses"),
   ];
