@@ -210,6 +210,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
         events
     }
 
+    pub fn assert_invariants(&self) {
+        assert!(self.entries.len() <= CAPACITY, "the open sessions are bounded");
+        assert!(self.entries.is_sorted_by(|a, b| a.session < b.session), "each session is open once");
+    }
+
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
         self.entries.iter().map(|entry| entry.start.after(DEADLINE)).filter(|&deadline| deadline > now).min()
     }

@@ -56,6 +56,8 @@ impl Switch {
         out: &mut Vec<Output<P>>,
     ) {
         let session = commit.session;
+        assert_eq!(vote.session, session, "a bus applies its vote in the committed session");
+        assert!(self.ordered <= self.released, "devices follow no session that they have not made way for");
         if self.released == session
             && self.ordered < session
             && neighbours.all(|released| released == session)

@@ -13,6 +13,7 @@
 //! `journal/commit.md` has the measurements behind the constants.
 
 use feederwide_model::Instant;
+use feederwide_model::tolerance::DEADLINE;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// A short path has seen too few stalls for its deviation to show them. It also has time to spare.
 const LEAST_LEAD: Duration = Duration::from_secs(10);
+const _: () =
+    assert!(LEAST_LEAD.as_secs() <= DEADLINE.as_secs() / 2, "the centre waits for half the deadline");
 
 /// What the link layer has measured of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -208,18 +208,14 @@ impl<S: Clone, V> Votes<S, V> {
         self.next_id = VoteId(id.0.wrapping_add(1));
         (self.change, self.attempt) = (Change::None, Some((now, true)));
         used.sort_unstable();
-        Vote {
-            session,
-            id,
-            slot: self.next_slot(session),
-            used,
-            setpoints,
-            is_decision: summary.is_none(),
-            summary,
-        }
+        let slot = self.next_slot(session);
+        assert!((1..SLOTS).contains(&slot), "a vote has a slot, and it is not that of the commit record");
+        Vote { session, id, slot, used, setpoints, is_decision: summary.is_none(), summary }
     }
 
     pub fn add(&mut self, vote: Vote<S, V>) {
+        assert!(vote.session >= self.session(), "a bus never votes in an older session than before");
+        assert_eq!(vote.slot, self.next_slot(vote.session), "no vote overwrites another of its session");
         if vote.session != self.session() {
             self.cast.clear();
         }

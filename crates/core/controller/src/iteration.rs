@@ -133,6 +133,7 @@ impl Iteration {
     }
 
     pub fn set_forecast(&mut self, site: &Site, forecast: Forecast, now: Instant) {
+        assert!(forecast.session >= self.session(), "a bus never goes back to an older forecast");
         self.devices.begin_session();
         self.start_on(site, forecast, now);
     }
@@ -237,6 +238,8 @@ impl Iteration {
             self.pass_on_cold(links, now);
             return false;
         };
+        let is_fresh = |(peer, link): (&IteratePeer, &Link)| !peer.is_stale(link, now);
+        assert!(self.peers.iter().zip(&*links).all(is_fresh), "no step uses a stale iterate");
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
         self.solver.step_at_time_scale(&problem.site, self.time_scale, now);
         (self.is_current, self.stepped_at) = (true, Some(now));

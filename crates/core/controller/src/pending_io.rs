@@ -3,6 +3,7 @@
 use crate::Ticket;
 use feederwide_agreement::Receipt;
 use feederwide_model::Session;
+use std::mem::discriminant;
 
 /// There is at most one save of each kind outstanding. Orders pile up only if the devices stay silent for many
 /// sessions, and then the oldest no longer matter.
@@ -32,6 +33,12 @@ impl PendingIo {
         {
             self.open.remove(oldest);
         }
+        let is_same_kind = |(_, open): &(Ticket, IoRequest)| discriminant(open) == discriminant(&io_request);
+        assert!(
+            matches!(io_request, IoRequest::Order(_) | IoRequest::Rewrite)
+                || !self.open.iter().any(is_same_kind),
+            "one checkpoint and one record of the agreement are outstanding at most"
+        );
         self.issued += 1;
         self.open.push((Ticket(self.issued), io_request));
         Ticket(self.issued)

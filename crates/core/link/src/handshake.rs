@@ -202,6 +202,7 @@ impl Handshake {
         self.own.echo = echo;
         let lag_out = lag_out.filter(|_| self.accepted != Some(hello.incarnation));
         if lag_out.is_some() {
+            assert!(Some(hello.incarnation) > self.accepted, "a former incarnation is never accepted again");
             (self.accepted, self.mutual, self.retry) = (Some(hello.incarnation), false, FIRST_RETRY);
             self.accepted_count += 1;
         }

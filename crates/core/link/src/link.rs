@@ -8,7 +8,7 @@ use crate::pairing::{PairKeys, Pairing};
 use crate::probe::Probes;
 use crate::wire::{Address, Body, Data, Envelope, Hello, MAX_VALUE_BYTES, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
-use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant};
+use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
 use std::time::Duration;
 
 /// A link with nothing to say sends a datagram this often.
@@ -19,6 +19,7 @@ const HEARTBEAT_COPIES: u16 = 3;
 
 /// A neighbour that has not been heard for this long counts as down.
 pub const SILENCE: Duration = Duration::from_secs(20);
+const _: () = assert!(SILENCE.as_secs() > 2 * HEARTBEAT.as_secs(), "one lost heartbeat is not an outage");
 
 /// An end that has waited this long for any reply sends hellos as well as data, to find out why.
 const INQUIRE_AFTER: Duration = Duration::from_secs(3);
@@ -278,6 +279,8 @@ impl Link {
         };
         let gap = self.rate.gap(datagram.len());
         let copies = copies.min(pacing::most_copies(gap));
+        assert!(datagram.len() <= MAX_PAYLOAD_BYTES, "a datagram is never fragmented");
+        assert!(copies >= 1, "what counts as sent is sent");
         self.free_at = now + self.rate.occupancy(gap, copies);
         self.counters.sent += u64::from(copies);
         self.counters.sent_bytes += u64::from(copies) * (datagram.len() + HEADER_BYTES) as u64;
@@ -295,6 +298,7 @@ impl Link {
     }
 
     fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
+        assert!(self.handshake.is_mutual(), "data goes only to an incarnation that has accepted this one");
         let pairing = self.pairing.as_mut()?;
         let probe = self.probes.take_due(now, |tries| pacing::retry_wait(&pairing.timing, true, tries));
         pairing.owes_urgent_ack |= probe;
@@ -315,6 +319,7 @@ impl Link {
         };
 
         let outbox = &mut self.outboxes[lane];
+        assert!(outbox.version > 0, "only a value that was offered is sent");
         let urgent = outbox.latency_budget.is_zero();
         let latency_budget = if outbox.tries == 0 {
             outbox.latency_budget

@@ -24,12 +24,14 @@ impl ReplayWindow {
 
     /// Records a new number, once its datagram has proved authentic.
     pub fn take(&mut self, sequence: u64) {
+        assert!(self.is_new(sequence), "a datagram is taken once");
         if let Some(ahead) = sequence.checked_sub(self.highest) {
             self.seen = self.seen.unbounded_shl(ahead.try_into().unwrap_or(u32::MAX));
             self.highest = sequence;
         }
         self.seen |= 1 << (self.highest - sequence);
         self.taken += 1;
+        assert!(self.taken <= self.highest, "no more numbers are taken than there are");
     }
 
     /// The share of the numbers so far that have not arrived.

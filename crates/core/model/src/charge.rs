@@ -34,7 +34,11 @@ impl Charge {
         let full_mw = self.capacity_mwh * 3600.0 / ENDURANCE.as_secs_f64();
         let most_mw = |share: f64| (share - RESERVE).max(0.0) * full_mw;
         let bearable = |p: f64| p.min(most_mw(self.soc)).max(-most_mw(1.0 - self.soc));
-        DeviceRange { p_min: bearable(range.p_min), p_max: bearable(range.p_max), ..range }
+        let (p_min, p_max) = (bearable(range.p_min), bearable(range.p_max));
+        if range.p_min <= range.p_max {
+            assert!(p_min <= p_max, "no reading leaves a battery with an empty range");
+        }
+        DeviceRange { p_min, p_max, ..range }
     }
 }
 

@@ -78,6 +78,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn save(&mut self, record: Record<P::Summary, P::Setpoints, P::Obstacle>, out: &mut Vec<Output<P>>) {
+        assert!(self.saving.is_none(), "a bus saves one record at a time");
         self.saving = Some(record.clone());
         out.push(Output::Save { receipt: Receipt::Saved, slot: record.slot(), record });
     }
@@ -144,6 +145,7 @@ impl<P: Payload> Agreement<P> {
             })
             .map(|(port, bus, offered_vote)| ((port, offered_vote.summary.clone()), (bus, offered_vote.vote)))
             .unzip();
+        assert_eq!(heard.len(), self.outer_peers().count(), "a vote stands on every outer neighbour's");
         self.obstacle = None;
         match certify(Request { session: self.session, heard: &heard, towards: self.inward() }) {
             Assessment::Sound { setpoints, summary } => {
@@ -168,6 +170,8 @@ impl<P: Payload> Agreement<P> {
         self.votes.add(vote.clone());
         self.put_on_record(vote, out);
         if self.is_centre() {
+            assert!(self.decision.is_none(), "the centre makes one decision at a time");
+            assert!(commit.session > self.outcomes.committed(), "a session is committed once at most");
             self.decision = Some(commit);
             if self.peers.is_empty() {
                 self.hear_outcomes(&Outcomes { commit: Some(commit), ..Outcomes::default() }, None);

@@ -2,6 +2,7 @@
 
 mod advance;
 mod hear;
+mod invariants;
 mod status;
 mod tell;
 
@@ -81,6 +82,9 @@ impl<P: Payload> Agreement<P> {
                 Record::Vote(vote) => votes.push(vote),
             }
         }
+        // A disk is input too, so what is read back must not be able to break an invariant.
+        let committed = commit_record.commit.map(|commit| commit.session);
+        commit_record.chosen.take_if(|vote| Some(vote.session) != committed);
         let mut outcomes = Outcomes { commit: commit_record.commit, ..Outcomes::default() };
         outcomes.add_failure(commit_record.failure);
         let mut agreement = Self {
@@ -134,6 +138,7 @@ impl<P: Payload> Agreement<P> {
             self.advance(now, certify, out);
             self.tell(now, out);
             self.wake_at = self.next_wake(now);
+            self.assert_invariants();
         }
         self.wake_at
     }

@@ -56,7 +56,10 @@ impl<P: Payload> Agreement<P> {
                     message.blocker = self.blocker_behind();
                 }
             }
-            if message != self.peers[port].told {
+            let told = &self.peers[port].told;
+            assert!(message.session >= told.session, "a bus never goes back to an older session");
+            assert!(message.released >= told.released, "a release is never taken back");
+            if message != *told {
                 self.peers[port].told = message;
                 out.push(Output::Tell(port));
             }

@@ -264,6 +264,11 @@ impl Controller {
             ),
             self.transmit(now, out),
         ];
+        assert!(self.saved_session <= self.iteration.session(), "only a forecast that was taken is saved");
+        assert!(
+            self.iteration.session() <= self.voting.agreement.session(),
+            "the agreement sees every forecast"
+        );
         wakes.into_iter().flatten().min()
     }
 
