@@ -50,9 +50,9 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
-        if !is_fresh {
+        if issued < self.booted_at {
             self.restarted_since = self.restarted_since.max(session);
-        } else if session == self.session {
+        } else if is_fresh && session == self.session {
             self.inherit_start(issued);
         }
     }

@@ -58,6 +58,7 @@ keeps_every_promise! {
     relayed_votes: CHAIN_OF_5 { history: 1, moves: 1 };
     overlapping_sessions: CHAIN_OF_3 { sessions: 2, in_flight: 2 };
     overlapping_deadlines: PAIR { sessions: 2, deadline: true };
+    one_restart_in_two_sessions: PAIR { sessions: 2, restarts: 1 };
     late_forecasts: CHAIN_OF_3 { deadline: true };
     one_restart_in_a_star: STAR_OF_4 { restarts: 1 };
     one_lost_disk: CHAIN_OF_4 { history: 1, restarts: 1, lossy_disks: true };

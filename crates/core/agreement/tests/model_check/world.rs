@@ -355,7 +355,8 @@ impl World {
         // A tree that has lost every disk must be told that an overtaken session is old. It looks newly installed.
         let may_forget_all = scenario.lossy_disks && usize::from(scenario.restarts) >= scenario.buses();
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
-        let missed = begun.map(|(session, _)| session).collect();
+        // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
+        let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(Session).collect();
         self.mark_dirty(scenario, bus, |bus| bus.restart(scenario, disk, now, missed));
         if let Some((former, wires)) = former {
             self.wires = wires;
