@@ -5,12 +5,12 @@
 //!
 //! A forecast goes on record as soon as the bus is sure to have a true answer for it by the deadline:
 //!
-//! | the forecast was issued | it goes on record | at the deadline, without a vote or a commit |
+//! | the bus knows that | the forecast goes on record | at the deadline, without a vote or a commit |
 //! | --- | --- | --- |
-//! | after this bus's boot | as soon as the bus knows its age, even while catching up | `failed`: no former incarnation can have voted |
-//! | before that, and a survivor proves that no former incarnation voted | when the bus has caught up | `failed` |
-//! | before the boot of every bus in the tree | when the bus has caught up | `in_doubt`: nobody can know |
-//! | before that, and a former incarnation may have voted | when the bus votes, or hears that the session failed | nothing, until it hears |
+//! | the forecast was issued after its boot | at once | `failed`: no former incarnation can have voted |
+//! | a survivor has not voted, nor had a vote from this bus | at once, even while it is catching up | `failed` |
+//! | every bus has restarted since the forecast was issued | when it has caught up | `in_doubt`: nobody can know |
+//! | none of these | when it votes, or hears that the session failed | nothing, until it hears |
 
 use crate::recovery::Past;
 use crate::timing::Start;
@@ -32,6 +32,8 @@ struct Entry<O> {
     unannounced: bool,
     /// Whether that forecast was issued after the boot.
     is_fresh: bool,
+    /// Whether it is proved that no vote of a former incarnation can count. Later answers take nothing from that.
+    has_no_former_vote: bool,
     voted: bool,
     overdue: bool,
     /// Whether it has been reported as in doubt.
@@ -51,6 +53,7 @@ impl<O: Copy> Entry<O> {
             has_forecast: false,
             unannounced: false,
             is_fresh: false,
+            has_no_former_vote: false,
             voted: false,
             overdue: false,
             doubted: false,
@@ -74,17 +77,19 @@ impl<O: Copy> Entry<O> {
         !self.is_covered(past) && past.predates_every_boot(self.session, self.issued())
     }
 
-    /// Why the session can never be committed, if that is so once its deadline has passed.
-    fn failure(&self, past: Past) -> Option<Reason<O>> {
+    fn rules_out_a_former_vote(&self, past: Past) -> bool {
         // A neighbour that has restarted too cannot say whether this bus had voted, but a new forecast can.
         let began_after_boot = self.is_fresh && self.start >= past.booted_at;
-        let no_former_vote = self.session > if began_after_boot { past.seen_voting } else { past.voted };
-        let inferred = match (self.passed_over, no_former_vote && !self.voted) {
-            (true, _) => Some(Reason::Superseded),
-            (_, true) => Some(self.blocker.unwrap_or(Reason::OutOfTime)),
-            _ => None,
-        };
-        let reason = self.failed.or(inferred.filter(|_| self.is_covered(past)))?;
+        self.is_covered(past)
+            && self.session > if began_after_boot { past.seen_voting } else { past.answers.voted }
+    }
+
+    /// Why the session can never be committed, if that is so once its deadline has passed.
+    fn failure(&self, past: Past) -> Option<Reason<O>> {
+        let superseded = (self.passed_over && self.is_covered(past)).then_some(Reason::Superseded);
+        let vetoed =
+            (self.has_no_former_vote && !self.voted).then(|| self.blocker.unwrap_or(Reason::OutOfTime));
+        let reason = self.failed.or(superseded).or(vetoed)?;
         Some(reason.in_hindsight(self.blocker))
     }
 }
@@ -178,7 +183,9 @@ impl<O: Copy + Ord> OpenSessions<O> {
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
-            if past.watermark.is_none() && !entry.is_fresh {
+            let was_proved = entry.has_no_former_vote && entry.session > past.seen_voting;
+            entry.has_no_former_vote = was_proved || entry.rules_out_a_former_vote(past);
+            if past.watermark.is_none() && !entry.has_no_former_vote {
                 return true;
             }
             let session = entry.session;

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Uptimes cross links whose delays have hardly been measured yet, so they can be wrong by this much.
-const UPTIME_ERROR: Duration = Duration::from_secs(2);
+pub(crate) const UPTIME_ERROR: Duration = Duration::from_secs(2);
 
 /// One side's answer to a bus that is catching up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,11 +87,6 @@ impl Watermark {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
     }
 
-    /// The newest session in which, by the answers, a former incarnation's vote may count.
-    pub fn voted(self) -> Session {
-        self.voted
-    }
-
     /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
     pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
         self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= outcomes.committed())
@@ -127,8 +122,8 @@ pub(crate) struct Past {
     pub booted_at: Start,
     /// `None` while the bus is catching up.
     pub watermark: Option<Watermark>,
-    /// The newest session in which a former incarnation's vote may count, by the answers so far.
-    pub voted: Session,
+    /// What the answers so far add up to. It is that of the watermark once there is one.
+    pub answers: RecoveryReply,
     /// The newest session of which the disk, or a neighbour that stayed up, says so at first hand. It can have begun
     /// after the boot if a second copy of this bus was running.
     pub seen_voting: Session,
@@ -146,11 +141,10 @@ impl Past {
 
     /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.
     pub fn covers(self, session: Session, issued: Option<Start>) -> bool {
-        self.watermark.is_some_and(|watermark| {
-            let has_survivor =
-                issued.is_some_and(|issued| watermark.oldest_boot < issued.earlier_by(UPTIME_ERROR));
-            watermark.covers(session) || (has_survivor && session > self.tree_restarted_since)
-        })
+        let by_uptime = (self.watermark.zip(issued))
+            .is_some_and(|(watermark, issued)| watermark.oldest_boot < issued.earlier_by(UPTIME_ERROR));
+        self.answers.unknown_up_to.is_some_and(|unknown| session > unknown)
+            || (by_uptime && session > self.tree_restarted_since)
     }
 
     /// Whether every bus has restarted since `session` was `issued`.

@@ -2,6 +2,7 @@
 
 use super::Agreement;
 use crate::peer::Peer;
+use crate::recovery::UPTIME_ERROR;
 use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
@@ -50,7 +51,8 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
-        if issued < self.booted_at {
+        // Where the clocks disagree about which came first, the forecast counts as the older only in a close call.
+        if !is_fresh && issued.earlier_by(UPTIME_ERROR) <= self.booted_at {
             self.restarted_since = self.restarted_since.max(session);
         } else if is_fresh && session == self.session {
             self.inherit_start(issued);

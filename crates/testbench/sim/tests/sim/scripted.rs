@@ -1,8 +1,11 @@
 //! Particular faults at particular moments, and what each is meant to cost.
 
 use crate::{checked, sunny, verdicts, with_script};
+use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_model::Session;
+use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Failed, Late, Withheld};
-use feederwide_sim::{Options, Outcome};
+use feederwide_sim::{Options, Outcome, run};
 
 /// Three sessions on 40 buses, with one fault in the second.
 fn suffering(fault: &str) -> Vec<Outcome> {
@@ -161,4 +164,21 @@ fn a_forecast_that_finds_the_whole_tree_down_is_on_record_unless_the_next_replac
         (second.outcome, second.in_doubt)
     };
     assert_eq!([147, 447].map(down_for), [(Failed, 40), (Withheld, 0)]);
+}
+
+/// Bus 2 of the chain cannot catch up without bus 3, but bus 1 can tell it that it has not voted.
+#[test]
+fn a_bus_that_restarts_next_to_a_dead_one_still_records_a_forecast_and_its_failure() {
+    let case = generate(&Recipe { buses: 5, shape: Shape::Chain, sessions: 3, ..Recipe::default() }).unwrap();
+    let kill = |index: usize, for_s: u32| {
+        let bus = case.sites()[index].bus;
+        format!(
+            "[[fault]]\nsession = 1\nwho = {{ buses = [{bus}] }}\nafter_s = 200\nfor_s = {for_s}\ndo = {{ kind = 'kill' }}\n"
+        )
+    };
+    let (record, _) = run(&case, &with_script(&(kill(2, 5) + &kill(3, 300))), Record::default()).unwrap();
+    let rows =
+        record.events.iter().filter(|row| row.bus == case.sites()[2].bus && row.session == Some(Session(2)));
+    let recorded: Vec<_> = rows.map(|row| (row.kind, row.time_s.round())).collect();
+    assert_eq!(recorded, [(Kind::Forecast, 300.0), (Kind::Failed, 360.0)]);
 }
