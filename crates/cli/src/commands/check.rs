@@ -2,7 +2,7 @@
 
 use crate::exit::Exit;
 use crate::output::{self, Format};
-use feederwide_bench::outlook::{Hops, Outlook, Verdict};
+use feederwide_bench::prediction::{Hops, Prediction, Verdict};
 use feederwide_channel::Profile;
 use feederwide_grid::{Case, Tree};
 use feederwide_model::BusId;
@@ -51,8 +51,8 @@ within_reach       whether that is within 60 s: yes, marginal, no, or impossible
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
     let (case, hops) = (Case::read_balanced(&args.case)?, args.links.map(Hops::of));
-    let outlook = |tree| hops.as_ref().map(|hops| hops.outlook(case.network(), tree));
-    let rows = case.network().trees().iter().map(|tree| describe(&case, tree, outlook(tree)));
+    let prediction = |tree| hops.as_ref().map(|hops| hops.predict(case.network(), tree));
+    let rows = case.network().trees().iter().map(|tree| describe(&case, tree, prediction(tree)));
     output::print(&rows.collect::<Vec<_>>(), args.format)?;
     if hops.is_some() && args.format == Format::Table {
         writeln!(io::stdout(), "{LEGEND}")?;
@@ -60,7 +60,7 @@ pub fn run(args: &Args) -> anyhow::Result<Exit> {
     Ok(Exit::Success)
 }
 
-fn describe(case: &Case, tree: &Tree, outlook: Option<Outlook>) -> Row {
+fn describe(case: &Case, tree: &Tree, prediction: Option<Prediction>) -> Row {
     Row {
         source: tree.source,
         buses: tree.buses.len(),
@@ -69,10 +69,10 @@ fn describe(case: &Case, tree: &Tree, outlook: Option<Outlook>) -> Row {
         depth: tree.depth,
         diameter: tree.diameter,
         centre: case.sites()[tree.centre].bus,
-        floor_s: outlook.map(|outlook| outlook.floor_s),
-        fastest_s: outlook.map(|outlook| outlook.fastest_s),
-        typical_s: outlook.map(|outlook| outlook.typical_s),
-        deadline_needed_s: outlook.map(|outlook| outlook.deadline_needed_s),
-        within_reach: outlook.map(|outlook| outlook.within_reach),
+        floor_s: prediction.map(|prediction| prediction.floor_s),
+        fastest_s: prediction.map(|prediction| prediction.fastest_s),
+        typical_s: prediction.map(|prediction| prediction.typical_s),
+        deadline_needed_s: prediction.map(|prediction| prediction.deadline_needed_s),
+        within_reach: prediction.map(|prediction| prediction.within_reach),
     }
 }

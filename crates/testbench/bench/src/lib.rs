@@ -3,11 +3,11 @@
 //! A [`suite`] is a list of [`Job`]s. Each job is simulated and then verified, which gives a [`Run`]. Runs can be
 //! saved, gathered from several machines, and turned into a [`report`] and a [`plot`] at any time.
 //!
-//! [`outlook`] needs no run: it estimates what a network's links allow.
+//! [`prediction`] needs no run: it estimates what a network's links allow.
 
 mod job;
-pub mod outlook;
 pub mod plot;
+pub mod prediction;
 pub mod report;
 pub mod suite;
 

@@ -1,7 +1,7 @@
-//! The benchmarks at a small size, and the outlook against the simulator.
+//! The benchmarks at a small size, and the prediction against the simulator.
 
 use feederwide_agreement::PathDelay;
-use feederwide_bench::outlook::{Hops, Verdict};
+use feederwide_bench::prediction::{Hops, Verdict};
 use feederwide_bench::{Job, Run, Source, Suite, Target, plot, report, run_all, suite};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
@@ -60,18 +60,21 @@ fn the_greatest_depth_ends_at_the_first_that_fails() {
 }
 
 #[test]
-fn the_outlook_is_near_what_the_simulator_measures() {
+fn the_prediction_is_near_what_the_simulator_measures() {
     let jobs =
         suite::depth(&[120], 5, 6, &[Profile::Field, Profile::Uniform, Profile::Bursty], Method::default());
     let Source::Generated(recipe) = &jobs[0].source else { unreachable!() };
     let case = generate(recipe).unwrap();
     for run in measure(&jobs) {
-        let outlook = Hops::of(run.links).outlook(case.network(), &case.network().trees()[0]);
+        let prediction = Hops::of(run.links).predict(case.network(), &case.network().trees()[0]);
         let measured_s = Figures::of(&run.sessions[1..]).unwrap().p50_s;
-        assert!(outlook.floor_s < outlook.fastest_s && outlook.fastest_s < measured_s, "{outlook:?}");
         assert!(
-            (0.7..1.4).contains(&(outlook.typical_s / measured_s)),
-            "{}: {measured_s} s, {outlook:?}",
+            prediction.floor_s < prediction.fastest_s && prediction.fastest_s < measured_s,
+            "{prediction:?}"
+        );
+        assert!(
+            (0.7..1.4).contains(&(prediction.typical_s / measured_s)),
+            "{}: {measured_s} s, {prediction:?}",
             run.links
         );
     }
@@ -80,17 +83,17 @@ fn the_outlook_is_near_what_the_simulator_measures() {
 #[test]
 fn the_deadline_needed_includes_the_margin_that_the_centre_keeps() {
     let case = generate(&Recipe { buses: 30, depth: 5, sessions: 1, ..Recipe::default() }).unwrap();
-    let outlook = Hops::of(Profile::Lan).outlook(case.network(), &case.network().trees()[0]);
+    let prediction = Hops::of(Profile::Lan).predict(case.network(), &case.network().trees()[0]);
     let least_margin_s = PathDelay::default().lead().as_secs_f64();
-    assert!((least_margin_s..least_margin_s + 1.0).contains(&outlook.deadline_needed_s), "{outlook:?}");
+    assert!((least_margin_s..least_margin_s + 1.0).contains(&prediction.deadline_needed_s), "{prediction:?}");
 }
 
 /// The simulator applies 17 of 21 sessions of this network in time, so the verdict must not be that most will fail.
 #[test]
 fn a_deep_network_on_radio_links_is_marginal() {
     let case = generate(&Recipe { buses: 1800, depth: 300, sessions: 1, ..Recipe::default() }).unwrap();
-    let outlook = Hops::of(Profile::Radio).outlook(case.network(), &case.network().trees()[0]);
-    assert_eq!(outlook.within_reach, Verdict::Marginal, "{outlook:?}");
+    let prediction = Hops::of(Profile::Radio).predict(case.network(), &case.network().trees()[0]);
+    assert_eq!(prediction.within_reach, Verdict::Marginal, "{prediction:?}");
 }
 
 #[test]
@@ -99,7 +102,7 @@ fn a_long_enough_chain_is_out_of_any_methods_reach() {
     let verdicts = [450, 950, 1300].map(|buses| {
         let case =
             generate(&Recipe { buses, shape: Shape::Chain, sessions: 1, ..Recipe::default() }).unwrap();
-        hops.outlook(case.network(), &case.network().trees()[0]).within_reach
+        hops.predict(case.network(), &case.network().trees()[0]).within_reach
     });
     assert_eq!(verdicts, [Verdict::Yes, Verdict::No, Verdict::Impossible]);
 }

@@ -11,10 +11,10 @@
 //! # Ok::<(), feederwide_grid::generate::RecipeError>(())
 //! ```
 
-mod burden;
 mod customers;
 mod draft;
 mod lines;
+mod load_scaling;
 mod market;
 mod member;
 mod quirk;

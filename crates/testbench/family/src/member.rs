@@ -1,7 +1,7 @@
 //! Which networks are in the family, and the steps that build one.
 
 use crate::draft::{self, Draft};
-use crate::{Quirk, burden, customers, lines, market, ratings};
+use crate::{Quirk, customers, lines, load_scaling, market, ratings};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Dice, Recipe, RecipeError, Shape, generate};
 use std::collections::BTreeSet;
@@ -79,10 +79,10 @@ impl Member {
         customers::vary(self, &mut draft, dice);
         market::vary(self, &mut draft, dice);
         lines::engineer(self, &mut draft, dice);
-        burden::make_feasible(&mut draft);
+        load_scaling::make_feasible(&mut draft);
         ratings::assign(self, &mut draft, dice);
-        burden::make_feasible(&mut draft);
-        burden::push_to_the_edge(self, &mut draft, dice);
+        load_scaling::make_feasible(&mut draft);
+        load_scaling::push_to_the_edge(self, &mut draft, dice);
         Ok(draft)
     }
 }

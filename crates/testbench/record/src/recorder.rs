@@ -25,7 +25,7 @@ const SESSIONS_KEPT: usize = 16;
 pub struct Recorder<S> {
     network: Network,
     sink: S,
-    ballots: Vec<BTreeMap<Session, Ballot>>,
+    votes_by_bus: Vec<BTreeMap<Session, SessionVotes>>,
     /// Committed setpoints that have not reached their devices yet.
     owed: BTreeMap<(Session, DeviceId), Power>,
     fallbacks: Fallbacks,
@@ -33,7 +33,7 @@ pub struct Recorder<S> {
 
 /// One bus's votes in one session.
 #[derive(Default)]
-struct Ballot {
+struct SessionVotes {
     has_voted: bool,
     open: OpenVotes,
     committed: Option<Choice>,
@@ -50,11 +50,11 @@ struct Choice {
 impl<S: Sink> Recorder<S> {
     /// Starts a record of a run on `network`.
     pub fn new(network: &Network, sink: S) -> Self {
-        let ballots = network.sites().iter().map(|_| BTreeMap::new()).collect();
+        let votes_by_bus = network.sites().iter().map(|_| BTreeMap::new()).collect();
         Self {
             network: network.clone(),
             sink,
-            ballots,
+            votes_by_bus,
             owed: BTreeMap::new(),
             fallbacks: Fallbacks::default(),
         }
@@ -98,10 +98,10 @@ impl<S: Sink> Recorder<S> {
 
     fn vote(&mut self, time_s: f64, bus: usize, event: Event) -> io::Result<()> {
         let Event { session, vote: number, .. } = event;
-        let ballot = self.ballot(bus, session);
-        let (is_first, committed) = (!std::mem::replace(&mut ballot.has_voted, true), ballot.committed);
-        if !ballot.is_labelled {
-            ballot.open.push(time_s, &event);
+        let votes = self.votes_of(bus, session);
+        let (is_first, committed) = (!std::mem::replace(&mut votes.has_voted, true), votes.committed);
+        if !votes.is_labelled {
+            votes.open.push(time_s, &event);
         }
         if is_first {
             self.sink.event(EventRow { vote: number, ..self.row(time_s, bus, Kind::Converged, session) })?;
@@ -118,12 +118,12 @@ impl<S: Sink> Recorder<S> {
                 self.label(self.centre(bus), session, Choice { candidate, vote: candidate })?;
                 if kind == EventKind::Decide
                     && bus == self.centre(bus)
-                    && self.ballot(bus, session).is_labelled
+                    && self.votes_of(bus, session).is_labelled
                 {
                     return Ok(());
                 }
             }
-            (EventKind::Failed, _) => self.ballot(bus, session).open = OpenVotes::default(),
+            (EventKind::Failed, _) => self.votes_of(bus, session).open = OpenVotes::default(),
             _ => {}
         }
         let row = self.row(time_s, bus, kind.into(), session);
@@ -134,14 +134,14 @@ impl<S: Sink> Recorder<S> {
     fn label(&mut self, bus: usize, session: Session, choice: Choice) -> io::Result<()> {
         let mut pending = vec![(bus, choice)];
         while let Some((bus, choice)) = pending.pop() {
-            let ballot = self.ballot(bus, session);
-            let Choice { candidate, vote } = *ballot.committed.get_or_insert(choice);
-            let open = std::mem::take(&mut ballot.open);
+            let votes = self.votes_of(bus, session);
+            let Choice { candidate, vote } = *votes.committed.get_or_insert(choice);
+            let open = std::mem::take(&mut votes.open);
             let Some(committed @ Vote { time_s, gap_share, merged, .. }) = open.find(vote) else {
-                ballot.open = open;
+                votes.open = open;
                 continue;
             };
-            ballot.is_labelled = true;
+            votes.is_labelled = true;
             let row = self.row(time_s, bus, Kind::Converged, session);
             self.sink.event(EventRow { candidate: Some(candidate), vote: Some(vote), ..row })?;
             if bus == self.centre(bus) {
@@ -188,12 +188,12 @@ impl<S: Sink> Recorder<S> {
         self.network.trees()[self.network.tree_of(bus)].centre
     }
 
-    fn ballot(&mut self, bus: usize, session: Session) -> &mut Ballot {
-        let ballots = &mut self.ballots[bus];
-        if ballots.len() >= SESSIONS_KEPT && !ballots.contains_key(&session) {
-            ballots.pop_first();
+    fn votes_of(&mut self, bus: usize, session: Session) -> &mut SessionVotes {
+        let sessions = &mut self.votes_by_bus[bus];
+        if sessions.len() >= SESSIONS_KEPT && !sessions.contains_key(&session) {
+            sessions.pop_first();
         }
-        ballots.entry(session).or_default()
+        sessions.entry(session).or_default()
     }
 
     fn row(&self, time_s: f64, bus: usize, kind: Kind, session: Session) -> EventRow {

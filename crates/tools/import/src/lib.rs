@@ -1,15 +1,15 @@
 //! Radial networks from MATPOWER `.m` files and pandapower JSON files. See `docs/import.md`.
 //!
 //! Each format is read into a circuit of nodes and branches, which is reduced to trees of plain lines and then
-//! furnished with devices and a forecast.
+//! given devices and a forecast.
 
+mod build_case;
 mod circuit;
-mod furnish;
 mod matpower;
 mod pandapower;
 mod radial;
 
-pub use furnish::{Options, Schedule};
+pub use build_case::{Options, Schedule};
 
 use feederwide_grid::{Case, InputError};
 use feederwide_model::BusId;
@@ -38,6 +38,6 @@ pub fn import(path: &Path, options: &Options) -> Result<Imported, InputError> {
     };
     let radial = circuit.and_then(radial::reduce);
     radial
-        .and_then(|radial| furnish::furnish(radial, options))
+        .and_then(|radial| build_case::build_case(radial, options))
         .map_err(|problem| InputError::in_file(path, problem))
 }

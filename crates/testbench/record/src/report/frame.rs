@@ -20,14 +20,14 @@ const TIME_UNIT_SHARE: f64 = 2e-3;
 
 pub struct Frame {
     /// One for each tree.
-    pub trees: Vec<Picture>,
+    pub trees: Vec<TreeTotals>,
     /// The columns, as JSON in gzip in base64.
     pub packed: String,
 }
 
 /// The totals of one tree in one session.
 #[derive(Clone, Copy, Serialize)]
-pub struct Picture {
+pub struct TreeTotals {
     /// Whether any bus had the forecast.
     began: bool,
     /// With the setpoints in force at its end, which are older ones if it failed. Nothing if the voltage collapses.
@@ -59,7 +59,7 @@ impl Frame {
             let own =
                 history.crashes().iter().filter(|(at, bus)| during.contains(at) && tree.buses.contains(bus));
             crashes.extend(own.map(|&(time_s, bus)| (time_s - start_s, bus)));
-            trees.push(Picture {
+            trees.push(TreeTotals {
                 began: start_s.is_finite(),
                 with: flow(&problem, &in_force(&problem, tree, history, session), "with", &mut columns),
                 without: flow(&problem, &problem.preferred_setpoints(), "without", &mut columns),

@@ -1,24 +1,24 @@
 //! A place on the map for each bus. A case has no coordinates, so the map is drawn like a fern.
 //!
-//! A *limb* runs straight from a bus through its largest child, that child's largest child, and so on. Its
-//! length grows with the buses that it feeds. The other children start limbs of their own, to the left and
-//! right in turn. The limbs at a source spread all round it.
+//! A *branch* runs straight from a bus through its largest child, that child's largest child, and so on. Its
+//! length grows with the buses that it feeds. The other children start branches of their own, to the left and
+//! right in turn. The branches at a source spread all round it.
 
 use feederwide_grid::Network;
 use std::f64::consts::TAU;
 
-/// A limb that feeds `n` buses is `n` to this power long. At 0.5, every bus would have the same area.
+/// A branch that feeds `n` buses is `n` to this power long. At 0.5, every bus would have the same area.
 const GROWTH: f64 = 0.56;
 
-/// The angle between a limb and a side limb, in radians.
+/// The angle between a branch and a side branch, in radians.
 const BRANCHING: f64 = 1.1;
 
-/// The direction of a limb, and the length of each of its lines.
+/// The direction of a branch, and the length of each of its lines.
 #[derive(Clone, Copy, Default)]
-struct Limb {
+struct Branch {
     heading: f64,
     step: f64,
-    /// Whether its next side limb goes to the left.
+    /// Whether its next side branch goes to the left.
     turns_left: bool,
 }
 
@@ -36,28 +36,28 @@ pub fn places(network: &Network) -> Vec<[f64; 2]> {
         }
     }
 
-    let (mut places, mut limbs) = (vec![[0.0; 2]; count], vec![Limb::default(); count]);
+    let (mut places, mut branches) = (vec![[0.0; 2]; count], vec![Branch::default(); count]);
     for (bus, children) in children.iter().enumerate() {
-        let (own, sides) = (limbs[bus], children.len().saturating_sub(1));
+        let (own, sides) = (branches[bus], children.len().saturating_sub(1));
         for (nth, &child) in children.iter().enumerate() {
             let step = (sizes[child] as f64).powf(GROWTH) / hops[child] as f64;
-            let limb = match (network.parent(bus), nth) {
+            let branch = match (network.parent(bus), nth) {
                 (None, _) => {
-                    Limb { heading: TAU * nth as f64 / children.len() as f64, step, turns_left: true }
+                    Branch { heading: TAU * nth as f64 / children.len() as f64, step, turns_left: true }
                 }
-                (_, 0) => Limb { turns_left: own.turns_left ^ (sides % 2 == 1), ..own },
-                _ => Limb { heading: own.heading + own.turn(nth - 1, sides), step, ..own },
+                (_, 0) => Branch { turns_left: own.turns_left ^ (sides % 2 == 1), ..own },
+                _ => Branch { heading: own.heading + own.turn(nth - 1, sides), step, ..own },
             };
-            let (sin, cos) = limb.heading.sin_cos();
-            places[child] = [places[bus][0] + limb.step * cos, places[bus][1] + limb.step * sin];
-            limbs[child] = limb;
+            let (sin, cos) = branch.heading.sin_cos();
+            places[child] = [places[bus][0] + branch.step * cos, places[bus][1] + branch.step * sin];
+            branches[child] = branch;
         }
     }
     places
 }
 
-impl Limb {
-    /// The angle of one of the side limbs at a bus. Many share a fan that stays clear of the limb itself.
+impl Branch {
+    /// The angle of one of the side branches at a bus. Many share a fan that stays clear of the branch itself.
     fn turn(&self, nth: usize, of: usize) -> f64 {
         let angle = 2.0 * BRANCHING * (nth / 2 + 1) as f64 / (of.div_ceil(2) + 1) as f64;
         if self.turns_left ^ (nth % 2 == 1) { angle } else { -angle }

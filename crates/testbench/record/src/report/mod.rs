@@ -19,7 +19,7 @@ use crate::{Allowances, SessionRow, VerifyError, verify_folder};
 use excursions::Excursions;
 use feederwide_grid::{Case, Network, Tree};
 use feederwide_model::{Site, tolerance};
-use frame::{Frame, Picture};
+use frame::{Frame, TreeTotals};
 use history::History;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -105,7 +105,7 @@ struct SessionData<'a> {
     #[serde(flatten)]
     verdict: &'a SessionRow,
     #[serde(flatten)]
-    picture: Picture,
+    totals: TreeTotals,
     /// From this forecast until the next, with the devices as they really were at each moment.
     out_of_tolerance_s: Option<f64>,
 }
@@ -127,18 +127,18 @@ impl<'a> TreeData<'a> {
     fn of(
         tree: &Tree,
         rows: &'a [SessionRow],
-        pictures: impl Iterator<Item = Picture>,
+        totals: impl Iterator<Item = TreeTotals>,
         excursions: &Excursions,
     ) -> Self {
-        let describe = |(verdict, picture): (&'a SessionRow, _)| SessionData {
+        let describe = |(verdict, totals): (&'a SessionRow, _)| SessionData {
             verdict,
-            picture,
+            totals,
             out_of_tolerance_s: excursions.seconds(verdict.source, verdict.session),
         };
         Self {
             buses: [tree.buses.start, tree.buses.end],
             centre: tree.centre,
-            sessions: rows.iter().zip(pictures).map(describe).collect(),
+            sessions: rows.iter().zip(totals).map(describe).collect(),
         }
     }
 }

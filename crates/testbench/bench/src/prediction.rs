@@ -52,7 +52,7 @@ pub enum Verdict {
 
 /// The prospects of one tree, in seconds.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Outlook {
+pub struct Prediction {
     /// The diameter times the least delay of a link.
     pub floor_s: f64,
     /// The mean time in which an ideal sender crosses the diameter, with nothing to solve.
@@ -85,7 +85,7 @@ impl Hops {
     }
 
     /// The prospects of a tree whose links are all of this kind.
-    pub fn outlook(&self, network: &Network, tree: &Tree) -> Outlook {
+    pub fn predict(&self, network: &Network, tree: &Tree) -> Prediction {
         let (links, mut dice) = (outward_links(network, tree), Dice::new(0, 0));
         let lead_s = lead(&links, &self.decisions).as_secs_f64();
         let trial = |_| {
@@ -105,7 +105,7 @@ impl Hops {
             () => Verdict::Impossible,
         };
         let floor_s = self.floor_s * tree.diameter as f64;
-        Outlook { floor_s, fastest_s, typical_s, deadline_needed_s, within_reach }
+        Prediction { floor_s, fastest_s, typical_s, deadline_needed_s, within_reach }
     }
 }
 

@@ -65,7 +65,7 @@ impl Default for Options {
     }
 }
 
-pub fn furnish(radial: Radial, options: &Options) -> Result<Imported, String> {
+pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String> {
     let specs = radial.buses.iter().map(|(&id, bus)| describe(id, bus, options));
     let bare = Network::new(specs.collect::<Result<_, _>>()?).map_err(|error| error.to_string())?;
     let buses: Vec<&Bus> = bare.sites().iter().map(|site| &radial.buses[&site.bus.0]).collect();
