@@ -244,6 +244,11 @@ impl Received {
         self.newest
     }
 
+    pub fn contains(&self, session: Session) -> bool {
+        let before = self.newest.0.checked_sub(session.0);
+        before.and_then(|before| self.window.checked_shr(before)).is_some_and(|bits| bits & 1 == 1)
+    }
+
     /// Notes a forecast. Returns whether it is the first for its session, or `None` if it is too old to tell.
     pub fn insert(&mut self, session: Session) -> Option<bool> {
         if session > self.newest {

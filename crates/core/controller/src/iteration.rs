@@ -132,9 +132,12 @@ impl Iteration {
         })
     }
 
+    /// Starts on a new session, or on the real forecast of one that began on a provisional forecast.
     pub fn set_forecast(&mut self, site: &Site, forecast: Forecast, now: Instant) {
         assert!(forecast.session >= self.session(), "a bus never goes back to an older forecast");
-        self.devices.begin_session();
+        if forecast.session > self.session() {
+            self.devices.begin_session();
+        }
         self.start_on(site, forecast, now);
     }
 

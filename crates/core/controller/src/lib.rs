@@ -24,6 +24,7 @@ mod iterate_message;
 mod iteration;
 mod pace;
 mod pending_io;
+mod provisional;
 mod session_limit;
 mod staleness;
 mod status;
@@ -41,6 +42,7 @@ pub use feederwide_link::{
 };
 pub use feederwide_solver::Method;
 pub use forecast::ForecastError;
+pub use provisional::ProvisionalForecasts;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, HoldUp, Phase, Status};
 pub use store::{ITERATE_SLOT, RECORD_VERSION};

@@ -13,6 +13,7 @@ const MOST_ORDERS: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum IoRequest {
     Checkpoint(Session),
+    Provisional,
     Rewrite,
     Record(Receipt),
     Order(Receipt),
@@ -48,6 +49,10 @@ impl PendingIo {
     pub fn finish(&mut self, ticket: Ticket) -> Option<IoRequest> {
         let place = self.open.iter().position(|(open, _)| *open == ticket)?;
         Some(self.open.remove(place).1)
+    }
+
+    pub fn is_open(&self, io_request: IoRequest) -> bool {
+        self.open.iter().any(|(_, open)| *open == io_request)
     }
 
     pub fn is_checkpoint_open(&self) -> bool {

@@ -11,8 +11,12 @@ pub struct Status {
     pub bus: BusId,
     /// The newest session that it has heard of, by a forecast or from a neighbour.
     pub session: Session,
-    /// The session of its newest forecast.
+    /// The session of its newest real forecast.
     pub forecast: Session,
+    /// The newest session for which it holds a provisional forecast.
+    pub provisional_forecast: Session,
+    /// Whether it is solving on a provisional forecast, because the real one has not come.
+    pub is_provisional: bool,
     /// How far that session has come.
     pub phase: Phase,
     /// Whether it is the centre of its tree, once its neighbours have reported their heights.
@@ -134,6 +138,8 @@ pub struct Applied {
     pub session: Session,
     /// The time since it began to apply them, or since its boot if a former incarnation did.
     pub age_s: f64,
+    /// Whether they were solved and proved for a provisional forecast.
+    pub is_provisional: bool,
     /// One for each device. A device that the session left out has none.
     pub setpoints: Vec<Option<Power>>,
 }

@@ -12,6 +12,9 @@ use serde::de::DeserializeOwned;
 /// Where the iterate is saved, with its forecast and session. The agreement has the slots below this.
 pub const ITERATE_SLOT: Slot = Slot(feederwide_agreement::SLOTS as u32);
 
+/// Where the provisional forecasts are saved.
+pub(crate) const PROVISIONAL_SLOT: Slot = Slot(ITERATE_SLOT.0 + 1);
+
 /// The version of the records that this build reads and writes.
 pub const RECORD_VERSION: u8 = 2;
 const CHECKSUM_BYTES: usize = 8;

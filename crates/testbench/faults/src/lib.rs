@@ -29,4 +29,4 @@ mod strike;
 
 pub use effect::{Delivery, Direction, DiskDamage, Effect};
 pub use script::{Fault, Script, ScriptError, Trigger, Who};
-pub use strike::{Layout, Strike, list_unreachable};
+pub use strike::{Layout, Strike, list_unforecast, list_unreachable};

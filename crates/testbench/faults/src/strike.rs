@@ -1,6 +1,6 @@
 //! From a script to what happens at each bus.
 
-use crate::{Effect, Fault, Script, ScriptError, Trigger, Who};
+use crate::{Delivery, Effect, Fault, Script, ScriptError, Trigger, Who};
 use feederwide_model::{Session, Site};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -48,6 +48,11 @@ pub struct Strike {
 }
 
 impl Strike {
+    /// Whether it delays or withholds the bus's forecast.
+    pub fn holds_up_forecast(&self) -> bool {
+        matches!(self.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })
+    }
+
     /// Whether it strikes all that runs on the bus's home machine, in a run with standbys. Otherwise it strikes that
     /// one bus, wherever its controller runs.
     pub fn is_machine_wide(&self) -> bool {
@@ -104,6 +109,14 @@ pub fn list_unreachable(strikes: &[Strike], sites: &[Site], folder: &Path) -> io
     let devices = strikes.iter().filter_map(|strike| Some(sites[strike.bus].devices[strike.device?].id));
     let lines: String = BTreeSet::from_iter(devices).iter().map(|device| format!("{device}\n")).collect();
     fs::write(folder.join("unreachable.txt"), lines)
+}
+
+/// Writes `unforecast.txt` likewise: the number of each bus whose forecast `strikes` delay or withhold.
+pub fn list_unforecast(strikes: &[Strike], sites: &[Site], folder: &Path) -> io::Result<()> {
+    let buses =
+        strikes.iter().filter(|strike| strike.holds_up_forecast()).map(|strike| sites[strike.bus].bus);
+    let lines: String = BTreeSet::from_iter(buses).iter().map(|bus| format!("{bus}\n")).collect();
+    fs::write(folder.join("unforecast.txt"), lines)
 }
 
 /// A key of a fault, and its value that does not fit the layout.

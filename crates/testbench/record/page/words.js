@@ -27,7 +27,16 @@ function whyFailed(session) {
 /** The last column of the table. */
 function remark(session) {
   if (outcomeOf(session) === "failed") return whyFailed(session);
-  return session.binding && `at the limit for ${limitsHeld(session)}`;
+  const provisional = session.provisional && `${count(session.provisional, "bus", "buses")} on a provisional forecast`;
+  return [session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
+}
+
+/** What the setpoints do under the real forecast, if they were proved for a provisional one. */
+function exposure(session) {
+  if (!session.provisional) return "";
+  const [voltage, current] = [session.real_voltage_excess_pu, session.real_current_excess_percent].map(figure);
+  const buses = count(session.provisional, "bus", "buses");
+  return ` The proof is for provisional forecasts at ${buses}. Under the real ones, voltages are up to ${voltage} pu and currents up to ${current}% beyond their limits.`;
 }
 
 function story(session) {
@@ -36,7 +45,7 @@ function story(session) {
   if (outcomeOf(session) === "failed") return `Why: ${whyFailed(session)}. Every bus kept its last setpoints.${doubt}`;
   const applied = session.seconds === null ? "never applied everywhere" : `applied everywhere after ${figure(session.seconds)} s`;
   const proof = session.certified_gap_percent === null ? "" : ` Certified within ${figure(session.certified_gap_percent)}% of the optimum.`;
-  return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${doubt}`;
+  return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${exposure(session)}${doubt}`;
 }
 
 function limitsNote(totals) {

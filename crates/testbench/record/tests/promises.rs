@@ -3,7 +3,7 @@
 mod script;
 
 use feederwide_model::{BusId, Power, Session};
-use feederwide_record::{Allowances, EventRow, Figures, Kind, Promise, Record, Verdict, verify};
+use feederwide_record::{Allowances, AssumedRow, EventRow, Figures, Kind, Promise, Record, Verdict, verify};
 use script::{BUS, Script};
 
 fn with_faults() -> Allowances {
@@ -223,4 +223,26 @@ fn wasting_the_sun_costs_too_much() {
             *p = p.min(0.9 * *p);
         }
     });
+}
+
+#[test]
+fn a_provisional_forecast_needs_a_fault_and_is_what_the_setpoints_are_judged_against() {
+    let assume = |session, bus| AssumedRow { session: Session(session), bus, device: None };
+    assert_found(Promise::Converged, "nothing had failed", |record| record.assumed.push(assume(2, BUS)));
+
+    // The script's setpoints answer the real forecast, and so are outside some provisional ranges.
+    let script = Script::new();
+    let everywhere = script.case.sites().iter().map(|site| assume(2, site.bus));
+    let verdict = verdict_with(with_faults(), |record| record.assumed.extend(everywhere));
+    assert!(verdict.breaches.iter().any(|breach| breach.detail.contains("limits are broken")), "{verdict:?}");
+    let row = &verdict.sessions[1];
+    assert!(
+        row.provisional == 60 && row.real_voltage_excess_pu.is_some_and(|excess| excess < 1e-6),
+        "{row:?}"
+    );
+
+    let mut record = script.record(script.entries());
+    record.assumed.push(assume(1, BUS));
+    let error = verify(&script.case, &record, &with_faults()).unwrap_err().to_string();
+    assert!(error.contains("no provisional forecast for session 1"), "{error}");
 }

@@ -48,6 +48,8 @@ pub struct Outcome {
     pub gap_percent: Option<f64>,
     /// The devices that it left out, at the buses that applied it.
     pub left_out: usize,
+    /// The buses that voted on a provisional forecast. Those whose real one still came in time did not apply that vote.
+    pub provisional: usize,
     /// The buses that reported it as in doubt.
     pub in_doubt: usize,
     /// The buses that applied it after the deadline.
@@ -83,6 +85,7 @@ struct Row {
 #[derive(Clone, Default)]
 struct Bus {
     voted: Session,
+    voted_provisionally: Session,
     applied: Session,
     ordered: Session,
     doubted: Session,
@@ -154,6 +157,7 @@ impl<'a> OutcomeCounter<'a> {
             outcome.decided_s = Some(age.as_secs_f64());
             outcome.gap_percent = event.gap_share.map(|share| 100.0 * share);
         }
+        outcome.provisional += usize::from(event.is_provisional && is_first(&mut bus.voted_provisionally));
         match event.kind {
             EventKind::Forecast => row.is_heard = true,
             EventKind::Converged if is_first(&mut bus.voted) => {

@@ -5,7 +5,7 @@ use crate::observer::Observer;
 use crate::simulation::{News, simulate};
 use crate::{Error, Faults, Options, Summary};
 use feederwide_controller::Order;
-use feederwide_faults::list_unreachable;
+use feederwide_faults::{list_unforecast, list_unreachable};
 use feederwide_grid::Case;
 use feederwide_model::Instant;
 use feederwide_plant::{Mode, Plant, totals, write_excursions};
@@ -30,7 +30,9 @@ pub fn record(
     let files = Files::create(folder)?;
     if options.faults != Faults::None {
         fs::write(folder.join("faults.toml"), options.script(case)?.to_string())?;
-        list_unreachable(&options.strikes(case)?.concat(), case.sites(), folder)?;
+        let strikes = options.strikes(case)?.concat();
+        list_unreachable(&strikes, case.sites(), folder)?;
+        list_unforecast(&strikes, case.sites(), folder)?;
     }
     if options.machines.is_some() || options.failover {
         let rows = case.sites().iter().zip(options.machine_of(case)?);

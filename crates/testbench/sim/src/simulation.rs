@@ -73,6 +73,17 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
                 if host.is_home() {
                     let forecast = host.narrowed(case.forecast_at(session, host.bus()), now, agenda);
                     host.send_forecast(&forecast, now, agenda);
+                    // The first session has no period before it, so its provisional forecast comes at the last moment.
+                    let ahead = [session]
+                        .into_iter()
+                        .filter(|&first| first == Session(1))
+                        .chain([Session(session.0 + 1)]);
+                    for provisional in ahead
+                        .filter_map(|session| case.provisional_at(session, host.bus()))
+                        .collect::<Vec<_>>()
+                    {
+                        host.send_provisional_forecast(&provisional, now, agenda);
+                    }
                 }
             }
             Actor::Machine(machine) => machine.start_session(session, now, agenda),

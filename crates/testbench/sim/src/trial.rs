@@ -64,6 +64,7 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let breaches = summary.breaches.iter().cloned().chain(verify(case, &record, &allowances)?.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     findings.extend(summary.sessions.iter().filter_map(overdue_commit).map(Finding::Broken));
+    findings.extend(needless_provisional(case, options, &record)?.map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
     let is_applied = |session: &Outcome| session.outcome == Verdict::Applied;
     if faults && !summary.sessions[last.clone()].iter().all(is_applied) {
@@ -74,6 +75,25 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     }
     let takeovers = summary.takeovers.iter().filter(|takeover| takeover.host != takeover.home).count();
     Ok(Trial { sessions: summary.sessions, takeovers, findings })
+}
+
+/// The record does not say whose forecasts were held up, so `verify` lets any fault excuse a provisional one.
+fn needless_provisional(case: &Case, options: &Options, record: &Record) -> Result<Option<Breach>, Error> {
+    let strikes = options.strikes(case)?;
+    let uses = record.assumed.iter().filter(|row| row.device.is_none());
+    let mut uses = uses.filter_map(|row| Some((case.network().bus_index(row.bus)?, row.session)));
+    let needless = uses.find(|&(bus, session)| {
+        !strikes[bus].iter().any(|strike| strike.session == session && strike.holds_up_forecast())
+    });
+    Ok(needless.map(|(bus, session)| Breach {
+        promise: Promise::Converged,
+        source: case.network().trees()[case.network().tree_of(bus)].source,
+        session,
+        detail: format!(
+            "bus {} solved on its provisional forecast, although the real one was not held up",
+            case.sites()[bus].bus
+        ),
+    }))
 }
 
 /// The record counts the deadline from the first forecast that a bus admits to. The simulator knows the true one.
@@ -109,6 +129,7 @@ pub fn small_scenario(seed: u64) -> (Case, Options) {
         }
     });
     let case = recipes.find_map(|recipe| generate(&recipe).ok()).expect("the recipes never end");
+    let case = if random.random_bool(0.75) { case.with_persistence_forecasts() } else { case };
     (case, Options { links, period, seed, faults: Faults::Random, ..Options::default() })
 }
 

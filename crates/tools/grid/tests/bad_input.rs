@@ -99,3 +99,25 @@ fn a_file_cut_short_anywhere_is_read_or_refused_without_a_panic() {
         assert!(refused.count() > text.len() / 2, "{file}");
     }
 }
+
+#[test]
+fn a_bus_has_a_provisional_forecast_if_it_has_all_its_rows_or_needs_none() {
+    let folder = tempfile::tempdir().unwrap();
+    FILES.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
+    let read_with_rows = |rows: &str| {
+        let header = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n";
+        fs::write(folder.path().join("provisional.csv"), format!("{header}{rows}")).unwrap();
+        Case::read(folder.path())
+    };
+    let error = read_with_rows("1,7,,9,3,,\n").unwrap_err().to_string();
+    assert!(error.contains("provisional.csv") && error.contains("`11` has no row for session 1"), "{error}");
+
+    let case = read_with_rows("1,7,,9,3,,\n1,7,11,30,,0,30\n").unwrap();
+    let load = |session, bus| {
+        let bus = case.network().bus_index(BusId(bus)).unwrap();
+        case.provisional_at(Session(session), bus).map(|forecast| forecast.load.p)
+    };
+    assert_eq!([load(1, 7), load(1, 20), load(1, 90), load(2, 7)], [Some(0.009), None, Some(0.0), None]);
+    case.write(folder.path()).unwrap();
+    assert_eq!(Case::read(folder.path()).unwrap(), case);
+}

@@ -104,7 +104,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Whether a vote in the current session could still be committed in time.
-    fn is_open(&self, now: Instant) -> bool {
+    pub(super) fn is_open(&self, now: Instant) -> bool {
         let in_time =
             |age| if self.is_centre() { age + self.path_delay().lead() <= DEADLINE } else { age < DEADLINE };
         !self.outcomes.is_over(self.session) && self.start.is_some_and(|start| in_time(start.age(now)))
@@ -119,7 +119,7 @@ impl<P: Payload> Agreement<P> {
         let may_vote = self.is_caught_up()
             && self.saving.is_none()
             && self.decision.is_none()
-            && self.received.newest() == self.session
+            && self.solving() == self.session
             // A new session's votes overwrite the last one's, which are needed until its outcome is known.
             && (voted == self.session || self.outcomes.is_over(voted))
             // Votes that the next bus cannot take only leave doubt: here, and in its mind when it comes back.
@@ -238,6 +238,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
+        out.extend(self.belated.drain(..).map(|session| Output::Report(Event::Forecast(session))));
         let past = self.past();
         let blocker = if self.is_caught_up() { self.blocker() } else { self.standing_blocker() };
         for event in self.open_sessions.report(now, (past, self.outcomes.committed()), blocker) {

@@ -50,6 +50,16 @@ impl<P: Payload> Agreement<P> {
         self.note_issue(session, issued.min(self.heard_at), is_fresh);
     }
 
+    /// The controller solves `session` on a provisional forecast, and may vote in it.
+    ///
+    /// That neither dates the session nor goes on record as its forecast. The real one is still taken if it comes.
+    pub fn on_provisional_forecast(&mut self, now: Instant, session: Session) {
+        self.dirty = true;
+        self.provisional.insert(session);
+        self.hear_of(session, now);
+        self.votes.note(Change::Own);
+    }
+
     fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
         // Where the clocks disagree about which came first, the forecast counts as the older only in a close call.
         if !is_fresh && issued.earlier_by(UPTIME_ERROR) <= self.booted_at {
@@ -68,6 +78,7 @@ impl<P: Payload> Agreement<P> {
         is_fresh: bool,
     ) -> (Intake, bool) {
         let intake = match session.cmp(&self.received.newest()) {
+            _ if session < self.provisional.newest() => Intake::Outdated,
             Ordering::Greater => Intake::Newest,
             Ordering::Equal => Intake::Repeated,
             Ordering::Less => Intake::Outdated,
@@ -82,7 +93,11 @@ impl<P: Payload> Agreement<P> {
         }
         self.dirty = true;
         self.hear_of(session, now);
-        if session != self.switch.released() {
+        let has_ended = !self.open_sessions.contains(session) || session == self.outcomes.committed();
+        if has_ended && self.provisional.contains(session) {
+            // Opened again, it would look like a session in which this bus never voted, and be reported as failed.
+            self.belated.extend(is_fresh.then_some(session));
+        } else if session != self.switch.released() {
             self.open_sessions.open(session, issued);
             self.open_sessions.receive(session, issued, is_fresh);
             self.open_sessions.learn(&self.outcomes);

@@ -46,6 +46,10 @@ pub struct Agreement<P: Payload> {
     /// The earliest of that and the outer neighbours' accounts.
     start: Option<Start>,
     received: Received,
+    /// The sessions that the controller has begun to solve on provisional forecasts.
+    provisional: Received,
+    /// Real forecasts that came after their sessions had ended without them, until they are on record.
+    belated: Vec<Session>,
     votes: Votes<P::Summary, P::Setpoints>,
     /// Why the last attempt to vote came to nothing.
     obstacle: Option<P::Obstacle>,
@@ -101,6 +105,8 @@ impl<P: Payload> Agreement<P> {
             own_start: None,
             start: None,
             received: Received::default(),
+            provisional: Received::default(),
+            belated: Vec::new(),
             votes: Votes::restore(votes, boot.entropy, boot.rate),
             obstacle: None,
             objection: None,
@@ -153,6 +159,11 @@ impl<P: Payload> Agreement<P> {
         self.session
     }
 
+    /// Whether that session is under way, and held up for want of a forecast at this bus.
+    pub fn awaits_forecast(&self, now: Instant) -> bool {
+        self.solving() < self.session && self.is_caught_up() && self.is_open(now)
+    }
+
     /// Whether votes in that session can no longer change its outcome.
     pub fn is_session_over(&self) -> bool {
         self.outcomes.is_over(self.session)
@@ -169,6 +180,11 @@ impl<P: Payload> Agreement<P> {
     pub fn slack(&self, port: Port) -> u16 {
         let subtree = self.peers[port].subtree.filter(|_| self.is_caught_up());
         subtree.map_or(0, |subtree| self.topology.slack(port, subtree.height))
+    }
+
+    /// The session that the controller is solving, on a real or a provisional forecast.
+    fn solving(&self) -> Session {
+        self.received.newest().max(self.provisional.newest())
     }
 
     fn is_centre(&self) -> bool {

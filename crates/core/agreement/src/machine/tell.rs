@@ -89,7 +89,7 @@ impl<P: Payload> Agreement<P> {
     /// The most telling thing known to be wrong here or further out.
     fn blocker_behind(&self) -> Option<Reason<P::Obstacle>> {
         let bus = self.bus;
-        let unforecast = (self.received.newest() < self.session).then_some(Reason::NoForecast(bus));
+        let unforecast = (self.solving() < self.session).then_some(Reason::NoForecast(bus));
         let blocked = self.obstacle.map(|obstacle| Reason::Blocked { obstacle, bus });
         let own = [unforecast, blocked, self.objection()].into_iter().flatten();
         self.outer_peers().filter_map(|(_, peer)| peer.known_blocker()).chain(own).min()

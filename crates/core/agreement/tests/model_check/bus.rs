@@ -38,7 +38,9 @@ const UNPACED: VoteRate =
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Store {
     slots: BTreeMap<u16, Saved>,
+    /// The newest real forecast, and a newer provisional one that the bus is solving.
     forecast: Option<Session>,
+    provisional: Option<Session>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -166,8 +168,15 @@ impl Bus {
         };
         if intake == Intake::Newest {
             self.back_up(scenario);
-            self.store.forecast = Some(session);
+            (self.store.forecast, self.store.provisional) = (Some(session), None);
         }
+    }
+
+    pub fn take_provisional_forecast(&mut self, scenario: &Scenario, now: Instant) {
+        let session = self.agreement.session();
+        self.agreement.on_provisional_forecast(now, session);
+        self.back_up(scenario);
+        self.store.provisional = Some(session);
     }
 
     pub fn move_setpoints(&mut self) {
@@ -209,7 +218,8 @@ impl Bus {
         self.date_forecasts_before_catching_up(now);
         let mut ports = Vec::new();
         loop {
-            let (index, setpoints, forecast) = (self.index, self.setpoints, self.store.forecast);
+            let (index, setpoints, forecast) =
+                (self.index, self.setpoints, self.store.provisional.or(self.store.forecast));
             let certify = |request: Request<'_, Plan>| {
                 history.check_request(&request, forecast, now);
                 assess(index, setpoints, &request)
@@ -285,7 +295,9 @@ fn boot(scenario: &Scenario, index: usize, store: &Store, incarnation: u8, now: 
         entropy: 100 * u32::from(incarnation),
         rate: UNPACED,
     };
-    Agreement::boot(boot, now)
+    let mut agreement = Agreement::boot(boot, now);
+    store.provisional.into_iter().for_each(|session| agreement.on_provisional_forecast(now, session));
+    agreement
 }
 
 fn assess(index: usize, setpoints: u8, request: &Request<'_, Plan>) -> Assessment<Toy> {

@@ -80,6 +80,11 @@ keeps_every_promise! {
     a_second_copy: CHAIN_OF_3 { history: 1, restarts: 1, lossy_disks: true, second_copy: true };
     a_second_copy_at_the_deadline: PAIR { history: 1, restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
     a_second_copy_in_a_changeover: PAIR { history: 1, restarts: 1, lossy_disks: true, second_copy: true, slow_devices: true };
+    provisional_forecasts_and_late_real_ones: CHAIN_OF_3 { provisional: true, deadline: true };
+    provisional_forecasts_in_overlapping_sessions: PAIR { provisional: true, sessions: 2, deadline: true };
+    a_provisional_forecast_and_a_lost_disk: PAIR {
+        provisional: true, restarts: 1, lossy_disks: true, deadline: true
+    };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
 
     #[ignore = "deep"]

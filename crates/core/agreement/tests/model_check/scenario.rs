@@ -32,6 +32,8 @@ pub struct Scenario {
     pub from_boot: bool,
     /// Whether a bus that is catching up learns a forecast's age only just before the last answer that it needs.
     pub late_clock: bool,
+    /// Whether a bus that lacks the forecast of a session under way may turn to a provisional one.
+    pub provisional: bool,
     pub bug: Option<Bug>,
 }
 
@@ -59,6 +61,7 @@ impl Scenario {
             in_flight: 1,
             from_boot: false,
             late_clock: false,
+            provisional: false,
             bug: None,
         }
     }

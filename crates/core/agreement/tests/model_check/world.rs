@@ -34,6 +34,7 @@ pub enum Step {
     Sync(usize),
     Confirm(usize),
     Forecast(usize, Session),
+    Provisional(usize),
     Move(usize),
     Restart(usize, Disk),
     /// A former incarnation that is still running gets a forecast.
@@ -165,6 +166,8 @@ impl World {
             let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
             let unsent = sessions.filter(|session| forecasts_arrive && !bus.forecasts.contains(session));
             steps.extend(unsent.map(|session| Step::Forecast(index, session)));
+            let may_assume = scenario.provisional && bus.agreement.awaits_forecast(self.now());
+            steps.extend(may_assume.then_some(Step::Provisional(index)));
             steps.extend((self.moves_left > 0).then_some(Step::Move(index)));
             if self.restarts_left > 0 {
                 steps.extend(bus.disks(scenario).into_iter().map(|disk| Step::Restart(index, disk)));
@@ -209,6 +212,9 @@ impl World {
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
             Step::FormerProbe => self.run_former(scenario, |bus| bus.agreement.set_sole_until(now)),
+            Step::Provisional(bus) => {
+                self.mark_dirty(scenario, bus, |bus| bus.take_provisional_forecast(scenario, now))
+            }
             Step::Move(bus) => {
                 self.moves_left -= 1;
                 self.mark_dirty(scenario, bus, Bus::move_setpoints);

@@ -46,9 +46,8 @@ impl Controller {
         // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
         match self.offer_to_agreement(header, now)? {
             Intake::Newest => {
-                self.tree_wide.set_header(header, now);
-                self.iteration.set_forecast(&self.site, forecast, now);
-                self.checkpoint_due = Some(now);
+                self.newest_real = forecast.session;
+                self.solve(forecast, header, now);
                 Ok(())
             }
             Intake::Repeated
@@ -64,7 +63,13 @@ impl Controller {
         }
     }
 
-    fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
+    pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
+        self.tree_wide.set_header(header, now);
+        self.iteration.set_forecast(&self.site, forecast, now);
+        self.checkpoint_due = Some(now);
+    }
+
+    pub(super) fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
         let is_corroborated = |(_, theirs)| self.session_limit.corroborates(given, theirs);
         match self.limit_exceeded_by(given, now) {
             Some(limit) if !self.voting.held_back().any(is_corroborated) => {

@@ -1,6 +1,7 @@
 //! The controller as its hosts see it.
 
 mod intake;
+mod missing_forecast;
 mod saved;
 
 use crate::iterate_message::IterateMessage;
@@ -9,13 +10,13 @@ use crate::pending_io::{IoRequest, PendingIo};
 use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
-use crate::voting::{Record, Voting};
-use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, Slot, Status, Ticket};
+use crate::voting::{Basis, Record, Voting};
+use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
 use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
 use intake::Undated;
-use saved::Saved;
+use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -53,6 +54,12 @@ pub struct Controller {
     voting: Voting,
     tree_wide: TreeWide,
     session_limit: SessionLimit,
+    /// The session of the newest forecast that is not a provisional one.
+    newest_real: Session,
+    provisional: ProvisionalForecasts,
+    is_provisional_unsaved: bool,
+    /// The last session that was under way without its forecast here, and since when.
+    waiting_since: Option<(Session, Instant)>,
     booted_at: Instant,
     undated: VecDeque<Undated>,
     /// Saves that the boot found necessary.
@@ -80,17 +87,20 @@ impl Controller {
             .collect();
 
         let records = Records::new(&site);
-        let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
+        let Saved { checkpoint, provisional, agreement: votes, corrupt_records, rewrites } =
             Saved::read(saved, &records, session_limit);
-        let (header, checkpoint) = checkpoint.unzip();
+        let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
+        let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method }, links.len(), now);
         header.into_iter().for_each(|header| tree_wide.set_header(header, now));
 
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
-        let session = iteration.forecast().map(|forecast| forecast.session);
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
-        let voting = Voting::boot(&site, votes, session, first_vote, now);
+        let mut voting = Voting::boot(&site, votes, Some(newest_real), first_vote, now);
+        if iteration.session() > newest_real {
+            voting.agreement.on_provisional_forecast(now, iteration.session());
+        }
         let pending_io = PendingIo::default();
         Self {
             site,
@@ -99,13 +109,17 @@ impl Controller {
             voting,
             tree_wide,
             session_limit: SessionLimit { fixed: session_limit },
+            newest_real,
+            provisional,
+            is_provisional_unsaved: false,
+            waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
             rewrites,
             pending_io,
             records,
             checkpoint_due: None,
-            saved_session: session.unwrap_or_default(),
+            saved_session: newest_real,
             corrupt_records,
             solves: 0,
             has_stood_down: false,
@@ -214,7 +228,7 @@ impl Controller {
                 self.voting.agreement.on_done(receipt)
             }
             Some(IoRequest::Checkpoint(session)) => self.saved_session = session,
-            Some(IoRequest::Rewrite) | None => {}
+            Some(IoRequest::Provisional | IoRequest::Rewrite) | None => {}
         }
     }
 
@@ -247,6 +261,7 @@ impl Controller {
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.rewrite(out);
+        self.save_provisional(out);
         if self.has_stood_down {
             return [self.checkpoint_if_due(now, out), self.transmit(now, out)].into_iter().flatten().min();
         }
@@ -256,12 +271,8 @@ impl Controller {
             self.iterate_if_due(now),
             self.checkpoint_if_due(now, out),
             self.voting.watch(&self.links, now),
-            self.voting.advance(
-                (&self.site, &self.iteration, self.tree_wide.digest()),
-                (&self.records, &mut self.pending_io),
-                now,
-                out,
-            ),
+            self.vote_if_due(now, out),
+            self.use_provisional_if_due(now),
             self.transmit(now, out),
         ];
         assert!(self.saved_session <= self.iteration.session(), "only a forecast that was taken is saved");
@@ -282,6 +293,16 @@ impl Controller {
         wake
     }
 
+    fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        let basis = Basis { digest: self.tree_wide.digest(), is_provisional: self.is_provisional() };
+        self.voting.advance(
+            (&self.site, &self.iteration, basis),
+            (&self.records, &mut self.pending_io),
+            now,
+            out,
+        )
+    }
+
     fn rewrite(&mut self, out: &mut Vec<Action>) {
         for (slot, record) in self.rewrites.drain(..) {
             out.push(Action::Save { ticket: self.pending_io.issue(IoRequest::Rewrite), slot, record });
@@ -295,9 +316,10 @@ impl Controller {
             return Some(due);
         }
         self.checkpoint_due = None;
+        let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
         let record =
-            self.records.seal(ITERATE_SLOT, &(self.tree_wide.header()?, self.iteration.checkpoint()?));
-        let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.iteration.session()));
+            self.records.seal(ITERATE_SLOT, &SavedIterate { header, newest_real: self.newest_real, iterate });
+        let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.newest_real));
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
         None
     }
@@ -323,7 +345,9 @@ impl Controller {
         Status {
             bus: self.site.bus,
             session: agreed.session,
-            forecast: self.iteration.session(),
+            forecast: self.newest_real,
+            provisional_forecast: self.provisional.newest(),
+            is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
             lead_s: agreed.lead.as_secs_f64(),

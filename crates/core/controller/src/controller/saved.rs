@@ -1,17 +1,28 @@
 //! What a controller finds on its disk.
 
 use crate::iteration::Checkpoint;
-use crate::store::{ITERATE_SLOT, Records};
+use crate::store::{ITERATE_SLOT, PROVISIONAL_SLOT, Records};
 use crate::tree_wide::SessionHeader;
-use crate::{Slot, voting};
+use crate::{ProvisionalForecasts, Slot, voting};
 use feederwide_model::Session;
+use serde::{Deserialize, Serialize};
 
 /// What a slot is overwritten with to empty it.
 const NOTHING: () = ();
 
+/// What [`ITERATE_SLOT`] holds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedIterate<'a> {
+    pub header: SessionHeader,
+    /// The session of the newest real forecast. If the header's is newer, the iterate is for a provisional one.
+    pub newest_real: Session,
+    pub iterate: Checkpoint<'a>,
+}
+
 #[derive(Default)]
 pub(super) struct Saved {
-    pub checkpoint: Option<(SessionHeader, Checkpoint<'static>)>,
+    pub checkpoint: Option<SavedIterate<'static>>,
+    pub provisional: ProvisionalForecasts,
     pub agreement: Vec<voting::Record>,
     pub corrupt_records: u32,
     /// Replacements for the records that spoke of sessions above the limit, so that those stay forgotten without it.
@@ -25,6 +36,8 @@ impl Saved {
         for (slot, bytes) in slots {
             let is_readable = if slot == ITERATE_SLOT {
                 records.open(slot, &bytes).map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit))
+            } else if slot == PROVISIONAL_SLOT {
+                records.open(slot, &bytes).map(|held| saved.keep_provisional(held, records, limit))
             } else {
                 records.open(slot, &bytes).map(|record| saved.keep_record(slot, record, records, limit))
             };
@@ -34,17 +47,20 @@ impl Saved {
         saved
     }
 
-    fn keep_checkpoint(
-        &mut self,
-        checkpoint: (SessionHeader, Checkpoint<'static>),
-        records: &Records,
-        limit: Session,
-    ) {
-        if checkpoint.0.session <= limit {
+    fn keep_checkpoint(&mut self, checkpoint: SavedIterate<'static>, records: &Records, limit: Session) {
+        if checkpoint.header.session <= limit {
             self.checkpoint = Some(checkpoint);
         } else {
             self.rewrites.push((ITERATE_SLOT, records.seal(ITERATE_SLOT, &NOTHING)));
         }
+    }
+
+    fn keep_provisional(&mut self, mut held: ProvisionalForecasts, records: &Records, limit: Session) {
+        if held.newest() > limit {
+            held.retain(|session| session <= limit);
+            self.rewrites.push((PROVISIONAL_SLOT, records.seal(PROVISIONAL_SLOT, &held)));
+        }
+        self.provisional = held;
     }
 
     fn keep_record(&mut self, slot: Slot, record: voting::Record, records: &Records, limit: Session) {

@@ -16,10 +16,26 @@ use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Reques
 use feederwide_certificate::{Frozen, Summary, conclude, summarise};
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// The lane that carries the agreement's messages.
 pub(crate) const AGREEMENT_LANE: Lane = 0;
+
+/// What one bus votes for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    /// One for each device. A device that is left out has none.
+    setpoints: Vec<Option<Power>>,
+    is_provisional: bool,
+}
+
+/// What a bus's next vote rests on, besides its iterate.
+#[derive(Clone, Copy)]
+pub(crate) struct Basis {
+    pub digest: Digest,
+    pub is_provisional: bool,
+}
 
 /// What the buses vote on.
 #[derive(Clone, Debug)]
@@ -27,12 +43,12 @@ pub(crate) struct Dispatch;
 
 impl agreement::Payload for Dispatch {
     type Summary = (Digest, Summary);
-    type Setpoints = Vec<Option<Power>>;
+    type Setpoints = Plan;
     type Obstacle = Objection;
 }
 
 pub(crate) type Message = agreement::Message<(Digest, Summary), Objection>;
-pub(crate) type Record = agreement::Record<(Digest, Summary), Vec<Option<Power>>, Objection>;
+pub(crate) type Record = agreement::Record<(Digest, Summary), Plan, Objection>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
@@ -163,13 +179,13 @@ impl Voting {
     /// Lets the agreement do all that is due, and returns when it wants to be asked again.
     pub fn advance(
         &mut self,
-        (site, iteration, digest): (&Site, &Iteration, Digest),
+        (site, iteration, basis): (&Site, &Iteration, Basis),
         (records, pending_io): (&Records, &mut PendingIo),
         now: Instant,
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| assess(iteration, digest, request, &mut self.gap_share);
+        let certify = |request: Request<_>| assess(iteration, basis, request, &mut self.gap_share);
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
@@ -193,13 +209,13 @@ impl Voting {
         wake
     }
 
-    fn order(&mut self, order: agreement::Order<Vec<Option<Power>>>, now: Instant) -> Order {
+    fn order(&mut self, order: agreement::Order<Plan>, now: Instant) -> Order {
         match order {
             agreement::Order::Release => {
                 self.released_at.get_or_insert(now);
                 Order::Release
             }
-            agreement::Order::Apply { session, setpoints } => {
+            agreement::Order::Apply { session, setpoints: Plan { setpoints, .. } } => {
                 (self.applied_at, self.released_at) = (now, None);
                 Order::Apply { session, setpoints }
             }
@@ -253,7 +269,7 @@ impl Voting {
 /// Asks the certificate whether the solver's present setpoints are worth a vote.
 fn assess(
     iteration: &Iteration,
-    digest: Digest,
+    Basis { digest, is_provisional }: Basis,
     request: Request<(Digest, Summary)>,
     gap_share: &mut Option<f64>,
 ) -> Assessment<Dispatch> {
@@ -283,7 +299,10 @@ fn assess(
         }),
     };
     match verdict {
-        Ok(summary) => Assessment::Sound { setpoints: problem.setpoints(&injections), summary },
+        Ok(summary) => Assessment::Sound {
+            setpoints: Plan { setpoints: problem.setpoints(&injections), is_provisional },
+            summary,
+        },
         Err(obstacle) => Assessment::Blocked(Objection::Unsound(obstacle)),
     }
 }

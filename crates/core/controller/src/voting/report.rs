@@ -1,32 +1,29 @@
 //! Puts what the agreement says into the words of the record and of the status.
 
-use super::{Objection, Voting};
+use super::{Objection, Plan, Voting};
 use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, Event, EventKind, HoldUp, Phase};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, Reason, VoteId};
 use feederwide_certificate::Obstacle;
-use feederwide_model::{BusId, Instant, Power, Site};
+use feederwide_model::{BusId, Instant, Site};
 use std::time::Duration;
 
 /// An ordinary changeover takes one crossing of a link, and so is over well within this.
 const LONGEST_CHANGEOVER: Duration = Duration::from_secs(10);
 
-pub(super) fn event(
-    event: agreement::Event<Vec<Option<Power>>, Objection>,
-    site: &Site,
-    gap_share: Option<f64>,
-) -> Event {
+pub(super) fn event(event: agreement::Event<Plan, Objection>, site: &Site, gap_share: Option<f64>) -> Event {
     use agreement::Event::*;
     match event {
         Forecast(session) => Event::new(EventKind::Forecast, session),
-        Converged { session, vote, used, setpoints } => {
+        Converged { session, vote, used, setpoints: Plan { setpoints, is_provisional } } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
             Event {
                 vote: Some(number(vote)),
                 gap_share,
                 setpoints,
+                is_provisional,
                 merged,
                 ..Event::new(EventKind::Converged, session)
             }
@@ -71,8 +68,9 @@ impl Voting {
     }
 
     pub fn applied(&self, now: Instant) -> Option<Applied> {
-        let (session, setpoints) = self.agreement.applying()?;
-        Some(Applied { session, age_s: (now - self.applied_at).as_secs_f64(), setpoints: setpoints.clone() })
+        let (session, plan) = self.agreement.applying()?;
+        let Plan { setpoints, is_provisional } = plan.clone();
+        Some(Applied { session, age_s: (now - self.applied_at).as_secs_f64(), is_provisional, setpoints })
     }
 }
 

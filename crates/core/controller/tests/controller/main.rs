@@ -3,6 +3,7 @@
 mod feeder;
 mod forecasts;
 mod parameters;
+mod provisional;
 mod restarts;
 mod second_copy;
 mod session_numbers;

@@ -28,7 +28,10 @@ pub fn judge(
         feederwide_central::optimum(&problem).map_err(|why| VerifyError::Central(source, session, why))
     };
     let whole = history.case.problem(history.tree, session);
-    let posed = whole.without(episode.left_out.iter().copied());
+    let buses = episode.provisional.iter().map(|bus| history.tree.buses.start + bus);
+    let assumed = history.case.conditions_assuming(session, buses);
+    let posed = Problem::new(history.case.network(), history.tree, &assumed)
+        .without(episode.left_out.iter().copied());
     let (problem, optimum) = (posed.problem(), solve(posed.problem())?);
     // What a session did without must not take it out of the figures.
     let is_exact = |optimum: &Option<Optimum>| optimum.as_ref().is_some_and(|optimum| optimum.is_exact);
@@ -49,6 +52,9 @@ pub fn judge(
         ..SessionRow::default()
     };
     trial.hold(optimum.as_ref(), &mut row);
+    if !episode.provisional.is_empty() {
+        trial.check_provisional(whole, &mut row);
+    }
     Ok((row, trial.breaches))
 }
 
@@ -89,6 +95,27 @@ impl Trial<'_> {
         }
         self.check_doubts(decided_s);
         self.check_reports(start_s);
+    }
+
+    /// Only a fault excuses a provisional forecast. The promises are then about that forecast, so what the setpoints do
+    /// under the `real` one is measured and not judged.
+    fn check_provisional(&mut self, real: Problem, row: &mut SessionRow) {
+        let (episode, is_excused) = (self.episode, self.allowances.faults);
+        let offence = "solved on its provisional forecast, although nothing had failed";
+        self.forbid(Promise::Converged, offence, |bus| !is_excused && episode.provisional.contains(&bus));
+        let Ok(setpoints) = self.committed_setpoints() else { return };
+        let injections =
+            real.devices().zip(setpoints).enumerate().map(|(at, ((_, device, range), setpoint))| {
+                if episode.left_out.contains(&at) {
+                    device.fallback(range)
+                } else {
+                    device.nearest(range, setpoint)
+                }
+            });
+        let assessment = real.assess(&injections.collect::<Vec<_>>());
+        row.real_voltage_excess_pu =
+            Some(assessment.voltage_high.amount.max(assessment.voltage_low.amount).max(0.0));
+        row.real_current_excess_percent = Some(100.0 * assessment.current.amount.max(0.0));
     }
 
     fn is_withheld(&self) -> bool {
@@ -216,8 +243,9 @@ impl Trial<'_> {
 
     /// Every bus that was up said by its deadline how the session stood.
     fn check_reports(&mut self, start_s: f64) {
-        let due: Vec<f64> =
-            self.first(Kind::Forecast).iter().map(|time| time + DEADLINE_S + REPORT_GRACE_S).collect();
+        let mut began = self.first(Kind::Forecast);
+        self.episode.provisional.iter().for_each(|&bus| began[bus] = start_s);
+        let due: Vec<f64> = began.iter().map(|time| time + DEADLINE_S + REPORT_GRACE_S).collect();
         let last_due_s = due.iter().copied().filter(|&time| time < NEVER).fold(start_s, f64::max);
         let (went_down, came_back) =
             (self.last_by(Kind::Crash, last_due_s), self.last_by(Kind::Restart, start_s));

@@ -141,7 +141,10 @@ impl<'a> Timeline<'a> {
 
     pub fn add_assumed(&mut self, &AssumedRow { session, bus, device }: &AssumedRow) -> Result<(), String> {
         let Some(id) = device else {
-            let (history, bus) = self.find_bus(bus)?;
+            let (id, (history, bus)) = (bus, self.find_bus(bus)?);
+            if history.case.provisional_at(session, history.tree.buses.start + bus).is_none() {
+                return Err(format!("bus {id} has no provisional forecast for session {session}"));
+            }
             history.episodes.entry(session).or_default().provisional.insert(bus);
             return Ok(());
         };

@@ -74,6 +74,12 @@ pub struct SessionRow {
     /// The buses that solved it on their provisional forecasts.
     #[serde(default)]
     pub provisional: usize,
+    /// If any did, how far the committed setpoints take a voltage beyond its limit under the real forecast.
+    #[serde(default)]
+    pub real_voltage_excess_pu: Option<f64>,
+    /// Likewise for a current, in percent of its limit.
+    #[serde(default)]
+    pub real_current_excess_percent: Option<f64>,
     /// The first reason given for its failure.
     pub reason: Option<String>,
 }

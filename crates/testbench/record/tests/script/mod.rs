@@ -20,7 +20,7 @@ pub struct Script {
 impl Script {
     pub fn new() -> Self {
         let case = generate(&Recipe { buses: 60, depth: 6, sessions: 3, ..Recipe::default() }).unwrap();
-        Self { case: case.with_solar_fallback(0.0), left_out: None }
+        Self { case: case.with_solar_fallback(0.0).with_persistence_forecasts(), left_out: None }
     }
 
     /// Sessions 300 s apart. In the first two, every bus votes after 1, 2 and 3 s; the source commits the second

@@ -25,6 +25,7 @@ pub(crate) enum Input {
     },
     /// With the time at which it was issued.
     Forecast(Box<Forecast>, Instant),
+    ProvisionalForecast(Box<Forecast>),
     /// A timer of the controller, of its driver or of a device may be due.
     Wake,
     /// The disk has finished a sync begun in this incarnation of the controller.

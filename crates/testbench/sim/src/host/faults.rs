@@ -202,13 +202,20 @@ impl Host {
 
     /// Sends a session's forecast on its way to every machine that can run the bus.
     pub fn send_forecast(&mut self, forecast: &Forecast, now: Instant, agenda: &mut Agenda) {
+        for wait in self.faults.forecast_waits(forecast.session) {
+            self.post_to_candidates(now + wait, || Input::Forecast(Box::new(forecast.clone()), now), agenda);
+        }
+    }
+
+    /// Likewise for a provisional forecast, which no fault holds up.
+    pub fn send_provisional_forecast(&mut self, forecast: &Forecast, now: Instant, agenda: &mut Agenda) {
+        self.post_to_candidates(now, || Input::ProvisionalForecast(Box::new(forecast.clone())), agenda);
+    }
+
+    fn post_to_candidates(&mut self, at: Instant, input: impl Fn() -> Input, agenda: &mut Agenda) {
         let actors =
             if self.candidacy.is_some() { self.candidates().to_vec() } else { vec![self.place.actor] };
-        for wait in self.faults.forecast_waits(forecast.session) {
-            for &actor in &actors {
-                self.origin.post(now + wait, actor, Input::Forecast(Box::new(forecast.clone()), now), agenda);
-            }
-        }
+        actors.into_iter().for_each(|actor| self.origin.post(at, actor, input(), agenda));
     }
 
     /// The controller has just reported an event. A fault with no wait strikes before its next action.

@@ -27,7 +27,9 @@ use disk::Disk;
 use driver::Driver;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, EventKind, Status};
+use feederwide_controller::{
+    Action, ClockId, Config, Controller, DeviceCondition, EventKind, ProvisionalForecasts, Status,
+};
 use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Train};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
@@ -65,6 +67,8 @@ pub(crate) struct Host {
     backlog: Vec<Input>,
     /// The newest forecast, which the forecast client offers again after a restart.
     forecast: Option<(Box<Forecast>, Instant)>,
+    /// The provisional forecasts, likewise.
+    provisional: ProvisionalForecasts,
     /// The newest session in which the solver ran faster than usual, and its fastest time scale in it.
     sped_up: (Session, u32),
     wires: Vec<Wire>,
@@ -116,6 +120,7 @@ impl Host {
             dirty: false,
             backlog: Vec::new(),
             forecast: None,
+            provisional: ProvisionalForecasts::default(),
             sped_up: (Session(0), 1),
             wires,
             disk: Disk::default(),
@@ -186,6 +191,9 @@ impl Host {
         if let Some((forecast, issued)) = self.forecast.clone() {
             self.schedule(now, Input::Forecast(forecast, issued), agenda);
         }
+        for forecast in self.provisional.clone().iter() {
+            self.schedule(now, Input::ProvisionalForecast(Box::new(forecast.clone())), agenda);
+        }
     }
 
     /// Reads the batteries, and narrows their ranges as a node does with the readings in a forecast.
@@ -213,6 +221,11 @@ impl Host {
                 if self.forecast.as_ref().is_none_or(|(newest, _)| newest.session < forecast.session) {
                     self.forecast = Some((forecast.clone(), issued));
                 }
+                self.offer(now, input, agenda);
+            }
+            Input::ProvisionalForecast(ref forecast) => {
+                self.provisional.retain(|session| session.0 + 1 >= forecast.session.0);
+                self.provisional.hold(Forecast::clone(forecast));
                 self.offer(now, input, agenda);
             }
             Input::Notice(notice) => self.take_notice(*notice, now, agenda),
@@ -275,6 +288,10 @@ impl Host {
             Input::Datagram { port, bytes } => {
                 controller.on_datagram(reading, port as Port, &bytes);
                 self.witness.iter_mut().for_each(|witness| witness.given_datagram(controller, port as Port));
+            }
+            Input::ProvisionalForecast(forecast) => {
+                self.witness.iter_mut().for_each(|witness| witness.given_provisional(forecast.session));
+                let _ = controller.on_provisional_forecast(reading, *forecast);
             }
             Input::Forecast(mut forecast, issued) => {
                 if let Some(Bug::Forecast(tamper)) = self.place.bug {

@@ -25,6 +25,8 @@ pub(super) struct Witness {
     saved_session: Session,
     /// Whether this incarnation has had a forecast, and not only what was on its disk.
     has_forecast: bool,
+    /// The newest session for which any incarnation has been given a provisional forecast.
+    provisional: Session,
     said: Vec<Option<IterateDigest>>,
     heard: Vec<Option<IterateDigest>>,
     pub observations: Vec<Observation>,
@@ -50,6 +52,10 @@ impl Witness {
         self.session = self.session.max(session);
     }
 
+    pub fn given_provisional(&mut self, session: Session) {
+        self.provisional = self.provisional.max(session);
+    }
+
     /// A controller must not take in an iterate from an older session than its own.
     pub fn given_datagram(&mut self, controller: &Controller, port: Port) {
         let heard = controller.heard(port).map(|(session, message)| (session, digest(&message.to_bytes())));
@@ -68,6 +74,9 @@ impl Witness {
     /// A controller must speak only of the newest session that it knows, and save that before it votes.
     pub fn polled(&mut self, controller: &Controller, actions: &[Action]) {
         let (session, solver) = controller.iterate();
+        if session <= self.provisional {
+            self.given_forecast(session);
+        }
         for action in actions {
             match action {
                 Action::Save { slot: ITERATE_SLOT, record, .. } => {

@@ -6,6 +6,7 @@ mod calm;
 mod devices;
 mod kept;
 mod planted_bugs;
+mod provisional;
 mod scripted;
 mod seeds;
 mod three_bus;

@@ -1,6 +1,7 @@
-//! A case: a network and a run of forecasts, kept as a folder of four CSV files (see `docs/case-format.md`).
+//! A case: a network and a run of forecasts, kept as a folder of CSV files (see `docs/case-format.md`).
 
 mod phases;
+mod provisional;
 mod read;
 mod vary;
 mod write;
@@ -9,6 +10,7 @@ pub use vary::{Margin, MarginTooWide};
 
 use crate::{Network, Problem, Tree};
 use feederwide_model::{Charge, Connection, DeviceRange, Forecast, Power, Session, Site};
+use provisional::Provisional;
 use std::collections::BTreeMap;
 
 /// A file of a case and its columns.
@@ -39,6 +41,9 @@ const FIRST_OPTIONAL_COLUMN: usize = 8;
 const SESSIONS: Layout<3> = ("sessions.csv", ["session", "energy_price", "loss_price"]);
 const FORECAST: Layout<7> =
     ("forecast.csv", ["session", "bus", "device", "p_kw", "q_kvar", "p_min_kw", "p_max_kw"]);
+
+/// Optional, with the columns of [`FORECAST`].
+const PROVISIONAL: &str = "provisional.csv";
 
 /// The forecast of one session for the whole network.
 #[derive(Clone, Debug, PartialEq)]
@@ -80,6 +85,7 @@ pub struct Case {
     conditions: Vec<Conditions>,
     /// By device index, for the batteries that have a capacity.
     charges: BTreeMap<usize, Charge>,
+    provisional: BTreeMap<Session, Provisional>,
 }
 
 impl Case {
@@ -92,7 +98,7 @@ impl Case {
             assert_eq!(session.loads.len(), network.sites().len(), "one load for each bus");
             assert_eq!(session.ranges.len(), network.devices().len(), "one range for each device");
         }
-        Self { network, conditions, charges: BTreeMap::new() }
+        Self { network, conditions, charges: BTreeMap::new(), provisional: BTreeMap::new() }
     }
 
     /// Gives batteries, by device index, their capacities and their states of charge at the start.
@@ -116,7 +122,8 @@ impl Case {
         *range = charge.narrow(*range);
     }
 
-    /// Takes the case apart, so that it can be changed and put together again. Its charges are lost.
+    /// Takes the case apart, so that it can be changed and put together again. Its charges and provisional forecasts
+    /// are lost.
     pub fn into_parts(self) -> (Network, Vec<Conditions>) {
         (self.network, self.conditions)
     }
@@ -158,7 +165,10 @@ impl Case {
 
     /// One bus's share of a session's forecast.
     pub fn forecast_at(&self, session: Session, bus: usize) -> Forecast {
-        let conditions = self.conditions(session);
+        self.share_of(self.conditions(session), session, bus)
+    }
+
+    fn share_of(&self, conditions: &Conditions, session: Session, bus: usize) -> Forecast {
         Forecast {
             session,
             energy_price: conditions.energy_price,

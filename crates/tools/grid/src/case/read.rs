@@ -2,11 +2,14 @@
 
 use super::phases::{read_connection, read_spec};
 use super::{
-    BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS, SESSIONS,
+    BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
+    PROVISIONAL, Provisional, SESSIONS,
 };
 use crate::table::{Cell, InputError, Table};
 use crate::{BusSpec, Network, NetworkError, PhaseSpec};
-use feederwide_model::{BusId, Charge, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, Power};
+use feederwide_model::{
+    BusId, Charge, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, Power, Session,
+};
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
@@ -18,8 +21,13 @@ impl Case {
     pub fn read(folder: &Path) -> Result<Self, InputError> {
         let (network, charges) = read_network(folder)?;
         let prices = read_prices(&folder.join(SESSIONS.0))?;
-        let conditions = read_forecast(&folder.join(FORECAST.0), &network, &prices)?;
-        Ok(Self::new(network, conditions).with_charges(charges))
+        let path = folder.join(FORECAST.0);
+        let mut conditions = read_rows(&path, &network, &prices)?;
+        let provisional = read_provisional(&folder.join(PROVISIONAL), &network, &prices, &conditions)?;
+        for (session, conditions) in (1..).zip(&mut conditions) {
+            complete(conditions, &network, |_| true).map_err(|device| lacks_row(&path, device, session))?;
+        }
+        Ok(Self { provisional, ..Self::new(network, conditions).with_charges(charges) })
     }
 
     /// As [`read`](Self::read), for a use that has no meaning or no method for an unbalanced case.
@@ -185,11 +193,8 @@ fn read_prices(path: &Path) -> Result<Vec<(f64, f64)>, InputError> {
 /// Stands for a row not yet read. No cell reads as NaN.
 const UNREAD: f64 = f64::NAN;
 
-fn read_forecast(
-    path: &Path,
-    network: &Network,
-    prices: &[(f64, f64)],
-) -> Result<Vec<Conditions>, InputError> {
+/// The rows of a file like `forecast.csv`, by session. What has no row is left [`UNREAD`].
+fn read_rows(path: &Path, network: &Network, prices: &[(f64, f64)]) -> Result<Vec<Conditions>, InputError> {
     let unread = |&(energy_price, loss_price)| Conditions {
         energy_price,
         loss_price,
@@ -207,15 +212,54 @@ fn read_forecast(
             sessions.get_mut(position).ok_or_else(|| unknown(session, SESSIONS.0))?,
         )?;
     }
-    for (session, conditions) in (1..).zip(&mut sessions) {
-        if let Some(missing) = conditions.ranges.iter().position(|range| range.p_ref.is_nan()) {
-            let device = network.devices()[missing].1.id;
-            return Err(InputError::in_file(
-                path,
-                format!("device `{device}` has no row for session {session}"),
-            ));
+    Ok(sessions)
+}
+
+/// Sets to zero what has no row, unless that is a device at a bus that `needs_rows`.
+fn complete(
+    conditions: &mut Conditions,
+    network: &Network,
+    needs_rows: impl Fn(usize) -> bool,
+) -> Result<(), DeviceId> {
+    let devices = network.devices().iter().zip(&mut conditions.ranges);
+    for ((bus, device), range) in devices.filter(|(_, range)| range.p_ref.is_nan()) {
+        if needs_rows(*bus) {
+            return Err(device.id);
         }
-        conditions.loads.iter_mut().filter(|load| load.p.is_nan()).for_each(|load| *load = Power::default());
+        *range = DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 };
+    }
+    conditions.loads.iter_mut().filter(|load| load.p.is_nan()).for_each(|load| *load = Power::default());
+    Ok(())
+}
+
+fn lacks_row(path: &Path, device: DeviceId, session: u32) -> InputError {
+    InputError::in_file(path, format!("device `{device}` has no row for session {session}"))
+}
+
+/// In a session that has any provisional rows, a bus is covered if it has some too, or has no `real` rows either.
+fn read_provisional(
+    path: &Path,
+    network: &Network,
+    prices: &[(f64, f64)],
+    real: &[Conditions],
+) -> Result<BTreeMap<Session, Provisional>, InputError> {
+    let mut sessions = BTreeMap::new();
+    if !path.exists() {
+        return Ok(sessions);
+    }
+    let has_rows = |conditions: &Conditions, bus: usize| {
+        let ranges = &conditions.ranges[network.devices_at(bus)];
+        !conditions.loads[bus].p.is_nan() || ranges.iter().any(|range| !range.p_ref.is_nan())
+    };
+    let buses = || 0..network.sites().len();
+    for ((session, mut conditions), real) in (1..).zip(read_rows(path, network, prices)?).zip(real) {
+        if buses().any(|bus| has_rows(&conditions, bus)) {
+            let is_covered: Vec<_> =
+                buses().map(|bus| has_rows(&conditions, bus) || !has_rows(real, bus)).collect();
+            complete(&mut conditions, network, |bus| is_covered[bus])
+                .map_err(|device| lacks_row(path, device, session))?;
+            sessions.insert(Session(session), Provisional { conditions, is_covered });
+        }
     }
     Ok(sessions)
 }

@@ -1,24 +1,37 @@
 //! Writing a case.
 
 use super::{
-    BUSES, CONNECTION, Case, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS, SESSIONS, phases,
+    BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
+    PROVISIONAL, SESSIONS, phases,
 };
-use feederwide_model::{Connection, DeviceKind, KW_PER_MW, Line, Power};
+use feederwide_model::{Connection, DeviceKind, KW_PER_MW, Line, Power, Session};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 impl Case {
-    /// Writes the four files into a folder, which is made if need be. Numbers keep nine significant digits.
+    /// Writes the files into a folder, which is made if need be. Numbers keep nine significant digits.
     pub fn write(&self, folder: &Path) -> io::Result<()> {
         fs::create_dir_all(folder)?;
         write_file(folder, (BUSES.0, self.columns(&BUSES.1, &PHASE_COLUMNS)), |out| self.write_buses(out))?;
         let columns = &DEVICES.1[..FIRST_OPTIONAL_COLUMN + self.optional_device_columns()];
         write_file(folder, (DEVICES.0, self.columns(columns, &[CONNECTION])), |out| self.write_devices(out))?;
         write_file(folder, SESSIONS, |out| self.write_sessions(out))?;
-        write_file(folder, (FORECAST.0, self.columns(&FORECAST.1, &[CONNECTION])), |out| {
-            self.write_forecast(out)
+        let columns = self.columns(&FORECAST.1, &[CONNECTION]);
+        write_file(folder, (FORECAST.0, &columns), |out| {
+            self.sessions()
+                .try_for_each(|session| self.write_rows(out, session, self.conditions(session), |_| true))
+        })?;
+        if self.provisional.is_empty() {
+            // One that was left by an earlier case would be read as part of this one.
+            let path = folder.join(PROVISIONAL);
+            return if path.exists() { fs::remove_file(path) } else { Ok(()) };
+        }
+        write_file(folder, (PROVISIONAL, &columns), |out| {
+            self.provisional.iter().try_for_each(|(&session, provisional)| {
+                self.write_rows(out, session, &provisional.conditions, |bus| provisional.is_covered[bus])
+            })
         })
     }
 
@@ -86,23 +99,29 @@ impl Case {
         })
     }
 
-    fn write_forecast(&self, out: &mut impl Write) -> io::Result<()> {
-        for (session, conditions) in self.sessions().zip(&self.conditions) {
-            for (bus, (site, &total)) in self.sites().iter().zip(&conditions.loads).enumerate() {
-                let parts = conditions.phase_loads.get(&bus).into_iter().flatten();
-                let whole = (site.wiring.is_none() && total != Power::default()).then_some((None, total));
-                for (connection, load) in
-                    parts.map(|&(connection, load)| (Some(connection), load)).chain(whole)
-                {
-                    write!(out, "{session},{},,{},{},,", site.bus, kilo(load.p), kilo(load.q))?;
-                    self.end_row(out, connection)?;
-                }
+    /// Writes the rows of the buses that are `wanted`. A load of zero has one only where the real load has.
+    fn write_rows(
+        &self,
+        out: &mut impl Write,
+        session: Session,
+        conditions: &Conditions,
+        wanted: impl Fn(usize) -> bool,
+    ) -> io::Result<()> {
+        let real = self.conditions(session);
+        for (bus, site) in self.sites().iter().enumerate().filter(|&(bus, _)| wanted(bus)) {
+            let parts = conditions.phase_loads.get(&bus).into_iter().flatten();
+            let has_load = [conditions, real].iter().any(|either| either.loads[bus] != Power::default());
+            let whole = (site.wiring.is_none() && has_load).then_some((None, conditions.loads[bus]));
+            for (connection, load) in parts.map(|&(connection, load)| (Some(connection), load)).chain(whole) {
+                write!(out, "{session},{},,{},{},,", site.bus, kilo(load.p), kilo(load.q))?;
+                self.end_row(out, connection)?;
             }
-            for ((bus, device), range) in self.network.devices().iter().zip(&conditions.ranges) {
-                let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
-                write!(out, "{session},{},{},{p_ref},,{p_min},{p_max}", self.sites()[*bus].bus, device.id)?;
-                self.end_row(out, None)?;
-            }
+        }
+        let devices = self.network.devices().iter().zip(&conditions.ranges);
+        for ((bus, device), range) in devices.filter(|((bus, _), _)| wanted(*bus)) {
+            let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
+            write!(out, "{session},{},{},{p_ref},,{p_min},{p_max}", self.sites()[*bus].bus, device.id)?;
+            self.end_row(out, None)?;
         }
         Ok(())
     }

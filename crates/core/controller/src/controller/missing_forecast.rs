@@ -1,0 +1,74 @@
+//! What a controller does when its neighbours are in a session whose forecast it has not been given.
+//!
+//! An older session's forecast must never stand in, since that would put stale values into a newer session. But a client
+//! may have sent a *provisional* forecast for this very session, one period early. After [`WAIT`] the bus solves on that,
+//! with the prices that its neighbours announce. Its votes say so, and the proof is then for that forecast.
+//!
+//! If the real forecast still comes, it replaces the provisional one at once. A vote that is on its way to the centre
+//! stays valid, so it is the committed vote that tells which of the two the setpoints rest on.
+
+use super::Controller;
+use crate::pending_io::IoRequest;
+use crate::store::PROVISIONAL_SLOT;
+use crate::{Action, ForecastError, forecast};
+use feederwide_model::{Forecast, Instant};
+use std::time::Duration;
+
+/// How long a bus waits for its own forecast after it has heard of a session. `journal/provisional-forecasts.md` has
+/// what that costs.
+const WAIT: Duration = Duration::from_secs(3);
+
+impl Controller {
+    /// Takes this bus's share of a provisional forecast. It starts no session, and its prices are ignored.
+    pub fn on_provisional_forecast(&mut self, now: Instant, forecast: Forecast) -> Result<(), ForecastError> {
+        forecast::validate(&self.site, &forecast).map_err(ForecastError::Invalid)?;
+        self.check_session_number(forecast.session, now)?;
+        let current = self.iteration.session();
+        if forecast.session < current {
+            return Err(ForecastError::Stale { given: forecast.session, current });
+        }
+        self.provisional.retain(|session| session >= current);
+        self.is_provisional_unsaved |= self.provisional.hold(forecast);
+        Ok(())
+    }
+
+    /// Whether all the provisional forecasts that it has taken are durable.
+    pub fn has_saved_provisional(&self) -> bool {
+        !self.is_provisional_unsaved && !self.pending_io.is_open(IoRequest::Provisional)
+    }
+
+    /// A slow disk gets one such save at a time.
+    pub(super) fn save_provisional(&mut self, out: &mut Vec<Action>) {
+        if self.is_provisional_unsaved && !self.pending_io.is_open(IoRequest::Provisional) {
+            self.is_provisional_unsaved = false;
+            let record = self.records.seal(PROVISIONAL_SLOT, &self.provisional);
+            let ticket = self.pending_io.issue(IoRequest::Provisional);
+            out.push(Action::Save { ticket, slot: PROVISIONAL_SLOT, record });
+        }
+    }
+
+    /// Whether the forecast that it is solving is a provisional one.
+    pub(super) fn is_provisional(&self) -> bool {
+        self.iteration.session() > self.newest_real
+    }
+
+    /// Starts on the provisional forecast if the real one is overdue. Returns when to be polled again for that.
+    pub(super) fn use_provisional_if_due(&mut self, now: Instant) -> Option<Instant> {
+        if !self.voting.agreement.awaits_forecast(now) {
+            return None;
+        }
+        let session = self.voting.agreement.session();
+        self.waiting_since.take_if(|(awaited, _)| *awaited != session);
+        let due = self.waiting_since.get_or_insert((session, now)).1 + WAIT;
+        let rows = self.provisional.iter().find(|forecast| forecast.session == session)?;
+        if now < due {
+            return Some(due);
+        }
+        let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
+        let forecast =
+            Forecast { energy_price: header.energy_price, loss_price: header.loss_price, ..rows.clone() };
+        self.voting.agreement.on_provisional_forecast(now, session);
+        self.solve(forecast, header, now);
+        Some(now)
+    }
+}

@@ -1,0 +1,88 @@
+//! A bus whose forecast does not come, and that holds provisional ones.
+
+use crate::feeder::{BUSES, Feeder, forecast};
+use feederwide_controller::{EventKind, ForecastError};
+use feederwide_model::{DeviceRange, Forecast, Session};
+
+const BUS: usize = 4;
+
+/// It fixes the battery, so that the setpoint shows which forecast was used.
+fn give_provisional(feeder: &mut Feeder, session: u32) -> Result<(), ForecastError> {
+    let p = f64::from(session) / 100.0;
+    let ranges = vec![DeviceRange { p_ref: p, p_min: p, p_max: p }];
+    let provisional = Forecast { energy_price: 0.0, loss_price: 0.0, ranges, ..forecast(session) };
+    feeder.buses[BUS].controller.on_provisional_forecast(feeder.now, provisional)
+}
+
+fn offer_to_the_others(feeder: &mut Feeder, session: u32) {
+    feeder.offer(session, (0..BUSES).filter(|bus| *bus != BUS));
+}
+
+/// The setpoint in force, if it rests on a provisional forecast.
+fn provisional_setpoint(feeder: &Feeder) -> Option<f64> {
+    let applied = feeder.status(BUS).applied.filter(|applied| applied.is_provisional)?;
+    Some(applied.setpoints[0]?.p)
+}
+
+#[test]
+fn it_starts_no_session_outlives_a_restart_and_is_used_only_after_a_wait() {
+    let mut feeder = Feeder::after(1);
+    [2, 3].into_iter().for_each(|session| give_provisional(&mut feeder, session).unwrap());
+    assert!(!feeder.buses[BUS].controller.has_saved_provisional());
+    feeder.run(10.0);
+    assert!(feeder.buses[BUS].controller.has_saved_provisional() && feeder.is_applying(1));
+
+    feeder.restart(BUS);
+    offer_to_the_others(&mut feeder, 2);
+    feeder.run(2.9);
+    assert!(!feeder.status(BUS).is_provisional);
+    feeder.run(1.0);
+    assert!(feeder.is_applying(2));
+    assert_eq!(provisional_setpoint(&feeder), Some(0.02));
+    assert_eq!(feeder.status(BUS).forecast, Session(1), "a client must see that the real one is missing");
+    assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_none());
+}
+
+#[test]
+fn one_for_another_session_never_stands_in() {
+    let mut feeder = Feeder::after(1);
+    [2, 4].into_iter().for_each(|session| give_provisional(&mut feeder, session).unwrap());
+    offer_to_the_others(&mut feeder, 3);
+    feeder.run(61.0);
+    let failed = feeder.reported(0, EventKind::Failed, 3).unwrap();
+    assert_eq!(failed.reason.as_deref(), Some("bus 4 has no forecast"));
+}
+
+#[test]
+fn the_real_forecast_replaces_it_until_the_commit_even_across_a_restart() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    feeder.offer(2, 1..BUS);
+    feeder.offer(2, BUS + 1..BUSES);
+    feeder.run(5.0);
+    assert!(feeder.reported(BUS, EventKind::Converged, 2).unwrap().is_provisional);
+
+    feeder.restart(BUS);
+    assert!(feeder.status(BUS).is_provisional);
+    assert!(matches!(feeder.give(BUS, forecast(1)), Err(ForecastError::Stale { .. })));
+    feeder.offer(2, [BUS]);
+    feeder.run(1.0);
+    feeder.offer(2, [0]);
+    feeder.run(2.0);
+    assert!(feeder.is_applying(2));
+    assert_eq!(provisional_setpoint(&feeder), None);
+}
+
+#[test]
+fn a_real_forecast_after_the_commit_goes_on_record_and_changes_no_setpoint() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    offer_to_the_others(&mut feeder, 2);
+    feeder.run(10.0);
+    feeder.offer(2, [BUS]);
+    feeder.run(70.0);
+    assert_eq!(provisional_setpoint(&feeder), Some(0.02));
+    assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_some());
+    assert!(feeder.commits(3));
+    assert!(matches!(give_provisional(&mut feeder, 2), Err(ForecastError::Stale { .. })));
+}
