@@ -28,6 +28,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "At {{ $value }} buses the devices do not do what was proved." }
 
+      - alert: FallbackNotKept
+        expr: feederwide_fallback_problem_devices > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "A device on {{ $labels.instance }} would not keep its fallback cap." }
+
       - alert: DevicesLeftOut
         expr: sum by (job) (feederwide_left_out_devices) > 0
         for: 30m

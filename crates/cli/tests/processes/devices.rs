@@ -5,7 +5,7 @@ use crate::support::{Bench, Host, Running, python, wait_until};
 use serde_json::{Value, json};
 
 const BUSES: &str = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1.03,1.03\n";
-const DEVICES: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n";
+const DEVICES: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw\n";
 const FORECAST: &str = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n";
 
 /// A device holds exactly what was committed, though its steps are as coarse as 0.2 kW. This is floating-point error.
@@ -119,7 +119,8 @@ pub fn write_case<'a>(bench: &Bench, kinds: impl Iterator<Item = &'a str>) {
     for (device, kind) in kinds.enumerate() {
         let bus = device + 1;
         buses += &format!("{bus},{device},0.004,0.004,,0.95,1.05\n");
-        devices += &format!("{device},{bus},{kind},1400,,0,200,50\n");
+        let (kind, cap_kw) = kind.split_once(" capped at ").unwrap_or((kind, ""));
+        devices += &format!("{device},{bus},{kind},1400,,0,200,50,{cap_kw}\n");
         for (session, kw) in [(1, 1000), (2, 600), (3, 800)] {
             let (preferred, least) = if kind == "solar" { (kw, 0) } else { (-kw, -kw) };
             forecast +=
@@ -235,6 +236,44 @@ fn a_scale_factor_that_changes_after_the_vote_is_an_error_until_the_next_session
     assert!(rig.bus_of(0)["proof_void"].is_string());
     assert_eq!(rig.host.post_forecast(2), 200);
     assert_eq!(rig.wait_until_followed(2)[0].q.unwrap() % 1.0, 0.0);
+}
+
+#[test]
+fn a_fallback_cap_holds_whenever_a_device_has_no_setpoint() {
+    let capped = "solar capped at 300";
+    let mut rig = Rig::new(&[(capped, "704-capped"), (capped, "704-limit-capped")], 4);
+    let wait_until_capped = |inverters: &mut Inverters, when: &str| {
+        wait_until(&format!("the caps hold {when}"), || {
+            let seen = inverters.look();
+            (seen[0].p, seen[0].q, seen[0].cap, seen[1].p, seen[1].q)
+                == (None, None, Some(300.0), Some(300.0), None)
+        })
+    };
+    wait_until_capped(&mut rig.inverters, "before the first session");
+    for session in [1, 2] {
+        assert_eq!(rig.host.post_forecast(session), 200);
+        let seen = rig.wait_until_followed(session);
+        assert!(seen[0].cap == Some(2000.0) && seen[1].p > Some(300.0), "the caps are lifted: {seen:?}");
+    }
+    assert_eq!(rig.host.metrics()["feederwide_fallback_problem_devices"], 0.0);
+    rig.node = None;
+    wait_until_capped(&mut rig.inverters, "once the timers are out");
+}
+
+#[test]
+fn a_device_that_would_not_keep_its_cap_is_named_and_voids_a_proof_that_counts_on_it() {
+    let mut rig = Rig::new(&[("solar capped at 300", "123"), ("solar capped at 300.1", "704-capped")], 4);
+    assert_eq!(rig.host.post_forecast(1), 200);
+    rig.wait_until_followed(1);
+    let problem = |device| rig.bus_of(device)["devices"][0]["fallback_problem"].as_str().unwrap().to_owned();
+    assert!(problem(0).contains("cannot keep a cap") && problem(1).contains("keeps 300.000 kW instead"));
+    assert_eq!(rig.host.metrics()["feederwide_fallback_problem_devices"], 2.0);
+    assert_eq!(rig.bus_of(0)["proof_void"], Value::Null);
+
+    rig.inverters.set_mood(0, "gone");
+    assert_eq!(rig.host.post_forecast(2), 200);
+    wait_until("it is left out", || rig.bus_of(0)["applied"]["left_out"] == json!([0]));
+    assert!(rig.bus_of(0)["proof_void"].as_str().unwrap().contains("is left out, and it cannot keep a cap"));
 }
 
 #[test]

@@ -19,6 +19,8 @@ pub struct Seen {
     pub p: Option<f64>,
     /// In kvar, likewise.
     pub q: Option<f64>,
+    /// In kW, a limit that it has beside its setpoint.
+    pub cap: Option<f64>,
     /// How often a function has been enabled.
     pub renewals: u64,
     /// How often a timer has run out.

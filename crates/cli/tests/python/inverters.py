@@ -10,6 +10,7 @@ Prints the devices' ports. Then answers each line of input, `look` or `INDEX MOO
 import asyncio
 import json
 import logging
+import math
 import socket
 import struct
 import sys
@@ -31,6 +32,7 @@ Function = namedtuple("Function", "quantity enable timer value worth mode")
 W_SET = Function("p", "WSetEna", "WSetRvrtTms", "WSet", 1, {"WSetMod": 1})
 VAR_SET = Function("q", "VarSetEna", "VarSetRvrtTms", "VarSet", 1, {"VarSetMod": 4})
 LIMIT_704 = Function("p", "WMaxLimPctEna", "WMaxLimPctRvrtTms", "WMaxLimPct", W_MAX / 100, {})
+CAP = LIMIT_704._replace(quantity="cap")
 LIMIT_123 = Function("p", "WMaxLim_Ena", "WMaxLimPct_RvrtTms", "WMaxLimPct", W_MAX / 100, {})
 VAR_OF_W = Function("q", "VArPct_Ena", "VArPct_RvrtTms", "VArWMaxPct", W_MAX / 100, {"VArPct_Mod": 1})
 VAR_OF_VAR = Function("q", "VArPct_Ena", "VArPct_RvrtTms", "VArMaxPct", VAR_MAX / 100, {"VArPct_Mod": 2})
@@ -40,11 +42,14 @@ RATINGS_121 = (121, {"WMax": W_MAX // 100, "WMax_SF": 2, "VArMaxQ1": VAR_MAX // 
                      "VRef": 230, "VRefOfs": 0, "VRef_SF": 0, "VRefOfs_SF": 0})
 # As delivered, a function of model 704 stays enabled when its timer runs out.
 VARS_704 = {"VarSet_SF": -1, "VarSetEnaRvrt": 1}
+CAP_704 = {"WMaxLimPct_SF": -2, "WMaxLimPctRvrt": 0, "WMaxLimPctEnaRvrt": 0}
 SETTINGS_123 = {"WMaxLimPct_SF": -2, "VArPct_SF": -2, "Conn": 1, "OutPFSet": 1, "OutPFSet_Ena": 0, "OutPFSet_SF": 0}
 
 FLAVOURS = {
     "704": (RATINGS_702, (704, {**VARS_704, "WSet_SF": 1, "WSetEnaRvrt": 1}), [W_SET, VAR_SET]),
     "704-limit": (RATINGS_702, (704, {**VARS_704, "WMaxLimPct_SF": -2}), [LIMIT_704, VAR_SET]),
+    "704-capped": (RATINGS_702, (704, {**VARS_704, **CAP_704, "WSet_SF": 1}), [W_SET, VAR_SET, CAP]),
+    "704-limit-capped": (RATINGS_702, (704, {**VARS_704, **CAP_704}), [LIMIT_704, VAR_SET]),
     "704-timerless": (RATINGS_702, (704, {**VARS_704, "WSet_SF": 1, "WSetRvrtTms": None}), [W_SET, VAR_SET]),
     "123": (RATINGS_121, (123, SETTINGS_123), [LIMIT_123, VAR_OF_W]),
     "123-var-max": (RATINGS_121, (123, SETTINGS_123), [LIMIT_123, VAR_OF_VAR]),
@@ -139,6 +144,10 @@ class Inverter:
             if is_due and self.mood != "stuck":
                 afterwards = points.get(function.enable + "Rvrt")
                 enable.value = (afterwards and afterwards.value) or 0
+                revert_value = points.get(function.value + "Rvrt")
+                if revert_value and revert_value.value is not None:
+                    points[function.value].value = revert_value.value
+                self.armed[function.enable] = math.inf
                 self.reverts += 1
 
     def look(self):

@@ -59,9 +59,13 @@ fn second_copy(bus: &BusStatus) -> Option<String> {
 }
 
 fn device_trouble(bus: &BusStatus) -> Option<String> {
-    bus.devices
-        .iter()
-        .find_map(|status| Some(format!("device {}: {}", status.device, status.problem.as_ref()?)))
+    bus.devices.iter().find_map(|status| {
+        Some(format!(
+            "device {}: {}",
+            status.device,
+            status.problem.as_ref().or(status.fallback_problem.as_ref())?
+        ))
+    })
 }
 
 fn void_proof(bus: &BusStatus) -> Option<String> {

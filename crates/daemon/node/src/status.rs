@@ -111,9 +111,12 @@ pub struct Setpoint {
 impl AppliedSetpoints {
     /// Names a device that is not known to do what the proof of these setpoints counts on.
     fn astray_device(&self, devices: &[DeviceStatus]) -> Option<String> {
-        let mut with_setpoints = devices.iter().filter(|status| !self.left_out.contains(&status.device));
-        with_setpoints.find_map(|DeviceStatus { device, problem, .. }| {
-            Some(format!("device {device} may not be following its setpoint: {}", problem.as_ref()?))
+        devices.iter().find_map(|DeviceStatus { device, problem, fallback_problem, .. }| {
+            if self.left_out.contains(device) {
+                Some(format!("device {device} is left out, and {}", fallback_problem.as_ref()?))
+            } else {
+                Some(format!("device {device} may not be following its setpoint: {}", problem.as_ref()?))
+            }
         })
     }
 }

@@ -145,6 +145,8 @@ struct DeviceRow<'a> {
     bus: BusId,
     p_kw: Option<f64>,
     q_kvar: Option<f64>,
+    left_out: bool,
+    step_kw: Option<f64>,
     state: Option<DeviceState>,
     problem: Option<&'a str>,
 }
@@ -158,9 +160,13 @@ impl<'a> DeviceRow<'a> {
             let (p_kw, q_kvar) = (Some(setpoint.p_kw), Some(setpoint.q_kvar));
             rows.insert(setpoint.device, Self { p_kw, q_kvar, ..blank(setpoint.device) });
         }
+        for &device in bus.applied.iter().flat_map(|applied| &applied.left_out) {
+            rows.insert(device, Self { left_out: true, ..blank(device) });
+        }
         for status in &bus.devices {
             let row = rows.entry(status.device).or_insert(blank(status.device));
-            (row.state, row.problem) = (Some(status.state), status.problem.as_deref());
+            (row.step_kw, row.state) = (status.step_kw, Some(status.state));
+            row.problem = status.problem.as_deref().or(status.fallback_problem.as_deref());
         }
         rows.into_values()
     }

@@ -16,7 +16,7 @@ pub use statuses::{DeviceState, DeviceStatus, Visit};
 
 use crate::{DevicesConfig, clock};
 use feederwide_controller::{DeviceCondition, Order, Ticket};
-use feederwide_model::{BusId, DeviceId, Epoch, Instant, Site};
+use feederwide_model::{BusId, DeviceId, Epoch, Instant, Power, Session, Site};
 use lease::Signals;
 use mailbox::Mailbox;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,17 @@ pub struct Command {
     /// The controller's epoch. Devices that can check it refuse a lower one than they have seen.
     #[serde(default)]
     pub epoch: Epoch,
+}
+
+impl Command {
+    /// Each device, with the setpoint that it is to hold if there is one.
+    pub fn setpoints(&self) -> impl Iterator<Item = (DeviceId, Option<(Session, Power)>)> {
+        let order = self.order.setpoints();
+        let held = move |index: usize| {
+            order.and_then(|(session, setpoints)| Some((session, (*setpoints.get(index)?)?)))
+        };
+        self.devices.iter().enumerate().map(move |(index, &device)| (device, held(index)))
+    }
 }
 
 /// A way to reach devices.

@@ -2,7 +2,7 @@
 
 use crate::clock;
 use feederwide_controller::DeviceCondition;
-use feederwide_model::{DeviceId, Instant};
+use feederwide_model::{DeviceId, Instant, KW_PER_MW};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -45,6 +45,10 @@ pub struct DeviceStatus {
     pub age_s: f64,
     /// What went wrong at the last visit.
     pub problem: Option<String>,
+    /// Why it would not keep its `fallback_kw` while it has no setpoint.
+    pub fallback_problem: Option<String>,
+    /// The step of its real-power register, while it is in reach. Its setpoints are multiples of this.
+    pub step_kw: Option<f64>,
     /// The visits that went wrong in this incarnation.
     pub failures: u64,
 }
@@ -58,12 +62,18 @@ pub struct Visit {
     pub state: DeviceState,
     /// What went wrong.
     pub problem: Option<String>,
+    /// Why it would not keep its fallback cap.
+    pub fallback_problem: Option<String>,
 }
 
 impl Visit {
     /// What is known of a device before the first visit.
-    pub const NOT_YET: Self =
-        Self { condition: DeviceCondition::Unknown, state: DeviceState::Unconfirmed, problem: None };
+    pub const NOT_YET: Self = Self {
+        condition: DeviceCondition::Unknown,
+        state: DeviceState::Unconfirmed,
+        problem: None,
+        fallback_problem: None,
+    };
 }
 
 /// Each device's status, and the time of its last visit.
@@ -75,9 +85,17 @@ pub(crate) struct DeviceStatuses(Arc<Mutex<Visits>>);
 
 impl DeviceStatuses {
     /// Records a visit. Only a change is logged, so that a dead device cannot fill a log.
-    pub fn note(&self, device: DeviceId, Visit { state, problem, .. }: Visit) {
+    pub fn note(&self, device: DeviceId, Visit { condition, state, problem, fallback_problem }: Visit) {
         let mut devices = self.devices();
-        let first = DeviceStatus { device, state, age_s: 0.0, problem: None, failures: 0 };
+        let first = DeviceStatus {
+            device,
+            state,
+            age_s: 0.0,
+            problem: None,
+            fallback_problem: None,
+            step_kw: None,
+            failures: 0,
+        };
         let (status, visited_at) = devices.entry(device).or_insert((first, Instant::default()));
         *visited_at = clock::now();
         let is_change = status.state != state || status.problem.is_none();
@@ -90,6 +108,18 @@ impl DeviceStatuses {
             }
             _ => {}
         }
+        if fallback_problem.is_some() && status.fallback_problem.is_none() {
+            tracing::warn!(
+                device = device.0,
+                problem = fallback_problem,
+                "a device would not keep its fallback"
+            );
+        }
+        status.fallback_problem = fallback_problem;
+        status.step_kw = match condition {
+            DeviceCondition::Ready(resolution) => resolution.p.map(|levels| levels.step * KW_PER_MW),
+            DeviceCondition::Unknown | DeviceCondition::OutOfReach => None,
+        };
         status.failures += u64::from(problem.is_some());
         (status.state, status.problem) = (state, problem);
     }

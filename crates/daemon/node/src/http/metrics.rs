@@ -88,6 +88,13 @@ impl Page {
             "Buses whose devices do not do what the newest proof counts on",
             [void],
         );
+        let uncapped =
+            buses.iter().flat_map(|bus| &bus.devices).filter(|device| device.fallback_problem.is_some());
+        self.gauge(
+            "fallback_problem_devices",
+            "Devices that would not keep their fallback cap",
+            [uncapped.count() as f64],
+        );
         let failures = buses.iter().flat_map(|bus| &bus.devices).map(|device| device.failures).sum();
         self.counter("device_failures", "Visits to devices that went wrong", failures);
     }

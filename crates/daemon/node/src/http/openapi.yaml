@@ -195,6 +195,8 @@ components:
         device: { type: integer }
         state: { $ref: "#/components/schemas/DeviceState" }
         problem: { type: [string, "null"], description: What went wrong at the last visit. }
+        fallback_problem: { type: [string, "null"], description: Why it would not keep its fallback_kw while it has no setpoint. }
+        step_kw: { type: [number, "null"], description: "The step of its real-power register, while it is in reach." }
         age_s: { type: number, description: The time since the visit that found this state. }
         failures: { type: integer }
     Link:

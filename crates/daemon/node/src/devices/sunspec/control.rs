@@ -8,7 +8,7 @@ use feederwide_model::{Instant, Levels};
 const WATTS_PER_MEGAWATT: f64 = 1e6;
 
 pub(super) const DISABLED: i32 = 0;
-const ENABLED: i32 = 1;
+pub(super) const ENABLED: i32 = 1;
 
 /// The registers of a control function with a revert timer.
 pub(super) struct Control {
@@ -20,6 +20,9 @@ pub(super) struct Control {
     /// What `value` can express.
     pub levels: Levels,
     pub enable: Register,
+    /// For a limit that also keeps the device's fallback cap: that cap, in counts. Such a control is never switched
+    /// off. It is released by going back to this value, as it does by itself when its timer runs out.
+    pub cap: Option<i32>,
 }
 
 /// The levels of a 32-bit register of W or var, times ten to the `factor`.
@@ -59,6 +62,13 @@ impl Control {
         for &(register, setting) in &self.settings {
             device.set(register, setting, Permit::Change).await?;
         }
+        if self.cap.is_some() {
+            // Its switch is on already, so the value takes effect at once. Writing the switch starts the timer.
+            if !self.is_enabled(device).await? {
+                self.release(device).await?;
+            }
+            self.enable(device, Permit::Change).await?;
+        }
         device.set(self.value, counts, Permit::Change).await
     }
 
@@ -74,11 +84,29 @@ impl Control {
         device.set(self.enable, ENABLED, permit).await
     }
 
-    pub async fn disable(&self, device: &Connection) -> Result<(), Fault> {
-        device.set(self.enable, DISABLED, Permit::Change).await
+    pub async fn release(&self, device: &Connection) -> Result<(), Fault> {
+        let (register, value) = self.cap.map_or((self.enable, DISABLED), |cap| (self.value, cap));
+        device.set(register, value, Permit::Change).await
     }
 
-    pub async fn is_enabled(&self, device: &Connection) -> Result<bool, Fault> {
+    /// Whether it holds a setpoint, rather than nothing or its cap.
+    pub async fn is_in_force(&self, device: &Connection) -> Result<bool, Fault> {
+        Ok(self.is_enabled(device).await?
+            && (self.cap.is_none() || Some(device.read(self.value).await?) != self.cap))
+    }
+
+    /// Sees that a control with a cap, and with no setpoint in force, holds that cap and would revert to it.
+    pub async fn keep_cap(&self, device: &Connection) -> Result<(), Fault> {
+        let Some(cap) = self.cap else { return Ok(()) };
+        for &(register, value) in self.settings.iter().chain(&[(self.value, cap), (self.enable, ENABLED)]) {
+            if device.read(register).await? != value {
+                device.set(register, value, Permit::Change).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_enabled(&self, device: &Connection) -> Result<bool, Fault> {
         Ok(device.read(self.enable).await? != DISABLED)
     }
 

@@ -6,59 +6,90 @@
 //! | 123 | `WMaxLimPct` of model 121's `WMax` | `VArWMaxPct`, or else `VArMaxPct` of model 121's `VArMaxQ1` |
 //!
 //! A limit stands for a setpoint only on a solar inverter. A function without a revert timer is not used at all.
+//! A fallback cap is kept by `WMaxLimPct` of model 704, the only limit that can revert to a value.
 
 use super::Fault;
-use super::control::{Control, DISABLED, absolute, limit, per_cent};
+use super::control::{Control, DISABLED, ENABLED, absolute, limit, per_cent};
+use super::controls::{CapProblem, Controls};
 use super::modbus::{Connection, Register};
-use feederwide_model::{Device, DeviceKind, Resolution};
+use feederwide_model::{Device, DeviceKind, KW_PER_MW, tolerance};
 use sunspec::client::{AsyncClient, AsyncDevice, Config};
 use sunspec::models::model123::{Model123, VArPctMod};
 use sunspec::models::model704::{Model704, VarSetMod, WSetMod};
 use sunspec::models::{model121::Model121, model702::Model702};
 use sunspec::{EnumValue, Model, ModelAddr};
 
-/// How to drive one device.
-pub(super) struct Controls {
-    pub real: Control,
-    /// A device with a fixed power factor has none.
-    pub reactive: Option<Control>,
-}
-
-impl Controls {
-    pub fn resolution(&self) -> Resolution {
-        Resolution { p: Some(self.real.levels), q: self.reactive.as_ref().map(|control| control.levels) }
-    }
-
-    pub fn all(&self) -> impl Iterator<Item = &Control> {
-        std::iter::once(&self.real).chain(&self.reactive)
-    }
-}
-
 pub(super) async fn discover(connection: &Connection, unit: u8, device: &Device) -> Result<Controls, Fault> {
     let client = AsyncClient::new(connection.clone(), Config { read_timeout: None, ..Config::default() });
     let found = client.device(unit).await.map_err(|error| Fault::Discovery(error.to_string()))?;
-    let (is_solar, has_free_q) = (device.kind == DeviceKind::Solar, device.q_per_p.is_none());
-
-    if let Some(model) = read::<Model704>(&found).await? {
-        let at = found.models.m704;
-        let real = match watts_704(&model, at) {
-            None if is_solar => read(&found).await?.and_then(|ratings| limit_704(&model, at, &ratings)),
-            real => real,
-        };
-        let real = real.ok_or(Fault::Lacks("a real-power control with a revert timer in model 704"))?;
-        let reactive = || vars_704(&model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
-        return Ok(Controls { real, reactive: has_free_q.then(reactive).transpose()? });
+    match read::<Model704>(&found).await? {
+        Some(model) => controls_704(&found, &model, device).await,
+        None => controls_123(&found, device).await,
     }
-    if !is_solar {
+}
+
+async fn controls_704(
+    found: &AsyncDevice<Connection>,
+    model: &Model704,
+    device: &Device,
+) -> Result<Controls, Fault> {
+    let at = found.models.m704;
+    let watts = watts_704(model, at);
+    let needs_limit = watts.is_none() || device.fallback_mw.is_some();
+    let ratings = if needs_limit { read::<Model702>(found).await? } else { None };
+    let mut limit = ratings.and_then(|ratings| limit_704(model, at, &ratings));
+    let cap_problem = device.fallback_mw.and_then(|cap_mw| add_cap(limit.as_mut(), model, at, cap_mw).err());
+    let real = watts.or_else(|| limit.take_if(|_| device.kind == DeviceKind::Solar));
+    let reactive = || vars_704(model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
+    Ok(Controls {
+        real: real.ok_or(Fault::Lacks("a real-power control with a revert timer in model 704"))?,
+        reactive: device.q_per_p.is_none().then(reactive).transpose()?,
+        separate_cap: limit.filter(|limit| limit.cap.is_some()),
+        cap_problem,
+    })
+}
+
+async fn controls_123(found: &AsyncDevice<Connection>, device: &Device) -> Result<Controls, Fault> {
+    if device.kind != DeviceKind::Solar {
         return Err(Fault::Lacks("model 704, which all but solar inverters need"));
     }
-    let model = read::<Model123>(&found).await?.ok_or(Fault::Lacks("both model 704 and model 123"))?;
-    let ratings = read::<Model121>(&found).await?.ok_or(Fault::Lacks("model 121"))?;
+    let model = read::<Model123>(found).await?.ok_or(Fault::Lacks("both model 704 and model 123"))?;
+    let ratings = read::<Model121>(found).await?.ok_or(Fault::Lacks("model 121"))?;
     let at = found.models.m123;
-    let real = limit_123(&model, at, &ratings).ok_or(Fault::Lacks("WMaxLimPct_RvrtTms in model 123"))?;
     let reactive =
         || vars_123(&model, at, &ratings).ok_or(Fault::Lacks("VArPct with a revert timer in model 123"));
-    Ok(Controls { real, reactive: has_free_q.then(reactive).transpose()? })
+    Ok(Controls {
+        real: limit_123(&model, at, &ratings).ok_or(Fault::Lacks("WMaxLimPct_RvrtTms in model 123"))?,
+        reactive: device.q_per_p.is_none().then(reactive).transpose()?,
+        separate_cap: None,
+        cap_problem: device.fallback_mw.map(|_| CapProblem::Unsupported),
+    })
+}
+
+/// Has `limit` revert to the cap. One that lies between two levels is rounded down, and is still a problem.
+fn add_cap(
+    limit: Option<&mut Control>,
+    model: &Model704,
+    at: ModelAddr<Model704>,
+    cap_mw: f64,
+) -> Result<(), CapProblem> {
+    if limit.as_ref().is_some_and(|limit| cap_mw >= limit.levels.most) {
+        return Ok(());
+    }
+    let has_revert_values = model.w_max_lim_pct_rvrt.and(model.w_max_lim_pct_ena_rvrt).is_some();
+    let limit = limit.filter(|_| has_revert_values).ok_or(CapProblem::Unsupported)?;
+    let counts = ((cap_mw + tolerance::DEVICE_MW / 2.0) / limit.levels.step).floor().max(0.0);
+    limit.cap = Some(counts as i32);
+    limit.settings = vec![
+        (Register::of("WMaxLimPctRvrt", at, Model704::W_MAX_LIM_PCT_RVRT), counts as i32),
+        (Register::of("WMaxLimPctEnaRvrt", at, Model704::W_MAX_LIM_PCT_ENA_RVRT), ENABLED),
+    ];
+    let kept_mw = counts * limit.levels.step;
+    if (kept_mw - cap_mw).abs() <= tolerance::DEVICE_MW {
+        Ok(())
+    } else {
+        Err(CapProblem::Inexact { kept_kw: kept_mw * KW_PER_MW })
+    }
 }
 
 async fn read<M: Model>(device: &AsyncDevice<Connection>) -> Result<Option<M>, Fault> {
@@ -78,6 +109,7 @@ fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
         value: Register::of("WSet", at, Model704::W_SET),
         levels: absolute(model.w_set_sf?),
         enable: Register::of("WSetEna", at, Model704::W_SET_ENA),
+        cap: None,
     })
 }
 
@@ -91,6 +123,7 @@ fn limit_704(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> O
         value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
         levels: limit(model.w_max_lim_pct_sf?, w_max)?,
         enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
+        cap: None,
     })
 }
 
@@ -104,6 +137,7 @@ fn vars_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
         value: Register::of("VarSet", at, Model704::VAR_SET),
         levels: absolute(model.var_set_sf?),
         enable: Register::of("VarSetEna", at, Model704::VAR_SET_ENA),
+        cap: None,
     })
 }
 
@@ -116,6 +150,7 @@ fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> O
         value: Register::of("WMaxLimPct", at, Model123::W_MAX_LIM_PCT),
         levels: limit(model.w_max_lim_pct_sf, scaled(ratings.w_max, ratings.w_max_sf))?,
         enable: Register::of("WMaxLim_Ena", at, Model123::W_MAX_LIM_ENA),
+        cap: None,
     })
 }
 
@@ -136,6 +171,7 @@ fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Op
         value,
         levels: per_cent(model.v_ar_pct_sf?, full)?,
         enable: Register::of("VArPct_Ena", at, Model123::V_AR_PCT_ENA),
+        cap: None,
     })
 }
 

@@ -5,16 +5,18 @@
 //! | `modbus` | one connection, and writes that are read back |
 //! | `discovery` | which registers control a device, from its own list of models |
 //! | `control` | setting, reading and releasing one quantity |
+//! | `controls` | all the quantities of one device, and its fallback cap |
 //! | `supervisor` | holding one device to its newest order, through every failure |
 
 mod control;
+mod controls;
 mod discovery;
 mod modbus;
 mod supervisor;
 
 use super::{Command, Driver, Inbox};
 use crate::SunSpecConfig;
-use feederwide_controller::{Order, Ticket};
+use feederwide_controller::Ticket;
 use feederwide_model::{BusId, DeviceId, Site};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -86,12 +88,9 @@ impl Dispatcher {
     fn hand_out(&mut self, command: Command) {
         // If the lease must be extended, that can happen while the supervisors connect.
         self.inbox.lease(command.bus).check();
-        for (index, device) in command.devices.iter().enumerate() {
-            let goal = match &command.order {
-                Order::Release => Goal::Release,
-                Order::Apply { setpoints, .. } => setpoints[index].map_or(Goal::Release, Goal::Hold),
-            };
-            self.supervisors[device].order.send_replace(Some(Assignment {
+        for (device, setpoint) in command.setpoints() {
+            let goal = setpoint.map_or(Goal::Release, |(_, setpoint)| Goal::Hold(setpoint));
+            self.supervisors[&device].order.send_replace(Some(Assignment {
                 bus: command.bus,
                 ticket: command.ticket,
                 goal,

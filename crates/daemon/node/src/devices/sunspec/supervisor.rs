@@ -12,7 +12,8 @@
 //! | a former incarnation that changes the device | it needs a lease, which we wait out, with the write delay |
 //! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops if the setpoint or the timer's length is not its own. We *claim* the device by changing that length |
 
-use super::discovery::{Controls, discover};
+use super::controls::Controls;
+use super::discovery::discover;
 use super::modbus::{Connection, LEASE_WAIT, Permit};
 use super::{Assignment, Fault};
 use crate::devices::{DeviceState, Inbox, Lease, Visit};
@@ -52,6 +53,8 @@ pub(super) struct Supervisor {
     inbox: Inbox,
     /// What its registers could express when they were last read.
     resolution: Resolution,
+    /// Why it would not keep its fallback cap, as of the last visit that could tell.
+    fallback_problem: Option<String>,
     goal: Goal,
     /// Whether the device has met the goal before, so that a difference is someone else's doing.
     has_met_goal: bool,
@@ -85,6 +88,7 @@ impl Supervisor {
             lease: inbox.lease(bus).clone(),
             inbox,
             resolution: Resolution::default(),
+            fallback_problem: None,
             goal: Goal::Adopt,
             has_met_goal: false,
             changed_at: None,
@@ -147,7 +151,8 @@ impl Supervisor {
             }
             Some(_) => DeviceCondition::OutOfReach,
         };
-        self.inbox.report(self.device.id, Visit { condition, state, problem: fault.map(Fault::to_string) });
+        let (problem, fallback_problem) = (fault.map(Fault::to_string), self.fallback_problem.clone());
+        self.inbox.report(self.device.id, Visit { condition, state, problem, fallback_problem });
     }
 
     /// The time to the next visit, after one that `began` then and went well.
@@ -224,11 +229,24 @@ impl Supervisor {
             self.release(device, &controls).await?;
         }
         self.claim_if_due(device, &controls).await?;
-        match self.goal {
+        let state = match self.goal {
             Goal::Hold(setpoint) => self.hold(device, &controls, setpoint).await,
             Goal::Release => Ok(DeviceState::Released),
             Goal::Keep(setpoint) => self.keep(device, &controls, setpoint).await,
             Goal::Adopt | Goal::Leave => look(device, &controls).await,
+        }?;
+        self.see_to_cap(device, &controls, state).await;
+        Ok(state)
+    }
+
+    /// A setpoint reverts to the cap by itself. A device without one has no timer running, so its cap must stand.
+    async fn see_to_cap(&mut self, device: &Connection, controls: &Controls, state: DeviceState) {
+        self.fallback_problem = controls.cap_problem.map(|problem| problem.to_string());
+        if state == DeviceState::Released
+            && self.formers_settled_at().is_some()
+            && let Err(fault) = controls.keep_cap(device).await
+        {
+            self.fallback_problem = Some(format!("its cap is not in force: {fault}"));
         }
     }
 
@@ -248,7 +266,7 @@ impl Supervisor {
     async fn adopt(&mut self, device: &Connection, controls: &Controls) -> Result<(), Fault> {
         let timer_s = controls.real.timer_s(device).await?;
         let mut held = [Some(0.0); 2];
-        for (control, held) in controls.all().zip(&mut held) {
+        for (control, held) in controls.of_setpoint().zip(&mut held) {
             *held = control.held(device, timer_s).await?.map(|(quantity, _)| quantity);
         }
         self.goal = Goal::Leave;
@@ -266,7 +284,7 @@ impl Supervisor {
         }
         let (revert_s, found_s) = (self.timing.revert.as_secs() as i32, controls.real.timer_s(device).await?);
         let timer_s = *self.claiming_s.get_or_insert(revert_s - i32::from(found_s == revert_s));
-        if is_any_enabled(device, controls).await? {
+        if controls.is_any_in_force(device).await? {
             // A node that is cut off must still get to its renewal.
             if !self.lease.acquire(LEASE_WAIT).await {
                 return Ok(());
@@ -291,7 +309,7 @@ impl Supervisor {
         setpoint: Power,
     ) -> Result<bool, Fault> {
         let began = clock::now();
-        for (control, megawatts) in controls.all().zip([setpoint.p, setpoint.q]) {
+        for (control, megawatts) in controls.holding(setpoint) {
             let held = control.held(device, self.timer_s).await?;
             let Some((_, read_at)) = held.filter(|&(held, _)| control.is_same(held, megawatts)) else {
                 return Ok(false);
@@ -313,8 +331,9 @@ impl Supervisor {
         controls: &Controls,
         setpoint: Power,
     ) -> Result<DeviceState, Fault> {
-        let counts =
-            controls.all().zip([setpoint.p, setpoint.q]).map(|(control, value)| control.counts_of(value));
+        let counts = controls
+            .holding(setpoint)
+            .map(|(control, value)| Ok::<_, Fault>((control, control.counts_of(value)?)));
         let counts: Vec<_> = counts.collect::<Result<_, _>>()?;
         if self.changed_at.is_none() {
             if self.renew(device, controls, setpoint).await? {
@@ -326,12 +345,16 @@ impl Supervisor {
         }
         self.rule_out_successor().await?;
         self.has_renewed = true;
-        for (control, counts) in controls.all().zip(counts) {
-            control.prepare(device, counts, self.timer_s).await?;
-        }
+        // A separate cap is lifted only once the setpoint is in force.
+        let (setpoint_counts, cap_counts) = counts.split_at(controls.of_setpoint().count());
         let began = clock::now();
-        for control in controls.all() {
-            control.enable(device, Permit::Change).await?;
+        for stage in [setpoint_counts, cap_counts] {
+            for &(control, counts) in stage {
+                control.prepare(device, counts, self.timer_s).await?;
+            }
+            for (control, _) in stage {
+                control.enable(device, Permit::Change).await?;
+            }
         }
         (self.changed_at, self.renewal_due) = (None, began + self.timing.renewal_interval());
         Ok(DeviceState::Following)
@@ -342,13 +365,13 @@ impl Supervisor {
         let mut outcome = Ok(());
         for control in controls.all() {
             let asked = clock::now();
-            if control.is_enabled(device).await? {
+            if control.is_in_force(device).await? {
                 if self.has_met_goal && self.changed_at.is_none() {
                     self.note_change();
                 }
                 self.has_outstayed |= self.is_timer_out(asked);
                 self.rule_out_successor().await?;
-                outcome = outcome.and(control.disable(device).await);
+                outcome = outcome.and(control.release(device).await);
             }
         }
         self.changed_at = self.changed_at.filter(|_| outcome.is_err());
@@ -372,14 +395,5 @@ impl Supervisor {
 
 /// The state of a device for which we have no setpoint.
 async fn look(device: &Connection, controls: &Controls) -> Result<DeviceState, Fault> {
-    Ok(if is_any_enabled(device, controls).await? { DeviceState::Unconfirmed } else { DeviceState::Released })
-}
-
-async fn is_any_enabled(device: &Connection, controls: &Controls) -> Result<bool, Fault> {
-    for control in controls.all() {
-        if control.is_enabled(device).await? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    Ok(if controls.is_any_in_force(device).await? { DeviceState::Unconfirmed } else { DeviceState::Released })
 }
