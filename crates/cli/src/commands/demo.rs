@@ -47,6 +47,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         links: Profile::Field,
         solver: Default::default(),
         period: PERIOD,
+        revert: feederwide_model::DeviceTiming::default().revert,
         seed: 1,
         keep_nodes: false,
     };

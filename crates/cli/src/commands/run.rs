@@ -30,7 +30,15 @@ pub fn run(args: &Args) -> Result<Exit> {
     let cores = std::thread::available_parallelism()?.get();
     let processes = args.processes.map_or(cores.min(case.sites().len()), |count| count as usize);
     let program = std::env::current_exe()?;
-    let options = Options { program, links, solver, period, seed, keep_nodes: args.keep_nodes };
+    let options = Options {
+        revert: args.scenario.device_timing().revert,
+        program,
+        links,
+        solver,
+        period,
+        seed,
+        keep_nodes: args.keep_nodes,
+    };
     let run = Run::new(&case, processes, options).map_err(bad_input)?;
     let summary = run.perform(&strikes(faults, &run, seed, out)?, out, &output::progress)?;
 
@@ -58,7 +66,8 @@ fn strikes(faults: Faults, run: &Run, seed: u64, out: &Path) -> Result<Vec<Strik
         }
     };
     if let Some(index) = script.faults.iter().position(|fault| !can_inflict(fault.effect)) {
-        let kinds = "`run` has kill, pause, cut, loss and forecast, and the other kinds are for `sim`";
+        let kinds =
+            "`run` has kill, pause, cut, loss, forecast and unreachable, and the other kinds are for `sim`";
         return Err(bad_input(anyhow!("fault {} of the script: {kinds}", index + 1)));
     }
     script.strikes(&run.layout(), seed).map_err(bad_input)

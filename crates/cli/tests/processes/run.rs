@@ -45,6 +45,23 @@ fn faults_cost_time_and_break_no_promise() {
 }
 
 #[test]
+fn devices_out_of_reach_fall_back_are_left_out_and_rejoin() {
+    let bench = Bench::new(3);
+    // Without caps, the inverters that are left out would break the voltage limit whatever the others did.
+    bench.succeed("generate case --buses 30 --depth 5 --sessions 3 --fallback-kw 1.5");
+    let script = r#"fault = [{ session = 1, who = { share = 0.1 }, after_s = 7, for_s = 8, do = { kind = "unreachable" } }]"#;
+    bench.write("faults.toml", script);
+    bench.succeed(
+        "run case --out record --links lan --processes 3 --period-s 8 --revert-s 4 --faults faults.toml",
+    );
+    bench.succeed("verify case record --hop-floor-ms 0 --faults --share 1");
+    let record = Record::read(&bench.path("record")).unwrap();
+    let cut_off = bench.read("record/unreachable.txt").lines().count();
+    assert_eq!((record.assumed.len(), record.fallbacks.len()), (cut_off, cut_off));
+    assert!(cut_off > 0 && record.assumed.iter().all(|row| row.session.0 == 2), "{:?}", record.assumed);
+}
+
+#[test]
 fn nothing_is_decided_while_a_link_is_cut() {
     let bench = Bench::new(1);
     bench.write(

@@ -2,7 +2,7 @@
 
 use crate::device::{Mode, Unit};
 use feederwide_grid::Case;
-use feederwide_model::{Charge, Forecast, Power, Session};
+use feederwide_model::{Charge, Forecast};
 
 /// Follows the orders given to a bus's batteries. Times are in seconds, on any one clock.
 #[derive(Clone, Debug)]
@@ -21,14 +21,6 @@ impl Meter {
         Self {
             batteries: batteries.map(|(nth, device)| (nth, Unit::of(case, device))).collect(),
             origin_s: None,
-        }
-    }
-
-    /// The bus's devices are told a session's setpoints, or go back to local control.
-    pub fn order(&mut self, time_s: f64, order: Option<(Session, &[Option<Power>])>) {
-        for (nth, unit) in self.advance(time_s) {
-            unit.mode =
-                order.map_or(Mode::Local, |(session, setpoints)| Mode::applying(session, setpoints[*nth]));
         }
     }
 

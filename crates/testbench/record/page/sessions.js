@@ -59,6 +59,7 @@ const TABLE = {
   "Applied, s": (session) => figure(session.seconds),
   "Certified gap, %": (session) => figure(session.certified_gap_percent),
   "True gap, %": (session) => session.gap_percent?.toFixed(3).replace("-", "−") ?? "–",
+  "Devices left out": (session) => figure(session.left_out),
   "Saved an hour": (session) => figure(saved(session, "cost_per_hour")),
   "Losses saved, kW": (session) => figure(1000 * saved(session, "losses_mw")),
   "Buses out of limits at the end": ({ without, with: managed }) =>

@@ -45,7 +45,8 @@ function story(session) {
   if (outcomeOf(session) === "failed") return `Why: ${whyFailed(session)}. Every bus kept its last setpoints.${doubt}`;
   const applied = session.seconds === null ? "never applied everywhere" : `applied everywhere after ${figure(session.seconds)} s`;
   const proof = session.certified_gap_percent === null ? "" : ` Certified within ${figure(session.certified_gap_percent)}% of the optimum.`;
-  return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${exposure(session)}${doubt}`;
+  const without = session.left_out ? ` It left out ${count(session.left_out, "device")} that could not be reached, each at its fallback.` : "";
+  return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${without}${exposure(session)}${doubt}`;
 }
 
 function limitsNote(totals) {

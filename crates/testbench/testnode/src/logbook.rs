@@ -36,8 +36,10 @@ pub enum Happening {
     },
     /// A controller reported an event.
     Reported(BusId, Event),
-    /// Simulated devices took an order.
+    /// Simulated devices took an order. Those that it could not reach are missing from it.
     Told(Command),
+    /// A simulated device of this bus was out of reach, and its revert timer ran out.
+    FellBack(BusId, DeviceId),
     /// A simulated battery gave its state of charge for a forecast.
     Metered {
         /// Its bus.

@@ -4,10 +4,10 @@ mod incarnations;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use crate::bank;
 use anyhow::{Context, Result, ensure};
-use feederwide_controller::{EventKind, Order};
+use feederwide_controller::EventKind;
 use feederwide_grid::Case;
-use feederwide_node::devices::Command;
 use feederwide_plant::{Plant, StageTotal, totals, write_excursions};
 use feederwide_record::{ChargeRow, Files, Recorder, What};
 use feederwide_testnode::logbook::{Disturbance, Entry, Happening};
@@ -114,10 +114,9 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
         let mut push = |bus, what| recorder.push(feederwide_record::Entry { time_s, bus, what });
         match happening {
             Happening::Reported(bus, event) => push(*bus, What::Report(event.clone()))?,
-            Happening::Told(Command { bus, devices, order: Order::Apply { session, setpoints }, .. }) => {
-                for (&device, &setpoint) in devices.iter().zip(setpoints) {
-                    let told = setpoint.map(|setpoint| What::Told { session: *session, device, setpoint });
-                    told.map_or(Ok(()), |told| push(*bus, told))?;
+            Happening::Told(_) | Happening::FellBack(..) => {
+                for (bus, device, mode) in bank::changes(happening) {
+                    push(bus, mode.observed_at(device))?;
                 }
             }
             &Happening::Metered { bus, session, device, soc } => {
@@ -126,7 +125,7 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
             Happening::Disturbed(buses, how) => {
                 buses.iter().try_for_each(|&bus| push(bus, as_recorded(*how)))?
             }
-            Happening::Told(_) | Happening::Started { .. } => {}
+            Happening::Started { .. } => {}
         }
     }
     recorder.finish().map(drop)
@@ -150,14 +149,14 @@ fn run_plant(case: &Case, timed: &[(f64, Happening)]) -> Vec<feederwide_plant::E
                 newest = event.session;
                 plant.forecast(time_s, newest);
             }
-            Happening::Told(Command { bus, order, .. }) => match (case.network().bus_index(*bus), order) {
-                (Some(bus), Order::Release) => plant.release(time_s, bus),
-                (Some(bus), Order::Apply { session, setpoints }) => {
-                    plant.apply(time_s, bus, *session, setpoints)
+            _ => {
+                for (_, device, mode) in bank::changes(happening) {
+                    case.network()
+                        .device_index(device)
+                        .into_iter()
+                        .for_each(|at| plant.steer(time_s, at, mode));
                 }
-                (None, _) => {}
-            },
-            _ => {}
+            }
         }
     }
     plant.finish(timed.last().map_or(0.0, |(time_s, _)| time_s + SETTLING_S))

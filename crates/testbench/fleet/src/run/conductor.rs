@@ -5,7 +5,9 @@ use super::meters::Meters;
 use super::nodes::Nodes;
 use super::progress::ProgressTracker;
 use super::tail::Tail;
+use crate::bank::Bank;
 use anyhow::{Result, ensure};
+use feederwide_faults::Strike;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_node::{Submission, unix_micros};
@@ -31,6 +33,9 @@ const LOOK_EVERY_PER_NODE: Duration = Duration::from_micros(80);
 pub(super) struct Conductor<'a> {
     pub division: &'a Division<'a>,
     pub nodes: Nodes<'a>,
+    pub bank: Bank,
+    /// How long a device that is out of reach keeps its setpoint.
+    pub revert: Duration,
     /// One for each node, and then the plant's.
     pub tails: Vec<Tail>,
     pub agenda: Agenda,
@@ -112,6 +117,7 @@ impl Conductor<'_> {
 
     fn carry_out(&mut self, step: Step) -> Result<()> {
         let host_of = self.division.host_of();
+        let device = |bus: usize, nth: usize| self.division.case().sites()[bus].devices[nth].id;
         match step {
             Step::Forecast(session) => {
                 self.meters.read(session);
@@ -122,6 +128,10 @@ impl Conductor<'_> {
                 self.deliver(host_of[bus], session, &[bus], Instant::now() + DEADLINE)
             }
             Step::BackUp(bus) => self.nodes.processes()[host_of[bus]].back_up_disk()?,
+            Step::Begin(Strike { bus, device: Some(nth), .. }) => {
+                self.bank.cut_off(device(bus, nth), self.revert)
+            }
+            Step::End(Strike { bus, device: Some(nth), .. }) => self.bank.reconnect(device(bus, nth)),
             Step::Begin(strike) | Step::End(strike) => {
                 if let Some(revived) = self.nodes.inflict(strike, matches!(step, Step::Begin(_)))? {
                     self.deliver_current(revived);

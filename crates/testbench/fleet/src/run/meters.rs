@@ -1,8 +1,8 @@
 //! The readings that batteries add to each forecast, from what the plant's logbook says they were told.
 
+use crate::bank;
 use feederwide_grid::Case;
 use feederwide_model::{Charge, DeviceId, Session};
-use feederwide_node::devices::Command;
 use feederwide_node::{Submission, unix_micros};
 use feederwide_plant::Meter;
 use feederwide_testnode::logbook::{Entry, Happening, Logbook};
@@ -24,9 +24,11 @@ impl<'a> Meters<'a> {
     }
 
     pub fn take(&mut self, entry: &Entry) {
-        let Happening::Told(Command { bus, order, .. }) = &entry.what else { return };
-        if let Some(bus) = self.case.network().bus_index(*bus) {
-            self.meters[bus].order(entry.unix_us as f64 / 1e6, order.setpoints());
+        let network = self.case.network();
+        for (_, device, mode) in bank::changes(&entry.what) {
+            let Some(index) = network.device_index(device) else { continue };
+            let bus = network.devices()[index].0;
+            self.meters[bus].steer(entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start, mode);
         }
     }
 

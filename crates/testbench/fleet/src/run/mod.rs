@@ -21,7 +21,7 @@ use anyhow::{Context, Result};
 use conductor::Conductor;
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
-use feederwide_faults::{Layout, Strike};
+use feederwide_faults::{Layout, Strike, list_unreachable};
 use feederwide_grid::Case;
 use feederwide_plant::StageTotal;
 use feederwide_provision::{Division, Host, Settings};
@@ -55,6 +55,8 @@ pub struct Options {
     pub solver: Method,
     /// The time from one forecast to the next.
     pub period: Duration,
+    /// How long a device that is out of reach keeps its setpoint.
+    pub revert: Duration,
     /// The seed of the links' losses and delays, and of the faults.
     pub seed: u64,
     /// Whether to leave the nodes' folders behind.
@@ -111,6 +113,7 @@ impl<'a> Run<'a> {
     pub fn perform(&self, strikes: &[Strike], out: &Path, say: &dyn Fn(&str)) -> Result<Summary> {
         let dir = out.join(NODES_DIR);
         prepare(&dir).with_context(|| format!("preparing {}", dir.display()))?;
+        list_unreachable(strikes, self.division.case().sites(), out)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(BENCH_THREADS).enable_all().build()?;
         let performance = runtime.block_on(self.conduct(strikes, &dir, say));
@@ -146,19 +149,20 @@ impl<'a> Run<'a> {
         say: &'b dyn Fn(&str),
     ) -> Result<Conductor<'b>> {
         let (Options { links, solver, period, seed, .. }, division) = (self.options.clone(), &self.division);
-        let plant = bank::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
+        let (bank, address) = bank::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
+        let loses_devices = strikes.iter().any(|strike| strike.device.is_some());
+        let plant =
+            if loses_devices { PlantPlace::SharedAndFaulty(address) } else { PlantPlace::Shared(address) };
         let bundles = division.write_bundles(dir, &Settings { solver, rate_bit_s: links.rate_bit_s() })?;
-        fit_for_bench(
-            &bundles,
-            Some(PlantPlace::Shared(plant)),
-            Some(EmulationConfig { profile: links, seed }),
-        )?;
+        fit_for_bench(&bundles, Some(plant), Some(EmulationConfig { profile: links, seed }))?;
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));
         let faults = Logbook::open(dir, "faults", Vec::new())?;
         Ok(Conductor {
             division,
             nodes: Nodes::new(division, &bundles, self.options.program.clone(), faults, seed),
+            bank,
+            revert: self.options.revert,
             tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
             agenda: Agenda::new(division.case().sessions(), period, strikes),
             tracker: ProgressTracker::new(division.case().network()),

@@ -20,8 +20,8 @@ const CROWD_NICENESS: i32 = 19;
 
 /// Whether real processes can be made to suffer this. The rest is for the simulator.
 pub fn can_inflict(effect: Effect) -> bool {
-    use Effect::{Cut, Forecast, Kill, Loss, Pause};
-    matches!(effect, Kill { .. } | Pause {} | Cut { .. } | Loss { .. } | Forecast { .. })
+    use Effect::{Cut, Forecast, Kill, Loss, Pause, Unreachable};
+    matches!(effect, Kill { .. } | Pause {} | Cut { .. } | Loss { .. } | Forecast { .. } | Unreachable {})
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
