@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use feederwide_certificate::{Frozen, Summary, conclude, summarise};
+use feederwide_certificate::{Frozen, LATE, Summary, conclude, summarise};
 use feederwide_fuzz::{SESSION, config, forecast};
 use feederwide_solver::Message;
 
@@ -20,7 +20,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (site, forecast) = (config(1).site, forecast(2));
     let (_, solver) = SESSION.arrivals[1].last().unwrap().controller.iterate();
     let own =
-        Frozen { site: &site, forecast: &forecast, setpoints: solver.setpoints(), estimate: solver.estimate() };
+        Frozen { site: &site, forecast: &forecast, setpoints: solver.setpoints(), estimate: solver.estimate(), age: LATE };
     if let Ok(certificate) = conclude(&own, &heard) {
         assert!(certificate.gap_share <= feederwide_model::tolerance::COST_SHARE);
     }

@@ -50,6 +50,8 @@ pub enum Intake {
 pub struct Request<'a, S> {
     /// The session, which is that of the bus's newest forecast.
     pub session: Session,
+    /// The time since its first forecast.
+    pub age: Duration,
     /// The latest summary from every port but `towards`.
     pub heard: &'a [(Port, S)],
     /// Where the vote will go. At the centre it goes nowhere, and a sound vote commits the session.

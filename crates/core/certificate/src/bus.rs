@@ -1,16 +1,18 @@
 //! One bus's part in a vote: both halves of its own state, merged with what it has heard.
 
-use crate::plane::Disc;
-use crate::summary::Contents;
-use crate::{Frozen, Obstacle, Summary, dual, primal};
+use crate::fictitious::FictitiousLosses;
+use crate::plane::{Disc, Vec2};
+use crate::summary::{Bounds, Contents, Halves};
+use crate::{Frozen, LATE, Obstacle, Summary, dual, primal};
 use feederwide_model::{Estimate, Line, Port, Site};
 
 /// A bus together with the subtrees that it has heard from, and the rest of the tree if it has heard from that.
 pub struct Bus<'a> {
     own: Frozen<'a>,
-    primal: primal::Downstream,
-    dual: dual::Downstream,
-    upstream: Option<(primal::Upstream, dual::Upstream)>,
+    rest: primal::Downstream,
+    upstream: Option<primal::Upstream>,
+    dual: Bounds<dual::Part<'a>>,
+    pub fictitious: Option<FictitiousLosses>,
 }
 
 impl<'a> Bus<'a> {
@@ -23,55 +25,70 @@ impl<'a> Bus<'a> {
         if !is_usable(&own.estimate) || !covers_every_port(own.site, heard, towards) {
             return Err(Obstacle::Residual);
         }
-        let corrected = dual::corrected(own);
-        let own = Frozen { estimate: corrected.unwrap_or(own.estimate), ..*own };
+        let has_uncapped = own.site.line.is_some()
+            && (own.age >= LATE && dual::has_uncapped_bound(own.estimate)
+                || heard.iter().any(|(_, summary)| summary.has_uncapped_bound()));
         let mut bus = Self {
-            own,
-            primal: primal::Downstream::own(&own)?,
-            dual: dual::Downstream::own(&own),
+            own: *own,
+            rest: primal::Downstream::own(own)?,
             upstream: None,
+            dual: Bounds {
+                main: dual::Part::main(own),
+                uncapped: has_uncapped.then(|| dual::Part::uncapped(own)),
+            },
+            fictitious: FictitiousLosses::own(own),
         };
-        if corrected.is_some() {
-            bus.dual.suspect_fictitious_losses();
-        }
-        for (port, summary) in heard {
-            match (summary.contents(), own.site.parent_port() == Some(*port)) {
-                (Contents::Downstream(primal, dual), false) => {
-                    bus.primal.join(&primal);
-                    bus.dual.join(&dual, &own);
-                }
-                (Contents::Upstream(primal, dual), true) => bus.upstream = Some((primal, dual)),
-                _ => return Err(Obstacle::Residual),
-            }
-        }
+        heard.iter().try_for_each(|(port, summary)| bus.hear(*port, summary.contents()))?;
         Ok(bus)
     }
 
+    fn hear(&mut self, port: Port, contents: Contents) -> Result<(), Obstacle> {
+        let (own, Contents { halves, mut fictitious }) = (&self.own, contents);
+        match (halves, own.site.parent_port() == Some(port)) {
+            (Halves::Downstream(primal, mut bounds), false) => {
+                self.rest.join(&primal);
+                if own.site.line.is_none() {
+                    // The source knows its price and voltage, so it can take the best of a feeder's bounds at once.
+                    fictitious = fictitious
+                        .map(|losses| losses.given_feasibility(bounds.main.is_feasible_at_source(own)));
+                    let is_better = |other: &dual::Downstream| {
+                        other.bound_at_source(own) > bounds.main.bound_at_source(own)
+                    };
+                    bounds.main = bounds.uncapped.filter(is_better).unwrap_or(bounds.main);
+                }
+                self.dual.update_with(&bounds, dual::Part::join);
+            }
+            (Halves::Upstream(primal, bounds), true) => {
+                self.upstream = Some(primal);
+                self.dual.update_with(&bounds, |part, upstream| part.hear_upstream(*upstream));
+            }
+            _ => return Err(Obstacle::Residual),
+        }
+        self.fictitious = self.fictitious.into_iter().chain(fictitious).reduce(FictitiousLosses::plus);
+        Ok(())
+    }
+
     /// Describes this bus and its subtrees as the parent sees them through `line`.
-    pub fn as_subtree(&self, line: &Line) -> Result<Contents, Obstacle> {
+    pub fn as_subtree(&self, line: &Line) -> Result<Halves, Obstacle> {
         assert!(self.upstream.is_none(), "a subtree does not contain the source");
-        let (primal, current) = self.primal.across(line, &self.own.estimate)?;
-        Ok(Contents::Downstream(
-            primal,
-            self.dual.across(&dual::DualLine::new(&self.own, line, current), &self.own),
-        ))
+        let (primal, g) = self.rest.across(line, &self.own.estimate)?;
+        Ok(Halves::Downstream(primal, self.dual.map(|part| part.as_subtree(line, g))))
     }
 
     /// Describes this bus and all that it has heard, the source included, as a function of a further outflow.
     pub fn with_upstream(
         &self,
         outflow: Option<Disc>,
-    ) -> Result<(primal::Upstream, dual::Upstream), Obstacle> {
+    ) -> Result<(primal::Upstream, Bounds<dual::Upstream>), Obstacle> {
         let own = &self.own;
-        let (Some(line), Some((primal, dual))) = (&own.site.line, &self.upstream) else {
-            assert!(own.site.line.is_none(), "only the source has nothing upstream");
-            return Ok((
-                primal::Upstream::source(own, &self.primal, outflow)?,
-                dual::Upstream::source(own, &self.dual),
-            ));
+        let (primal, g) = match (&own.site.line, &self.upstream) {
+            (Some(line), Some(upstream)) => upstream.across(line, &self.rest, &own.estimate, outflow)?,
+            (line, _) => {
+                assert!(line.is_none(), "only the source has nothing upstream");
+                (primal::Upstream::source(own, &self.rest, outflow)?, Vec2::zeros())
+            }
         };
-        let (primal, current) = primal.across(line, &self.primal, &own.estimate, outflow)?;
-        Ok((primal, dual.across(&dual::DualLine::new(own, line, current), &self.dual, &own.estimate)))
+        Ok((primal, self.dual.map(|part| part.with_upstream(g))))
     }
 }
 

@@ -12,6 +12,7 @@
 
 mod bus;
 mod dual;
+mod fictitious;
 mod obstacle;
 mod plane;
 mod primal;
@@ -23,9 +24,11 @@ pub use summary::Summary;
 
 use bus::Bus;
 use feederwide_model::{Estimate, Forecast, Port, Power, Site, tolerance};
+use fictitious::FictitiousLosses;
 use plane::Disc;
 use serde::{Deserialize, Serialize};
-use summary::Contents;
+use std::time::Duration;
+use summary::{Contents, Halves};
 
 /// The share of each published tolerance that a certificate may use. The rest covers arithmetic in `f64`,
 /// setpoints printed in decimal, and the accuracy of whoever checks them.
@@ -42,6 +45,17 @@ pub struct Frozen<'a> {
     pub setpoints: &'a [Power],
     /// Its solver's estimate when the setpoints were frozen.
     pub estimate: Estimate,
+    /// How long the session has lasted. From [`LATE`] on, a summary may be longer.
+    pub age: Duration,
+}
+
+/// The age of a session from which summaries carry a further lower bound, which proves the cost on some networks with
+/// unrated reactances. Ordinary sessions are decided by votes cast before then, so they do not wait for its bytes.
+pub const LATE: Duration = Duration::from_secs(15);
+
+/// Whether a bus with this estimate has more to say in its vote once the session is [`LATE`].
+pub fn says_more_when_late(estimate: Estimate) -> bool {
+    dual::has_uncapped_bound(estimate)
 }
 
 /// What has been proved about a whole tree's setpoints.
@@ -55,41 +69,82 @@ pub struct Certificate {
     pub gap_share: f64,
 }
 
+impl Certificate {
+    /// Whether the cost is proved to be within the published tolerance of the optimum.
+    pub fn proves_cost(&self) -> bool {
+        self.gap_share <= USABLE * tolerance::COST_SHARE
+    }
+}
+
 /// Merges a bus's own setpoints with what it `heard` on every port but `towards`, for sending on that port.
 pub fn summarise(own: &Frozen, heard: &[(Port, Summary)], towards: Port) -> Result<Summary, Obstacle> {
     let bus = Bus::gather(own, heard, Some(towards))?;
-    let contents = match &own.site.line {
+    let halves = match &own.site.line {
         Some(line) if own.site.parent_port() == Some(towards) => bus.as_subtree(line)?,
         _ => {
             let (primal, dual) = bus.with_upstream(None)?;
-            Contents::Upstream(primal, dual)
+            Halves::Upstream(primal, dual)
         }
     };
-    Summary::of(&contents).ok_or(Obstacle::Residual)
+    Summary::of(&Contents { halves, fictitious: bus.fictitious }).ok_or(Obstacle::Residual)
 }
 
 /// Judges the whole tree from a bus's own setpoints and what it `heard` on every port.
 pub fn conclude(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, Obstacle> {
-    let (certificate, inexact) = bound_cost_and_diagnose(own, heard)?;
-    if certificate.gap_share <= USABLE * tolerance::COST_SHARE {
-        Ok(certificate)
-    } else {
-        Err(if inexact { Obstacle::Inexact } else { Obstacle::CostGap })
-    }
+    let (certificate, obstacle) = bound_cost_and_diagnose(own, heard)?;
+    if certificate.proves_cost() { Ok(certificate) } else { Err(obstacle) }
 }
 
-/// Like [`conclude`], but gives the bounds on the cost however far apart they are. It is for measuring.
+/// Like [`conclude`], but proves only the limits, and gives the bounds on the cost however far apart they are.
 pub fn bound_cost(own: &Frozen, heard: &[(Port, Summary)]) -> Result<Certificate, Obstacle> {
     bound_cost_and_diagnose(own, heard).map(|(certificate, _)| certificate)
 }
 
-/// Proves the limits and bounds the cost. Also tells whether fictitious losses would explain a gap.
-fn bound_cost_and_diagnose(own: &Frozen, heard: &[(Port, Summary)]) -> Result<(Certificate, bool), Obstacle> {
-    let (primal, dual) = Bus::gather(own, heard, None)?.with_upstream(Some(Disc::ORIGIN))?;
-    let (cost, bound, load) = (primal.cost(), dual.bound(), primal.fixed_load());
-    // The optimum may be anywhere above the bound, but the allowed cost only rises with it.
-    let gap = (cost - bound) / tolerance::cost_scale(bound, load);
-    let gap_share = if gap.is_nan() { f64::INFINITY } else { gap.max(0.0) };
-    let inexact = dual.fictitious_gain() >= 0.5 * tolerance::COST_SHARE * tolerance::cost_scale(cost, load);
-    Ok((Certificate { cost, bound, gap_share }, inexact))
+/// Proves the limits and bounds the cost. Also gives the reason to report if the bounds are too far apart.
+fn bound_cost_and_diagnose(
+    own: &Frozen,
+    heard: &[(Port, Summary)],
+) -> Result<(Certificate, Obstacle), Obstacle> {
+    let bus = Bus::gather(own, heard, None)?;
+    let (primal, dual) = bus.with_upstream(Some(Disc::ORIGIN))?;
+    let (cost, load) = (primal.cost(), primal.fixed_load());
+    let bounds = dual.iter().flat_map(|dual| [dual.bound(), Some(dual.copper_plate())]);
+    let bound = bounds.flatten().fold(f64::NEG_INFINITY, f64::max);
+    let gap_share = greatest_gap_share(cost, bound, load);
+
+    let half_tolerance = 0.5 * tolerance::COST_SHARE * tolerance::cost_scale(cost, load);
+    let obstacle = match bus.fictitious.map(|losses| losses.given_feasibility(dual.main.bound().is_some())) {
+        Some(FictitiousLosses { gain, worst }) if gain >= half_tolerance => {
+            Obstacle::Inexact { line: worst.line, is_unrated: worst.is_unrated }
+        }
+        _ => Obstacle::CostGap,
+    };
+    Ok((Certificate { cost, bound, gap_share }, obstacle))
+}
+
+/// The most that `cost` can exceed an optimum of at least `bound`, as a share of that optimum's cost scale.
+///
+/// The worst optimum is the bound itself, unless a positive cost lies beyond a negative bound. Then it is the one
+/// at which the scale stops shrinking.
+fn greatest_gap_share(cost: f64, bound: f64, fixed_load_mw: f64) -> f64 {
+    let share = |optimum: f64| (cost - optimum) / tolerance::cost_scale(optimum, fixed_load_mw);
+    let at_least_scale = share(bound.max(-tolerance::cost_scale(0.0, fixed_load_mw)));
+    if share(bound).is_nan() { f64::INFINITY } else { share(bound).max(at_least_scale).max(0.0) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn no_optimum_above_the_bound_has_a_greater_gap(
+            (cost, bound) in (-100.0..100.0, -100.0..100.0f64),
+            (above, load) in (0.0..200.0f64, 0.0..3.0),
+        ) {
+            let gap = (cost - bound - above) / tolerance::cost_scale(bound + above, load);
+            prop_assert!(gap <= greatest_gap_share(cost, bound, load) + 1e-12);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Why frozen setpoints could not be certified.
 
+use feederwide_model::BusId;
 use serde::{Deserialize, Serialize};
 
 /// What stands in the way of a vote or of a certificate.
@@ -27,29 +28,42 @@ pub enum Obstacle {
     #[error("the cost is not proved to be within 1% of the optimum")]
     CostGap,
     /// The relaxation owes its low cost to fictitious losses, which the physics does not have.
-    #[error("the relaxation is inexact")]
-    Inexact,
+    #[error(
+        "the relaxation is inexact: it gains from fictitious losses in the {}line that feeds bus {line}",
+        if *.is_unrated { "unrated " } else { "" }
+    )]
+    Inexact {
+        /// The bus whose line seems to gain it the most.
+        line: BusId,
+        /// Whether that line has no current limit.
+        is_unrated: bool,
+    },
 }
 
 impl Obstacle {
-    /// Every obstacle, in the order of its code.
-    pub const ALL: [Self; 7] = [
-        Self::VoltageHigh,
-        Self::VoltageLow,
-        Self::Current,
-        Self::DeviceRange,
-        Self::Residual,
-        Self::CostGap,
-        Self::Inexact,
-    ];
+    /// Those that a summary can name, as what lies beyond one of its limits. Their places here are their codes.
+    const IN_SUMMARIES: [Self; 4] = [Self::VoltageHigh, Self::VoltageLow, Self::Current, Self::Residual];
 
-    /// The wire form: a number below 8.
-    pub fn code(self) -> u8 {
-        self as u8
+    /// The wire form: a number below 16.
+    pub(crate) fn code(self) -> u8 {
+        Self::IN_SUMMARIES.iter().position(|limit| *limit == self).expect("a summary names only limits") as u8
     }
 
     /// The obstacle with this wire form, if there is one.
-    pub fn from_code(code: u8) -> Option<Self> {
-        Self::ALL.get(usize::from(code)).copied()
+    pub(crate) fn from_code(code: u8) -> Option<Self> {
+        Self::IN_SUMMARIES.get(usize::from(code)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_obstacle_in_a_summary_has_its_own_code() {
+        for obstacle in Obstacle::IN_SUMMARIES {
+            assert_eq!(Obstacle::from_code(obstacle.code()), Some(obstacle));
+        }
+        assert_eq!(Obstacle::from_code(Obstacle::IN_SUMMARIES.len() as u8), None);
     }
 }

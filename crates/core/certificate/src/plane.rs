@@ -36,6 +36,9 @@ pub fn singular_values(a: Vec2, b: Vec2) -> (f64, f64) {
     ((turning - mirroring).abs(), turning + mirroring)
 }
 
+/// A disc that follows a focus shrinks whenever that wanders, so it must give it a margin greater by this share.
+const CLEARLY: f64 = 0.1;
+
 /// The points within `radius` of `centre`: none if the radius is negative, and all if it is infinite.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Disc {
@@ -59,8 +62,35 @@ impl Disc {
         self.radius - self.centre.metric_distance(&point)
     }
 
-    /// The largest disc inside both.
-    pub fn inside_both(self, other: Self) -> Self {
+    /// The disc with the same centre and a radius smaller by `margin`, or by half if that is less.
+    pub fn shrunk_by(self, margin: f64) -> Self {
+        Self { radius: (self.radius - margin).max(self.radius / 2.0), ..self }
+    }
+
+    /// A disc inside both: the largest, unless another leaves `focus` clearly farther from its rim.
+    pub fn inside_both(self, other: Self, focus: Vec2) -> Self {
+        let largest = self.largest_inside_both(other);
+        let (near, far) =
+            if self.margin_at(focus) < other.margin_at(focus) { (self, other) } else { (other, self) };
+
+        // The largest disc inside `far` that touches the rim of `near` where that is closest to the focus.
+        let Some(inwards) = (near.centre - focus).try_normalize(0.0) else { return largest };
+        let touch = near.centre - inwards * near.radius;
+        let from_far = touch - far.centre;
+        let radius =
+            (far.radius.powi(2) - from_far.norm_squared()) / (2.0 * (far.radius + inwards.dot(&from_far)));
+        let touching = Self { centre: touch + inwards * radius, radius };
+
+        let is_valid = far.contains(touch) && (0.0..=near.radius).contains(&radius);
+        let margin = touching.margin_at(focus);
+        if is_valid && largest.margin_at(focus) < margin - CLEARLY * margin.abs() {
+            touching
+        } else {
+            largest
+        }
+    }
+
+    fn largest_inside_both(self, other: Self) -> Self {
         let distance = self.centre.metric_distance(&other.centre);
         if self.radius < 0.0 || distance + self.radius <= other.radius {
             self
@@ -94,8 +124,7 @@ impl Disc {
         let focused = Self { centre: matrix * focus, radius: self.margin_at(focus) * least };
         let room = |disc: Self| disc.margin_at(focused.centre);
         let wide = if room(touching) > room(central) { touching } else { central };
-        // A disc that follows the focus shrinks whenever that wanders, so it must be clearly better.
-        if focused.radius > 0.0 && room(wide) < 0.9 * focused.radius { focused } else { wide }
+        if focused.radius > 0.0 && room(wide) < (1.0 - CLEARLY) * focused.radius { focused } else { wide }
     }
 
     /// The interval of `t` for which `start + t * step` is in the disc. It is empty if its ends are reversed.
@@ -144,8 +173,8 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(5000))]
 
         #[test]
-        fn a_disc_within_two_is_inside_both(a in discs(), b in discs(), point in points()) {
-            prop_assert!(!a.inside_both(b).contains(point) || a.contains(point) && b.contains(point));
+        fn a_disc_within_two_is_inside_both(a in discs(), b in discs(), focus in points(), point in points()) {
+            prop_assert!(!a.inside_both(b, focus).contains(point) || a.contains(point) && b.contains(point));
         }
 
         #[test]

@@ -147,7 +147,8 @@ impl<P: Payload> Agreement<P> {
             .unzip();
         assert_eq!(heard.len(), self.outer_peers().count(), "a vote stands on every outer neighbour's");
         self.obstacle = None;
-        match certify(Request { session: self.session, heard: &heard, towards: self.inward() }) {
+        let age = self.start.expect("a bus votes only in a dated session").age(now);
+        match certify(Request { session: self.session, age, heard: &heard, towards: self.inward() }) {
             Assessment::Sound { setpoints, summary } => {
                 let summary = summary.filter(|_| !self.is_centre());
                 let vote = self.votes.draft(now, self.session, used, (setpoints, summary));

@@ -17,6 +17,7 @@ use crate::{
     Assessment, Boot, Commit, CommitRecord, Outcomes, Output, Payload, Receipt, Record, Request, VoteId,
 };
 use feederwide_model::{BusId, Instant, Port, Session};
+use std::time::Duration;
 
 /// One bus's share of the protocol, for one incarnation.
 ///
@@ -162,6 +163,11 @@ impl<P: Payload> Agreement<P> {
     /// Whether that session is under way, and held up for want of a forecast at this bus.
     pub fn awaits_forecast(&self, now: Instant) -> bool {
         self.solving() < self.session && self.is_caught_up() && self.is_open(now)
+    }
+
+    /// When that session reaches this `age`, if the bus knows when it began.
+    pub fn time_at_age(&self, age: Duration) -> Option<Instant> {
+        Some(self.start?.after(age))
     }
 
     /// Whether votes in that session can no longer change its outcome.

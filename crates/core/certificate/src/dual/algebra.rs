@@ -1,6 +1,7 @@
 //! Affine and concave quadratic functions of an offset `d` in the plane.
 
-use crate::plane::{Disc, Mat2, Vec2, outer};
+use crate::plane::{Disc, Mat2, Vec2, outer, shown};
+use std::fmt;
 use std::ops::{Add, Mul, Sub};
 
 /// Maps that shrink areas more than this are not inverted. Real ones are close to the identity.
@@ -17,6 +18,10 @@ pub struct Affine {
 }
 
 impl Affine {
+    /// The two components of `d`.
+    pub const FIRST: Self = Self { value: 0.0, slope: Vec2::new(1.0, 0.0) };
+    pub const SECOND: Self = Self { value: 0.0, slope: Vec2::new(0.0, 1.0) };
+
     pub fn constant(value: f64) -> Self {
         Self { value, slope: Vec2::zeros() }
     }
@@ -89,9 +94,31 @@ impl AffineMap {
         Self { value: by, matrix: Mat2::identity() }
     }
 
-    /// `start + step * d.x`.
-    pub fn line(start: Vec2, step: Vec2) -> Self {
-        Self { value: start, matrix: Mat2::from_columns(&[step, Vec2::zeros()]) }
+    pub fn constant(value: Vec2) -> Self {
+        Self { value, ..Self::ZERO }
+    }
+
+    /// The vector with these two components.
+    pub fn of(first: Affine, second: Affine) -> Self {
+        first.along(Vec2::x()) + second.along(Vec2::y())
+    }
+
+    pub fn components(&self) -> (Affine, Affine) {
+        (self.dot(&Vec2::x()), self.dot(&Vec2::y()))
+    }
+
+    pub fn with_columns(value: Vec2, columns: [Vec2; 2]) -> Self {
+        Self { value, matrix: Mat2::from_columns(&columns) }
+    }
+
+    /// How far the result moves with each component of `d`.
+    pub fn columns(&self) -> [Vec2; 2] {
+        [0, 1].map(|column| self.matrix.column(column).into())
+    }
+
+    /// This function of the result of `map`.
+    pub fn after(&self, map: &Self) -> Self {
+        Self { value: self.at(map.value), matrix: self.matrix * map.matrix }
     }
 
     pub fn at(&self, d: Vec2) -> Vec2 {
@@ -151,6 +178,11 @@ impl Quadratic {
         AffineMap { value: self.slope, matrix: self.concavity * -2.0 }
     }
 
+    /// Whether the value and the concavity are numbers that an `f32` can hold.
+    pub fn fits_wire(&self) -> bool {
+        self.value.abs() + self.concavity.abs().sum() < f64::from(f32::MAX) / 2.0
+    }
+
     /// At most the value at `d`, even if huge terms cancel there.
     pub fn at(&self, d: Vec2) -> f64 {
         let terms = self.value.abs() + (self.slope.abs() + self.concavity.abs() * d.abs()).dot(&d.abs());
@@ -183,5 +215,12 @@ impl Add for Quadratic {
             slope: self.slope + other.slope,
             concavity: self.concavity + other.concavity,
         }
+    }
+}
+
+impl fmt::Display for Quadratic {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [first, second] = [0, 1].map(|column| shown(self.concavity.column(column).into()));
+        write!(f, "{:.4} + {}·d - d·(K d),  K = ({first}, {second})", self.value, shown(self.slope))
     }
 }

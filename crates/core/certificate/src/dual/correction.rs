@@ -3,7 +3,7 @@
 //! The solver keeps to the physics, so it may settle on prices at which losing power would earn money. On an unrated
 //! line the relaxation could then add fictitious losses without end, and no lower bound exists at such prices.
 
-use super::line::estimated_cost_of_l;
+use super::estimated_kappa;
 use crate::Frozen;
 use crate::plane::impedance;
 use feederwide_model::Estimate;
@@ -12,16 +12,20 @@ use feederwide_model::Estimate;
 const CUT_MARGIN: f64 = 0.01;
 
 /// A price that makes real losses profitable is raised this many times as far as makes them free.
-const LIFT: f64 = 1.25;
+const REAL_PRICE_OVERSHOOT: f64 = 1.25;
 
 /// A better estimate for the bound, if the bus's own would make losses in its unrated line profitable.
 ///
 /// Where the cause is the bus's own voltage limit, its multiplier is cut back. Where it lies elsewhere, the bus
 /// counts on the lines upstream to move the price to one that is dual feasible.
-pub fn corrected(own: &Frozen) -> Option<Estimate> {
+pub fn corrected(own: &Frozen) -> Estimate {
     let Frozen { forecast, mut estimate, .. } = *own;
-    let z = impedance(&own.site.line.filter(|line| line.i_max_pu.is_none())?);
-    let kappa = Some(estimated_cost_of_l(own, z)).filter(|kappa| *kappa < 0.0)?;
+    let unrated = own.site.line.filter(|line| line.i_max_pu.is_none());
+    let Some((z, kappa)) =
+        unrated.map(|line| (impedance(&line), estimated_kappa(own, &line))).filter(|(_, kappa)| *kappa < 0.0)
+    else {
+        return estimate;
+    };
     let margin = CUT_MARGIN * (forecast.energy_price + forecast.loss_price).abs() * z.norm();
     let needed = (margin - kappa) / z.norm_squared();
 
@@ -31,7 +35,24 @@ pub fn corrected(own: &Frozen) -> Option<Estimate> {
     estimate.price_p += 2.0 * cut * z.x;
     estimate.price_q += 2.0 * cut * z.y;
     if cut < needed {
-        estimate.price_p += LIFT * (-estimate.price_p - forecast.loss_price).max(0.0);
+        estimate.price_p += REAL_PRICE_OVERSHOOT * (-estimate.price_p - forecast.loss_price).max(0.0);
     }
-    (estimate != own.estimate).then_some(estimate)
+    estimate
+}
+
+/// The estimate for the *uncapped* bound, which leaves the upper voltage limits out.
+///
+/// Those limits are what makes reactive power worth less than nothing, so that it pays to waste it in a reactance.
+pub fn uncapped(estimate: Estimate) -> Estimate {
+    Estimate {
+        voltage_multiplier: estimate.voltage_multiplier.min(0.0),
+        price_v: estimate.price_v.min(0.0),
+        price_q: estimate.price_q.max(0.0),
+        ..estimate
+    }
+}
+
+/// Whether the uncapped bound would differ from the main one at a bus with this estimate.
+pub fn has_uncapped_bound(estimate: Estimate) -> bool {
+    uncapped(estimate) != estimate
 }

@@ -5,15 +5,12 @@
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::line::{LineTerms, TangentShift};
-use super::{DualLine, MIN_SMOOTHING, Totals, device, estimated_price, smoothing};
+use super::{DualLine, MIN_SMOOTHING, device, estimated_price, price_of_losses, smoothing};
 use crate::Frozen;
-use crate::plane::{Disc, Mat2, Vec2, shown, vector};
-use crate::wire::{ROUNDING, Reader, Writer, nearest_vector};
+use crate::plane::{Disc, Vec2, shown, vector};
+use crate::wire::{ROUNDING, Reader, Writer};
 use feederwide_model::DeviceKind;
 use std::fmt;
-
-/// To restore dual feasibility, a line moves its tangent point by at most this share of the subtree's size.
-const MAX_RESTORATION_SHARE: f64 = 0.25;
 
 /// The half-plane of prices that are feasible for one line is replaced by a disc. Its radius is at least this share
 /// of the price of losses, even if it then leaves out the estimated price: lines upstream can move the price into it.
@@ -33,7 +30,9 @@ pub struct Downstream {
     pub(super) prices: Disc,
     pub(super) bound: Quadratic,
     pub(super) price_v: Affine,
-    pub(super) totals: Totals,
+    /// A second lower bound on the subtree's cost with its energy, which takes the network for a copper plate
+    /// (section 8). At the source, each feeder adds the better of its two bounds to this.
+    pub(super) copper_plate: f64,
 }
 
 impl Downstream {
@@ -41,59 +40,59 @@ impl Downstream {
     pub fn own(own: &Frozen) -> Self {
         let Frozen { site, forecast, estimate, .. } = own;
         let energy_price = Vec2::new(forecast.energy_price, 0.0);
-        let copper_plate = bus_bound(own, energy_price, MIN_SMOOTHING);
-        let totals = Totals { copper_plate: copper_plate.value, fictitious_gain: 0.0 };
+        let at_energy_price = bus_bound(own, energy_price, MIN_SMOOTHING);
+        let copper_plate = at_energy_price.value;
         let any_price = |centre| Disc { centre, radius: f64::INFINITY };
         if site.line.is_none() {
             return Self {
                 prices: any_price(energy_price),
-                bound: copper_plate,
+                bound: at_energy_price,
                 price_v: Affine::default(),
-                totals,
+                copper_plate,
             };
         }
         let (estimated, mu) = (estimated_price(estimate), estimate.voltage_multiplier);
         let mut bound = bus_bound(own, estimated, smoothing(estimate));
         bound.value += mu * (1.0 - if mu > 0.0 { site.v_max_pu } else { site.v_min_pu }.powi(2));
-        Self { prices: any_price(estimated), bound, price_v: Affine::constant(mu), totals }
-    }
-
-    /// If the cost is not proved, the reason given will be that the relaxation is inexact.
-    pub fn suspect_fictitious_losses(&mut self) {
-        self.totals.fictitious_gain = f64::INFINITY;
+        Self { prices: any_price(estimated), bound, price_v: Affine::constant(mu), copper_plate }
     }
 
     /// Adds a subtree that hangs from the bus `own`, as read from the wire (section 5).
     pub fn join(&mut self, other: &Self, own: &Frozen) {
-        let mut other = other.allowing_for_rounding(own.site.v_min_pu, own.site.v_max_pu);
         if own.site.line.is_none() {
-            // Price and voltage are known here, so each feeder can give the better of its two bounds.
-            let (price, v) = (self.prices.centre, own.site.v_max_pu.powi(2));
-            other.totals.copper_plate = other.totals.copper_plate.max(other.bound_at(price, v));
-        } else {
-            *self = self.over(self.prices.inside_both(other.prices));
-            other = other.over(self.prices);
-            self.bound = self.bound + other.bound;
-            self.price_v = self.price_v + other.price_v;
+            self.copper_plate += other.bound_at_source(own);
+            return;
         }
-        self.totals = self.totals.plus(other.totals);
+        *self = self.over(self.prices.inside_both(other.prices, estimated_price(&own.estimate)));
+        let other = other.allowing_for_rounding(own.site.v_min_pu, own.site.v_max_pu).over(self.prices);
+        self.bound = self.bound + other.bound;
+        self.price_v = self.price_v + other.price_v;
+        self.copper_plate += other.copper_plate;
+    }
+
+    pub fn is_feasible_at_source(&self, source: &Frozen) -> bool {
+        self.prices.contains(Vec2::x() * source.forecast.energy_price)
+    }
+
+    /// The better of a feeder's two bounds, as read from the wire by the `source`, which knows its price and voltage.
+    pub fn bound_at_source(&self, source: &Frozen) -> f64 {
+        let (price, v_pu) = (Vec2::x() * source.forecast.energy_price, source.site.v_max_pu);
+        self.copper_plate.max(self.allowing_for_rounding(v_pu, v_pu).bound_at(price, v_pu * v_pu))
     }
 
     /// The same subtree and its `line`, as a function of the parent's price (section 6).
-    pub fn across(&self, line: &DualLine, own: &Frozen) -> Self {
+    pub(super) fn across(&self, line: &DualLine, own: &Frozen, min_kappa_share: f64) -> Self {
         let estimated = estimated_price(&own.estimate);
-        let max_step = MAX_RESTORATION_SHARE * own.estimate.size_mva.abs();
-        let line = line.restoring_feasibility(estimated, self.prices, max_step);
-        let totals = self.totals.plus(line.totals);
+        let line = line.restoring_feasibility(estimated, self.prices, line.affordable_step);
+        let copper_plate = self.copper_plate + line.copper_plate;
 
         // The line's terms, and the part of the disc that its `kappa` allows, both in this bus's offset `d`.
         let eliminate = |shift| line.eliminate(AffineMap::shift(self.prices.centre), self.price_v, shift);
-        let price_of_losses = (estimated + Vec2::x() * own.forecast.loss_price).norm();
-        let min_radius = MIN_RADIUS_SHARE * price_of_losses;
-        let max_radius = MAX_RADIUS_SHARE * (1.0 + price_of_losses);
+        let min_radius = MIN_RADIUS_SHARE * price_of_losses(own);
+        let max_radius = MAX_RADIUS_SHARE * (1.0 + price_of_losses(own));
         let feasible = |terms: &LineTerms, focus| {
             let for_line = terms.slack.disc_where_positive(focus, min_radius, max_radius);
-            for_line.inside_both(Disc { centre: Vec2::zeros(), ..self.prices })
+            for_line.inside_both(Disc { centre: Vec2::zeros(), ..self.prices }, focus)
         };
 
         // A tangent shift makes the disc smaller, so it is used only where the estimated price is well inside.
@@ -101,28 +100,36 @@ impl Downstream {
         let likely_parent_price = terms.price.at(estimated_d);
         if feasible(&terms, estimated_d).margin_at(estimated_d) > min_radius {
             let wanted_flow = self.bound.gradient() - self.price_v.slope * (1.0 - own.estimate.v);
-            terms = eliminate(line.shift(wanted_flow, own));
+            terms = eliminate(line.shift(wanted_flow, min_kappa_share, own));
         }
 
         // The parent's price is an affine function of `d`, which maps the disc to an ellipse. A disc inside that is
-        // kept, and its centre is moved to a point that the wire carries exactly.
-        let Some(d_of_parent_price) = terms.price.inverse() else { return Self::infeasible(totals) };
+        // kept, and made into one that the wire carries exactly.
+        let Some(d_of_parent_price) = terms.price.inverse() else { return Self::infeasible(copper_plate) };
         let likely_d = d_of_parent_price.at(likely_parent_price);
         let image = feasible(&terms, likely_d).inside_image(terms.price.matrix, likely_d);
         let image = Disc { centre: terms.price.value + image.centre, ..image };
-        let centre = nearest_vector(image.centre);
-        let prices = Disc { centre, radius: image.margin_at(centre) };
+        let prices = image.for_wire(likely_parent_price);
 
         // Substitute `d` as a function of the parent's offset from that centre.
         let matrix = d_of_parent_price.matrix;
-        let d = AffineMap { value: matrix * (centre - terms.price.value), matrix };
+        let d = AffineMap { value: matrix * (prices.centre - terms.price.value), matrix };
         let (bound, price_v) = ((self.bound + terms.bound).after(&d), terms.price_v.after(&d));
-        if prices.radius >= 0.0 { Self { prices, bound, price_v, totals } } else { Self::infeasible(totals) }
+        if prices.radius >= 0.0 {
+            Self { prices, bound, price_v, copper_plate }
+        } else {
+            Self::infeasible(copper_plate)
+        }
     }
 
     /// A subtree with no feasible price. Only the copper plate's bound is left.
-    fn infeasible(totals: Totals) -> Self {
-        Self { prices: Disc::EMPTY, bound: Affine::default().into(), price_v: Affine::default(), totals }
+    fn infeasible(copper_plate: f64) -> Self {
+        Self {
+            prices: Disc::EMPTY,
+            bound: Affine::default().into(),
+            price_v: Affine::default(),
+            copper_plate,
+        }
     }
 
     /// The right-hand side of the inequality.
@@ -152,30 +159,21 @@ impl Downstream {
 
     /// Rounds so that the bound can only fall, at every price in the disc (section 10).
     pub fn write(&self, out: &mut Writer) {
-        out.vector(self.prices.centre);
-        out.down(self.prices.radius);
+        self.prices.write(out);
         let rounding = out.vector(self.bound.slope) * self.prices.radius;
         out.down(self.bound.value - rounding);
-        let rounding = out.near(self.bound.concavity.m21);
-        out.up(self.bound.concavity.m11 + rounding);
-        out.up(self.bound.concavity.m22 + rounding);
+        out.concavity(self.bound.concavity);
         out.near(self.price_v.value);
         out.vector(self.price_v.slope);
-        self.totals.write(out);
+        out.down(self.copper_plate);
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        let prices = Disc { centre: input.vector()?, radius: input.finite()? };
-        let (slope, value, off_diagonal, diagonal) =
-            (input.vector()?, input.finite()?, input.finite()?, input.vector()?);
-        let concavity = Mat2::new(diagonal.x, off_diagonal, off_diagonal, diagonal.y);
+        let prices = Disc::read(input)?;
+        let bound =
+            Quadratic { slope: input.vector()?, value: input.finite()?, concavity: input.concavity()? };
         let price_v = Affine { value: input.finite()?, slope: input.vector()? };
-        Some(Self {
-            prices,
-            bound: Quadratic { value, slope, concavity },
-            price_v,
-            totals: Totals::read(input)?,
-        })
+        Some(Self { prices, bound, price_v, copper_plate: input.lower_bound()? })
     }
 }
 
@@ -193,12 +191,10 @@ fn bus_bound(own: &Frozen, price: Vec2, smoothing: f64) -> Quadratic {
 
 impl fmt::Display for Downstream {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Quadratic { value, slope, concavity } = self.bound;
-        let [first, second] = [0, 1].map(|column| shown(concavity.column(column).into()));
         writeln!(f, "feasible prices  {}", self.prices)?;
-        writeln!(f, "B(d)             {value:.4} + {}·d - d·(K d),  K = ({first}, {second})", shown(slope))?;
+        writeln!(f, "B(d)             {}", self.bound)?;
         writeln!(f, "m(d)             {:.4} + {}·d", self.price_v.value, shown(self.price_v.slope))?;
-        writeln!(f, "copper plate     {:.4}", self.totals.copper_plate)
+        writeln!(f, "copper plate     {:.4}", self.copper_plate)
     }
 }
 
@@ -225,7 +221,7 @@ mod tests {
                 prices: Disc { centre: Vec2::zeros(), radius: 150.0 },
                 bound: Quadratic { value: values.x, slope, concavity: outer(bend, bend) },
                 price_v: Affine { value: values.y, slope: price_v_slope },
-                totals: Totals { copper_plate: 0.0, fictitious_gain: 0.0 },
+                copper_plate: 0.0,
             };
             let mut bytes = Vec::new();
             sent.write(&mut Writer(&mut bytes));

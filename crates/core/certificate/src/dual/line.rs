@@ -2,7 +2,7 @@
 
 use super::algebra::{Affine, AffineMap, Quadratic};
 use super::device::BoxQuadratic;
-use super::{Totals, estimated_price, smoothing};
+use super::{estimated_price, smoothing};
 use crate::Frozen;
 use crate::plane::{Disc, Vec2, impedance};
 use feederwide_model::Line;
@@ -10,17 +10,26 @@ use feederwide_model::Line;
 /// Losses count as nearly free when priced below this many [`price_resolution`](feederwide_model::Estimate).
 const NEARLY_FREE: f64 = 4.0;
 
-/// A rating is too far off to be of use when it is more than this many times the size of the subtree.
+/// A rating is of use to the bound if it is at most this many times the size of the subtree...
 const USEFUL_RATING: f64 = 4.0;
+
+/// ...or if the line would lose at most this share of that size at its rating...
+const USEFUL_LOSS_SHARE: f64 = 0.25;
+
+/// ...or drop at most this much voltage, as a switch does. That also serves where the subtree is empty.
+const SWITCH_DROP_PU: f64 = 1e-4;
 
 /// Restoration aims this many [`price_resolution`](feederwide_model::Estimate) inside the feasible prices.
 const RESTORATION_MARGIN: f64 = 0.25;
 
+/// A step in `g` of this share of the subtree's size costs a sixteenth of the line's losses at full flow.
+const AFFORDABLE_STEP_SHARE: f64 = 0.25;
+
 /// Restoration is worked out to first order, so it aims this much farther than seems necessary.
 const OVERSHOOT: f64 = 1.1;
 
-/// The share of its estimated `kappa` that a line with a [`TangentShift`] requires the true one to reach.
-const MIN_KAPPA_SHARE: f64 = 0.1;
+/// The share of its `kappa` that a line which supplies a lift requires to be left at any price of voltage.
+const MIN_KAPPA_SHARE_FOR_LIFT: f64 = 0.8;
 
 /// Which of a line's constraints its inequality rests on.
 #[derive(Clone, Copy, Debug)]
@@ -36,12 +45,16 @@ enum LineConstraint {
 /// A line, with the choices that its bus has made from its estimate.
 #[derive(Clone, Copy, Debug)]
 pub struct DualLine {
-    z: Vec2,
+    pub(super) z: Vec2,
     loss_price: f64,
     constraint: LineConstraint,
     estimated_kappa: f64,
-    restoration_margin: f64,
-    pub(super) totals: Totals,
+    /// How far inside the feasible prices restoration aims.
+    pub(super) restoration_margin: f64,
+    /// A step in `g` that costs the bound little, whatever `kappa` is.
+    pub(super) affordable_step: f64,
+    /// The line's term of the copper plate's bound.
+    pub(super) copper_plate: f64,
 }
 
 /// Lets a line's tangent point follow the flow that its subtree would draw at the true price. The line then absorbs
@@ -60,6 +73,23 @@ pub(super) struct TangentShift {
 
 impl TangentShift {
     pub const NONE: Self = Self { min_kappa: 0.0, gain: 0.0, mismatch: AffineMap::ZERO };
+
+    fn new(min_kappa: f64, mismatch: AffineMap, own: &Frozen) -> Self {
+        Self { min_kappa, gain: min_kappa / own.site.v_max_pu.powi(2), mismatch }
+    }
+
+    pub fn gain(&self) -> f64 {
+        self.gain
+    }
+
+    /// The shift with `h = (0, amount)`, unless there is no gain to make it with.
+    pub fn raising_reactive_price_by(self, amount: Affine) -> Self {
+        if self.gain > 0.0 {
+            Self { mismatch: amount.along(Vec2::y() / (2.0 * self.gain)), ..self }
+        } else {
+            self
+        }
+    }
 }
 
 /// What follows from the prices at a line's far end.
@@ -74,36 +104,48 @@ pub(super) struct LineTerms {
     pub bound: Quadratic,
 }
 
+impl LineTerms {
+    /// These functions of the result of `map`.
+    pub fn after(&self, map: &AffineMap) -> Self {
+        Self {
+            price: self.price.after(map),
+            price_v: self.price_v.after(map),
+            slack: self.slack.after(map),
+            bound: self.bound.after(map),
+        }
+    }
+}
+
 impl DualLine {
     /// `g` is where to touch the cone: the line's likely `S / v`.
     pub fn new(own: &Frozen, line: &Line, g: Vec2) -> Self {
         let Frozen { forecast, estimate, .. } = own;
         let (z, loss_price) = (impedance(line), forecast.loss_price);
         let l_max = line.i_max_pu.map(|i_max| i_max * i_max);
-        let nu = l_max.map_or(0.0, |_| estimate.current_multiplier.max(0.0));
+        let nu = estimated_nu(own, line);
         let estimated_cost = estimated_cost_of_l(own, z);
         let (kappa, smoothing) = (estimated_cost + nu, smoothing(estimate) * z.norm());
         let nearly_free = kappa < NEARLY_FREE * estimate.price_resolution * z.norm();
-        let constraint = match l_max {
-            Some(l_max)
-                if kappa < 0.0 || nearly_free && l_max < (USEFUL_RATING * estimate.size_mva).powi(2) =>
-            {
-                LineConstraint::Rating { l_max, estimated_cost, smoothing }
+        let constraint = match line.i_max_pu {
+            Some(i_max) if kappa < 0.0 || nearly_free && is_useful_rating(i_max, z, estimate.size_mva) => {
+                LineConstraint::Rating { l_max: i_max * i_max, estimated_cost, smoothing }
             }
             _ => LineConstraint::Tangent { g, nu, l_max: l_max.unwrap_or(0.0) },
         };
-        let (l_max, plate_cost) =
-            (l_max.unwrap_or(f64::INFINITY), (forecast.energy_price + loss_price) * z.x);
-        let totals = Totals {
-            copper_plate: if plate_cost < 0.0 { plate_cost * l_max } else { 0.0 },
-            fictitious_gain: if kappa < -smoothing {
-                -kappa * (l_max - g.norm_squared()).max(0.0)
+        let copper_plate_cost = (forecast.energy_price + loss_price) * z.x;
+        Self {
+            z,
+            loss_price,
+            constraint,
+            estimated_kappa: kappa,
+            restoration_margin: RESTORATION_MARGIN * estimate.price_resolution,
+            affordable_step: AFFORDABLE_STEP_SHARE * estimate.size_mva.abs(),
+            copper_plate: if copper_plate_cost < 0.0 {
+                copper_plate_cost * l_max.unwrap_or(f64::INFINITY)
             } else {
                 0.0
             },
-        };
-        let restoration_margin = RESTORATION_MARGIN * estimate.price_resolution;
-        Self { z, loss_price, constraint, estimated_kappa: kappa, restoration_margin, totals }
+        }
     }
 
     /// Changes this line's choices so that the far bus's `price` moves into the `feasible` disc (section 7).
@@ -111,7 +153,7 @@ impl DualLine {
     /// The far price exceeds the parent's by about `2 kappa g`. Lowering `nu`, which lowers `kappa`, comes first.
     /// Then `g` moves by a step of at most `max_step`, which costs the bound only `kappa |step|²`.
     pub(super) fn restoring_feasibility(mut self, price: Vec2, feasible: Disc, max_step: f64) -> Self {
-        let inner = (feasible.radius - self.restoration_margin).max(feasible.radius / 2.0);
+        let inner = feasible.shrunk_by(self.restoration_margin).radius;
         let to_centre = feasible.centre - price;
         let LineConstraint::Tangent { g, nu, .. } = &mut self.constraint else { return self };
         if self.estimated_kappa > 0.0 && (0.0..to_centre.norm()).contains(&inner) {
@@ -127,14 +169,16 @@ impl DualLine {
     }
 
     /// The shift that suits a subtree which would draw `flow`.
-    pub(super) fn shift(&self, flow: AffineMap, own: &Frozen) -> TangentShift {
+    pub(super) fn shift(&self, flow: AffineMap, min_kappa_share: f64, own: &Frozen) -> TangentShift {
         let LineConstraint::Tangent { g, .. } = self.constraint else { return TangentShift::NONE };
-        let min_kappa = MIN_KAPPA_SHARE * self.estimated_kappa.max(0.0);
-        TangentShift {
-            min_kappa,
-            gain: min_kappa / own.site.v_max_pu.powi(2),
-            mismatch: flow - g * own.estimate.v,
-        }
+        TangentShift::new(min_kappa_share * self.estimated_kappa.max(0.0), flow - g * own.estimate.v, own)
+    }
+
+    /// A shift with as much gain as a line with this `kappa` can safely offer, and as yet no direction.
+    pub(super) fn lifting_shift(&self, kappa: f64, own: &Frozen) -> TangentShift {
+        let LineConstraint::Tangent { .. } = self.constraint else { return TangentShift::NONE };
+        let to_spare = kappa - own.estimate.price_resolution.abs() * self.z.norm();
+        TangentShift::new(to_spare.min(MIN_KAPPA_SHARE_FOR_LIFT * kappa).max(0.0), AffineMap::ZERO, own)
     }
 
     /// Solves the line's equations, given the far bus's `price` and the cost `price_v` of raising its `v`.
@@ -166,11 +210,28 @@ impl DualLine {
     }
 }
 
+/// Whether the fictitious loss that a rating allows is so small that the bound can afford to pay for all of it.
+fn is_useful_rating(i_max: f64, z: Vec2, size_mva: f64) -> bool {
+    let drop_pu = z.norm() * i_max;
+    i_max < USEFUL_RATING * size_mva
+        || drop_pu * i_max < USEFUL_LOSS_SHARE * size_mva
+        || drop_pu < SWITCH_DROP_PU
+}
+
 /// What one more unit of `l` in the bus's line is estimated to cost, leaving its rating aside.
-pub(super) fn estimated_cost_of_l(own: &Frozen, z: Vec2) -> f64 {
+fn estimated_cost_of_l(own: &Frozen, z: Vec2) -> f64 {
     estimated_price(&own.estimate).dot(&z)
         + own.forecast.loss_price * z.x
         + own.estimate.price_v * z.norm_squared()
+}
+
+fn estimated_nu(own: &Frozen, line: &Line) -> f64 {
+    line.i_max_pu.map_or(0.0, |_| own.estimate.current_multiplier.max(0.0))
+}
+
+/// The multiplier of the cone of the bus's `line`, at the solver's prices.
+pub fn estimated_kappa(own: &Frozen, line: &Line) -> f64 {
+    estimated_cost_of_l(own, impedance(line)) + estimated_nu(own, line)
 }
 
 #[cfg(test)]
@@ -193,8 +254,9 @@ mod tests {
             (v, fictitious) in (0.8..1.2f64, prop_oneof![Just(0.0), 0.0..1.0f64]),
         ) {
             let (constraint, loss_price) = (LineConstraint::Tangent { g, nu: 0.0, l_max: 0.0 }, 50.0);
-            let totals = Totals { copper_plate: 0.0, fictitious_gain: 0.0 };
-            let line = DualLine { z, loss_price, constraint, estimated_kappa: 0.0, restoration_margin: 0.0, totals };
+            let line = DualLine {
+                z, loss_price, constraint, estimated_kappa: 0.0, restoration_margin: 0.0, affordable_step: 0.0, copper_plate: 0.0,
+            };
             let shift = TangentShift { min_kappa, gain: min_kappa / v, mismatch: AffineMap::shift(mismatch) };
             let terms = line.eliminate(AffineMap::shift(price), Affine::constant(price_v), shift);
 

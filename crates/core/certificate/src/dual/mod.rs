@@ -22,23 +22,28 @@
 //! | `device` | one device, as a function of the price at its bus |
 //! | `line` | one line, and how the prices change along it |
 //! | `downstream` | a subtree, as a function of the price at its top |
-//! | `upstream` | everything but a subtree, as a function of the price of voltage at the cut |
+//! | `upstream` | everything but a subtree, as a function of the prices at the cut; `region` says which are feasible |
+//! | `correction` | nothing: it changes a bus's estimate where no bound exists near it |
 
 mod algebra;
 mod correction;
 mod device;
 mod downstream;
 mod line;
+mod part;
+mod region;
 mod upstream;
 
-pub use correction::corrected;
+pub use correction::has_uncapped_bound;
 pub use downstream::Downstream;
-pub use line::DualLine;
+pub use line::estimated_kappa;
+pub use part::Part;
 pub use upstream::Upstream;
 
+use crate::Frozen;
 use crate::plane::Vec2;
-use crate::wire::{Reader, Writer};
 use feederwide_model::Estimate;
+use line::DualLine;
 
 /// A jump in a device's response to its price is smoothed over this many [`Estimate::price_resolution`].
 const SMOOTHING_SHARE: f64 = 0.5;
@@ -50,35 +55,11 @@ fn estimated_price(estimate: &Estimate) -> Vec2 {
     Vec2::new(estimate.price_p, estimate.price_q)
 }
 
-fn smoothing(estimate: &Estimate) -> f64 {
+/// The size of the price at which the bus's line loses power. It sets the scale of prices.
+fn price_of_losses(own: &Frozen) -> f64 {
+    (estimated_price(&own.estimate) + Vec2::x() * own.forecast.loss_price).norm()
+}
+
+pub fn smoothing(estimate: &Estimate) -> f64 {
     (SMOOTHING_SHARE * estimate.price_resolution).max(MIN_SMOOTHING)
-}
-
-/// Sums over one side of a cut that do not depend on any price.
-#[derive(Clone, Copy, Debug)]
-struct Totals {
-    /// A second lower bound (section 8), in which every price is the energy price, as if the network had no limits
-    /// and no losses. It needs no estimate, and is tight where the first is most fragile: when losses cost nothing.
-    copper_plate: f64,
-    /// What the relaxation seems to gain from fictitious losses. It only chooses the reason given for a failure.
-    fictitious_gain: f64,
-}
-
-impl Totals {
-    fn plus(self, other: Self) -> Self {
-        Self {
-            copper_plate: self.copper_plate + other.copper_plate,
-            fictitious_gain: self.fictitious_gain + other.fictitious_gain,
-        }
-    }
-
-    fn write(&self, out: &mut Writer) {
-        out.down(self.copper_plate);
-        out.up(self.fictitious_gain);
-    }
-
-    fn read(input: &mut Reader) -> Option<Self> {
-        let copper_plate = input.extended().filter(|copper_plate| *copper_plate < f64::INFINITY)?;
-        Some(Self { copper_plate, fictitious_gain: input.extended().filter(|gain| *gain >= 0.0)? })
-    }
 }

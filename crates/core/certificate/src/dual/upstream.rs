@@ -1,182 +1,233 @@
-//! The share of the bound on the source's side of a cut, as a function of the price of voltage at the cut (section 9).
+//! The share of the bound on the source's side of a cut, as a function of two prices at the cut (section 9).
 
 use super::algebra::{Affine, AffineMap, Quadratic};
-use super::line::TangentShift;
-use super::{Downstream, DualLine, Totals};
+use super::line::{LineTerms, TangentShift};
+use super::region::{EVERYTHING, Region, common, where_positive};
+use super::{Downstream, DualLine, estimated_price, price_of_losses};
 use crate::Frozen;
-use crate::plane::{Mat2, Vec2, shown};
+use crate::plane::{Disc, Vec2, shown};
 use crate::wire::{Reader, Writer, nearest};
-use feederwide_model::Estimate;
 use std::fmt;
 
-/// For every price of voltage `m = reference + t` with `t` in `span`, and every point of the relaxation,
+/// No lift is offered beyond this share of the price of losses. It would cost the bound far more than its tolerance.
+const MAX_LIFT_SHARE: f64 = 0.1;
+
+/// A lift aims this many [`price_resolution`](feederwide_model::Estimate) beyond what is needed. That only has to
+/// cover rounding, since the centre adds whatever else turns out to be missing.
+const LIFT_MARGIN: f64 = 0.01;
+
+/// A lift moves the price in one direction only. It is used if that way into a disc is at most this many times the
+/// shortest.
+const MAX_DETOUR: f64 = 2.0;
+
+/// For every `(t, u)` in `region`, and every feasible point of the relaxation, with `m = reference + t`,
 ///
 /// ```text
-/// this side's cost + m * (v at the cut - 1) >= bound(t) + (price + t * price_per_m)·(flow through the cut)
+/// this side's cost + m * (v at the cut - 1) >= bound(t, u) + price(t, u)·(flow through the cut)
 /// ```
 ///
-/// Functions of `t` are written as functions of the offset `(t, 0)`.
+/// `m` is the price of voltage at the cut. The *lift* `u` raises the price of reactive power there by about that much,
+/// and lowers the bound. It lets a bus farther on, which finds that price too low to be dual feasible, have it raised
+/// by the lines that can do so most cheaply.
 #[derive(Clone, Copy, Debug)]
 pub struct Upstream {
     reference: f64,
-    /// Where no `kappa` on this side is negative. It is empty if its ends are reversed.
-    span: (f64, f64),
+    region: Region,
     bound: Quadratic,
-    price: Vec2,
-    price_per_m: Vec2,
-    totals: Totals,
+    price: AffineMap,
+    copper_plate: f64,
+}
+
+/// The solution of the price equations at the next bus, as functions of its `(t, u)`.
+struct Solution {
+    /// The bus's price, as an offset from the centre of its disc.
+    offset: AffineMap,
+    /// The `(t, u)` of the parent's summary.
+    parent: AffineMap,
+    line: LineTerms,
+    max_lift: f64,
 }
 
 impl Upstream {
     /// The source, with `rest` hanging from it.
     pub fn source(own: &Frozen, rest: &Downstream) -> Self {
-        let bound =
-            Affine { value: rest.totals.copper_plate, slope: Vec2::x() * (own.site.v_max_pu.powi(2) - 1.0) };
-        if bound.value == f64::NEG_INFINITY {
-            return Self::infeasible(rest.totals);
+        let copper_plate = rest.copper_plate;
+        if copper_plate == f64::NEG_INFINITY {
+            return Self::infeasible(copper_plate);
         }
         Self {
             reference: 0.0,
-            span: (f64::NEG_INFINITY, f64::INFINITY),
-            bound: bound.into(),
-            price: rest.prices.centre,
-            price_per_m: Vec2::zeros(),
-            totals: rest.totals,
+            region: Region::without_lift(EVERYTHING),
+            bound: (Affine::FIRST * (own.site.v_max_pu.powi(2) - 1.0) + copper_plate).into(),
+            price: AffineMap::constant(rest.prices.centre),
+            copper_plate,
         }
     }
 
-    /// Moves the cut past `line` and the bus at its far end, from which `rest` hangs.
-    pub fn across(&self, line: &DualLine, rest: &Downstream, estimate: &Estimate) -> Self {
-        // No line but this one can still move the price into those that are feasible for `rest`.
-        let price = self.solve(line, rest, estimate).price;
-        self.solve(&line.restoring_feasibility(price, rest.prices, f64::INFINITY), rest, estimate)
+    /// Moves the cut past `line` and the bus `own` at its far end, from which `rest` hangs.
+    pub(super) fn across(&self, line: &DualLine, rest: &Downstream, own: &Frozen) -> Self {
+        let copper_plate = self.copper_plate + line.copper_plate + rest.copper_plate;
+        self.try_across(line, rest, own)
+            .map_or(Self::infeasible(copper_plate), |across| Self { copper_plate, ..across })
     }
 
-    fn solve(&self, line: &DualLine, rest: &Downstream, estimate: &Estimate) -> Self {
-        let totals = self.totals.plus(line.totals).plus(rest.totals);
-        let reference = nearest(estimate.price_v - rest.price_v.value);
-        // The line's equations at the offset `d` from the middle of `rest`'s prices, and the new `t`.
-        let eliminate = |d: AffineMap, t: Affine| {
-            let terms = line.eliminate(
-                d - -rest.prices.centre,
-                rest.price_v.after(&d) + t + reference,
-                TangentShift::NONE,
-            );
-            let old_t = terms.price_v + -self.reference;
-            let mismatch = terms.price + old_t.along(-self.price_per_m) - self.price;
-            (terms, old_t, mismatch)
-        };
-        let t = Affine { value: 0.0, slope: Vec2::x() };
-        let Some(root) = eliminate(AffineMap::shift(Vec2::zeros()), Affine::default()).2.inverse() else {
-            return Self::infeasible(totals);
-        };
-        let mismatch_per_t = eliminate(AffineMap::ZERO, t).2.matrix * Vec2::x();
-        let price_per_m = -(root.matrix * mismatch_per_t);
-        let d = AffineMap::line(root.value, price_per_m);
-        let (terms, old_t, _) = eliminate(d, t);
+    fn try_across(&self, line: &DualLine, rest: &Downstream, own: &Frozen) -> Option<Self> {
+        let estimated = estimated_price(&own.estimate) - rest.prices.centre;
+        let reference = nearest(own.estimate.price_v - rest.price_v.at(estimated));
+        let disc = Disc { centre: Vec2::zeros(), ..rest.prices };
 
-        let price = rest.prices.centre + d.value;
-        let spans = [
-            rest.prices.chord(price, price_per_m),
-            preimage(old_t, self.span),
-            preimage(terms.slack, (0.0, f64::INFINITY)),
-        ];
-        let span = spans.into_iter().fold(EVERYTHING, |a, b| (a.0.max(b.0), a.1.min(b.1)));
-        let bound = self.bound.after(&old_t.along(Vec2::x())) + terms.bound + rest.bound.after(&d);
-        let is_sane =
-            (bound.value + bound.concavity.m11).abs() < f32::MAX.into() && self.span.0 <= self.span.1;
-        if is_sane {
-            Self { reference, span, bound, price, price_per_m, totals }
+        // If a lift cannot bring the price well into the disc, this line must do so alone.
+        let mut solution = self.solve(line, rest, own, reference)?;
+        if solution.lift_into(disc.shrunk_by(line.restoration_margin)).is_none() {
+            let is_inside = disc.contains(solution.offset.value);
+            let max_step = if is_inside { line.affordable_step } else { f64::INFINITY };
+            let price = rest.prices.centre + solution.offset.value;
+            let line = line.restoring_feasibility(price, rest.prices, max_step);
+            solution = self.solve(&line, rest, own, reference)?;
+        }
+
+        // Take the lift that this bus needs, and measure `u` from there.
+        let margin = LIFT_MARGIN * own.estimate.price_resolution.abs();
+        let needed =
+            [solution.lift_into(disc.shrunk_by(margin)), solution.lift_for_line(margin * line.z.norm())];
+        let Solution { offset, parent, line, max_lift } =
+            solution.lifted(needed.into_iter().flatten().fold(0.0, f64::max));
+
+        let [per_t, per_u] = offset.columns();
+        let slacks = self.region.slacks(&parent).into_iter().chain([line.slack]);
+        let span_at = |u: f64| {
+            let in_disc = disc.chord(offset.value + per_u * u, per_t);
+            slacks.clone().map(|slack| where_positive(slack, u)).fold(in_disc, common)
+        };
+        let region = Region::inside(max_lift.min(disc.chord(offset.value, per_u).1 / 2.0), span_at);
+        let bound = self.bound.after(&parent) + line.bound + rest.bound.after(&offset);
+        let price = offset - -rest.prices.centre;
+        bound.fits_wire().then_some(Self { reference, region, bound, price, ..*self })
+    }
+
+    /// Finds the price at the next bus that agrees with this summary's, for each `t` and `u` there.
+    fn solve(&self, line: &DualLine, rest: &Downstream, own: &Frozen, reference: f64) -> Option<Solution> {
+        let (t, u) = (Affine::FIRST, Affine::SECOND);
+        let equations = |offset: AffineMap, t: Affine, shift: TangentShift, parents_u: Affine| {
+            let price_v = rest.price_v.after(&offset) + t + reference;
+            let terms = line.eliminate(offset - -rest.prices.centre, price_v, shift);
+            let parent = AffineMap::of(terms.price_v + -self.reference, parents_u);
+            let mismatch = terms.price + self.price.after(&parent) * -1.0;
+            (terms, parent, mismatch)
+        };
+
+        // At `t = u = 0` the mismatch between the two prices is a function of the offset, which has one root.
+        let zero = Affine::default();
+        let (terms, _, mismatch) = equations(AffineMap::shift(Vec2::zeros()), zero, TangentShift::NONE, zero);
+        let root = mismatch.inverse()?;
+
+        // This line supplies part of a lift by shifting its tangent, and asks its parent for the rest. The shares
+        // minimise `concavity * (parent's share)² + (own share)² / (4 gain)`, which is what the lift costs the bound.
+        let shift = line.lifting_shift(terms.slack.at(root.value), own);
+        let parents_share = if self.region.max_lift > 0.0 {
+            (1.0 + 4.0 * shift.gain() * self.bound.concavity.m22.max(0.0)).recip()
         } else {
-            Self::infeasible(totals)
-        }
+            0.0
+        };
+        let (shift, parents_u) =
+            (shift.raising_reactive_price_by(u * (1.0 - parents_share)), u * parents_share);
+        let max_lift = match parents_share {
+            0.0 if shift.gain() > 0.0 => f64::INFINITY,
+            0.0 => 0.0,
+            share => self.region.max_lift / share,
+        };
+
+        let mismatch_per_variable = equations(AffineMap::ZERO, t, shift, parents_u).2.matrix;
+        let offset = AffineMap { value: root.value, matrix: -(root.matrix * mismatch_per_variable) };
+        let (line, parent, _) = equations(offset, t, shift, parents_u);
+        Some(Solution { offset, parent, line, max_lift: max_lift.min(MAX_LIFT_SHARE * price_of_losses(own)) })
     }
 
     /// A side with no feasible price. Only the copper plate's bound is left.
-    fn infeasible(totals: Totals) -> Self {
+    fn infeasible(copper_plate: f64) -> Self {
         let bound = Affine::default().into();
-        Self {
-            reference: 0.0,
-            span: NOTHING,
-            bound,
-            price: Vec2::zeros(),
-            price_per_m: Vec2::zeros(),
-            totals,
-        }
+        Self { reference: 0.0, region: Region::EMPTY, bound, price: AffineMap::ZERO, copper_plate }
     }
 
-    /// At most the optimum of the relaxation, if nothing lies beyond the cut.
-    pub fn bound(&self) -> f64 {
+    /// At most the optimum of the relaxation, if nothing lies beyond the cut. It is `None` if no prices are feasible.
+    pub fn bound(&self) -> Option<f64> {
         let t = -self.reference;
-        let is_valid = (self.span.0..=self.span.1).contains(&t);
-        if is_valid {
-            self.totals.copper_plate.max(self.bound.at(Vec2::x() * t))
-        } else {
-            self.totals.copper_plate
-        }
+        self.region.least_lift(t).map(|u| self.bound.at(Vec2::new(t, u)))
     }
 
-    /// What the relaxation seems to gain from fictitious losses.
-    pub fn fictitious_gain(&self) -> f64 {
-        self.totals.fictitious_gain
+    /// Also at most that optimum.
+    pub fn copper_plate(&self) -> f64 {
+        self.copper_plate
     }
 
-    /// The slope and the prices go unrounded: they multiply `t` and the flow, neither of which need be bounded.
+    /// The slope in `t` and the prices go unrounded: they multiply `t` and the flow, neither of which need be bounded.
     pub fn write(&self, out: &mut Writer) {
         out.near(self.reference);
-        out.up(self.span.0);
-        out.down(self.span.1);
-        out.down(self.bound.value);
-        out.up(self.bound.concavity.m11);
+        self.region.write(out);
         out.exact(self.bound.slope.x);
-        [self.price, self.price_per_m].iter().flatten().for_each(|number| out.exact(*number));
-        self.totals.write(out);
+        let rounding = out.near(self.bound.slope.y) * self.region.max_lift;
+        out.down(self.bound.value - rounding);
+        out.concavity(self.bound.concavity);
+        let [per_t, per_u] = self.price.columns();
+        [self.price.value, per_t, per_u].into_iter().for_each(|vector| out.exact_vector(vector));
+        out.down(self.copper_plate);
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        let (reference, span) = (input.finite()?, (input.extended()?, input.extended()?));
-        let (value, concavity, slope) = (input.finite()?, input.finite()?, input.exact()?);
-        Some(Self {
-            reference,
-            span,
-            bound: Quadratic {
-                value,
-                slope: Vec2::x() * slope,
-                concavity: Mat2::new(concavity, 0.0, 0.0, 0.0),
-            },
-            price: Vec2::new(input.exact()?, input.exact()?),
-            price_per_m: Vec2::new(input.exact()?, input.exact()?),
-            totals: Totals::read(input)?,
-        })
+        let (reference, region) = (input.finite()?, Region::read(input)?);
+        let slope = Vec2::new(input.exact()?, input.finite()?);
+        let bound = Quadratic { slope, value: input.finite()?, concavity: input.concavity()? };
+        let price =
+            AffineMap::with_columns(input.exact_vector()?, [input.exact_vector()?, input.exact_vector()?]);
+        Some(Self { reference, region, bound, price, copper_plate: input.lower_bound()? })
     }
 }
 
-const EVERYTHING: (f64, f64) = (f64::NEG_INFINITY, f64::INFINITY);
-const NOTHING: (f64, f64) = (f64::INFINITY, f64::NEG_INFINITY);
+impl Solution {
+    /// The least lift that puts the offset in `disc` at `t = 0`, if there is a reasonable one.
+    fn lift_into(&self, disc: Disc) -> Option<f64> {
+        let (distance, [_, per_u]) = (-disc.margin_at(self.offset.value), self.offset.columns());
+        if distance <= 0.0 {
+            return Some(0.0);
+        }
+        let (lift, _) = disc.chord(self.offset.value, per_u);
+        ((0.0..=self.max_lift).contains(&lift) && lift * per_u.norm() <= MAX_DETOUR * distance)
+            .then_some(lift)
+    }
 
-/// The `t` for which `function` is between `low` and `high`.
-fn preimage(function: Affine, (low, high): (f64, f64)) -> (f64, f64) {
-    let (value, slope) = (function.value, function.slope.x);
-    let (first, second) = ((low - value) / slope, (high - value) / slope);
-    match slope {
-        _ if !value.is_finite() => NOTHING,
-        0.0 if (low..=high).contains(&value) => EVERYTHING,
-        _ if slope > 0.0 => (first, second),
-        _ if slope < 0.0 => (second, first),
-        _ => NOTHING,
+    /// The lift that raises the line's slack to `margin` at `t = 0`, if one is needed and can be had.
+    fn lift_for_line(&self, margin: f64) -> Option<f64> {
+        let Affine { value, slope } = self.line.slack;
+        Some((margin - value) / slope.y).filter(|lift| value < 0.0 && (0.0..=self.max_lift).contains(lift))
+    }
+
+    /// The same functions, with `u` measured from `lift`.
+    fn lifted(self, lift: f64) -> Self {
+        assert!(lift == 0.0 || (0.0..=self.max_lift).contains(&lift), "the parent offers no such lift");
+        let shift = AffineMap::shift(Vec2::new(0.0, lift));
+        Self {
+            offset: self.offset.after(&shift),
+            parent: self.parent.after(&shift),
+            line: self.line.after(&shift),
+            max_lift: self.max_lift - lift,
+        }
     }
 }
 
 impl fmt::Display for Upstream {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Quadratic { value, slope, concavity } = self.bound;
+        let (Region { max_lift, without_lift: (low, high), .. }, [per_t, per_u]) =
+            (self.region, self.price.columns());
+        writeln!(f, "m                {:.4} + t", self.reference)?;
+        writeln!(f, "feasible         0 <= u <= {max_lift:.4}, and at u = 0, {low:.4} <= t <= {high:.4}")?;
+        writeln!(f, "B(d), d = (t, u) {}", self.bound)?;
         writeln!(
             f,
-            "m                {:.4} + t,  {:.4} <= t <= {:.4}",
-            self.reference, self.span.0, self.span.1
+            "λ(t, u)          {} + {} t + {} u",
+            shown(self.price.value),
+            shown(per_t),
+            shown(per_u)
         )?;
-        writeln!(f, "B(t)             {value:.4} + {:.4} t - {:.4} t²", slope.x, concavity.m11)?;
-        writeln!(f, "λ(t)             {} + {} t", shown(self.price), shown(self.price_per_m))?;
-        writeln!(f, "copper plate     {:.4}", self.totals.copper_plate)
+        writeln!(f, "copper plate     {:.4}", self.copper_plate)
     }
 }

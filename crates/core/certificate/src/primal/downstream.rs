@@ -27,7 +27,7 @@ pub struct Downstream {
 impl Downstream {
     /// The bus alone.
     pub fn own(own: &Frozen) -> Result<Self, Obstacle> {
-        let Frozen { site, forecast, setpoints, estimate } = own;
+        let Frozen { site, forecast, setpoints, estimate, .. } = own;
         if setpoints.len() != site.devices.len() || forecast.ranges.len() != site.devices.len() {
             return Err(Obstacle::DeviceRange);
         }

@@ -72,6 +72,17 @@ impl UpperBound {
     pub fn read(input: &mut Reader) -> Option<Self> {
         Some(Self { slope: input.vector()?, value: input.finite()?, curvature: input.finite()? })
     }
+
+    /// Writes the slope unrounded. A bound of zero then stays zero, which a tree that costs nothing needs.
+    pub fn write_exactly(&self, out: &mut Writer) {
+        out.exact_vector(self.slope);
+        out.up(self.value);
+        out.up(self.curvature);
+    }
+
+    pub fn read_exactly(input: &mut Reader) -> Option<Self> {
+        Some(Self { slope: input.exact_vector()?, value: input.finite()?, curvature: input.finite()? })
+    }
 }
 
 /// A condition `excess <= 0`, and what goes wrong without it.

@@ -143,7 +143,7 @@ impl Upstream {
         out.down(radius);
         self.v.write(out, radius);
         self.limits.write(out, radius);
-        self.cost.write(out, radius);
+        self.cost.write_exactly(out);
         out.down(self.fixed_load);
     }
 
@@ -153,7 +153,7 @@ impl Upstream {
             outflow,
             v: TaylorModel::read(input, outflow.radius)?,
             limits: Limits::read(input)?,
-            cost: UpperBound::read(input)?,
+            cost: UpperBound::read_exactly(input)?,
             fixed_load: input.finite()?,
         })
     }

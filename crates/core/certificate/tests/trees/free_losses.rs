@@ -87,7 +87,7 @@ fn behind_a_voltage_limit(available: f64) -> FrozenTree {
 fn a_switch_without_resistance_does_not_void_the_bound() {
     let tree = chain(&[line(0.02, 0.002), line(0.0, 1e-7)], Power { p: 2.0, q: -0.1 }, 0.1, 0.1);
     assert!(tree.estimates[2].price_q < -0.1);
-    (0..2).for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
+    tree.buses().for_each(|centre| assert_eq!(tree.conclude(centre).err(), None, "centre {centre}"));
 }
 
 #[test]
@@ -101,7 +101,8 @@ fn slight_curtailment_at_a_voltage_limit_is_certified() {
 fn heavy_curtailment_at_a_voltage_limit_is_reported_as_inexact() {
     let tree = behind_a_voltage_limit(0.1);
     assert!(!is_exact(&tree));
-    tree.buses().for_each(|centre| assert_eq!(tree.conclude(centre), Err(Obstacle::Inexact)));
+    let blamed = Obstacle::Inexact { line: BusId(2), is_unrated: true };
+    tree.buses().for_each(|centre| assert_eq!(tree.conclude(centre), Err(blamed)));
 }
 
 #[test]

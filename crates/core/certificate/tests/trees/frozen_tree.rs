@@ -6,6 +6,7 @@ use feederwide_grid::{BusSpec, Case, Network, Problem};
 use feederwide_model::{Estimate, Instant, Port, Power, Session};
 use feederwide_solver::{Method, Solver};
 use rand::Rng;
+use std::time::Duration;
 
 pub const SESSION: Session = Session(1);
 
@@ -16,6 +17,8 @@ pub struct FrozenTree {
     pub case: Case,
     pub setpoints: Vec<Power>,
     pub estimates: Vec<Estimate>,
+    /// How old the session is when each bus votes.
+    pub ages: Vec<Duration>,
 }
 
 impl FrozenTree {
@@ -39,7 +42,7 @@ impl FrozenTree {
             estimates[bus].inflow.p -= line.r_pu * state.l[bus];
             estimates[bus].inflow.q -= line.x_pu * state.l[bus];
         }
-        Some(Self { case, setpoints, estimates })
+        Some(Self { case, setpoints, ages: vec![Duration::ZERO; estimates.len()], estimates })
     }
 
     /// With what the solvers hold after so many rounds in lock step.
@@ -60,7 +63,8 @@ impl FrozenTree {
             }
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
-        Self { setpoints, estimates: solvers.iter().map(Solver::estimate).collect(), case }
+        let ages = vec![Duration::ZERO; solvers.len()];
+        Self { setpoints, estimates: solvers.iter().map(Solver::estimate).collect(), ages, case }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -147,6 +151,7 @@ impl FrozenTree {
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[self.case.network().devices_at(bus)],
             estimate: self.estimates[bus],
+            age: self.ages[bus],
         };
         action(&own, &heard)
     }

@@ -4,6 +4,7 @@ mod free_losses;
 mod frozen_tree;
 mod random;
 mod soundness;
+mod substations;
 mod tightness;
 mod wire;
 

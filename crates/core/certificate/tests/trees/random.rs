@@ -18,8 +18,51 @@ fn one_of<T: Copy>(dice: &mut impl Rng, choices: &[T]) -> T {
 ///
 /// It may have any prices, lines without `r` or `x`, linear costs, and no load or no devices at all.
 pub fn tree(dice: &mut impl Rng, most_buses: usize) -> FrozenTree {
+    tree_of(dice, |dice| unlimited_case(dice, most_buses, line))
+}
+
+/// Like [`tree`], but half of its lines are switches or have little or no resistance, some ratings are far off, and
+/// its energy may cost next to nothing.
+pub fn substation(dice: &mut impl Rng, most_buses: usize) -> FrozenTree {
+    let mut tree = tree_of(dice, |dice| {
+        let (network, mut conditions) = unlimited_case(dice, most_buses, substation_line).into_parts();
+        conditions[0].energy_price = one_of(dice, &[60.0, 60.0, 60.0, 1e-3, 1e-7]);
+        conditions[0].loss_price = one_of(dice, &[50.0, 50.0, 1e-3]);
+        Case::new(network, conditions)
+    });
+    for bus in tree.buses().skip(1) {
+        let factor = one_of(dice, &[1.0, 1.0, 10.0]);
+        tree.edit(bus, |spec| {
+            spec.v_min_pu -= 0.1;
+            spec.feed
+                .as_mut()
+                .expect("it is not the source")
+                .1
+                .i_max_pu
+                .iter_mut()
+                .for_each(|i_max| *i_max *= factor);
+        });
+    }
+    tree
+}
+
+/// The reactance of a switch, as a share of a typical line's.
+const SWITCH: f64 = 1e-9;
+
+pub fn is_switch(line: &Line) -> bool {
+    line.r_pu == 0.0 && line.x_pu > 0.0 && line.x_pu < 1e-6
+}
+
+fn substation_line<D: Rng>(dice: &mut D, typical: f64) -> Line {
+    let ordinary = line(dice, typical);
+    let (r, x) =
+        one_of(dice, &[(0.0, SWITCH), (0.0, SWITCH), (0.0, 1.0), (0.0, 0.0), (0.03, 1.0), (0.1, 1.0)]);
+    if dice.random() { ordinary } else { Line { r_pu: r * typical, x_pu: x * typical, i_max_pu: None } }
+}
+
+fn tree_of<D: Rng>(dice: &mut D, unlimited_case: impl Fn(&mut D) -> Case) -> FrozenTree {
     loop {
-        let loose = unlimited_case(dice, most_buses);
+        let loose = unlimited_case(dice);
         let ranges = &loose.conditions(crate::frozen_tree::SESSION).ranges;
         let devices = loose.network().devices().iter().zip(ranges);
         let setpoints = devices.map(|((_, device), range)| setpoint(dice, device, range)).collect();
@@ -30,7 +73,7 @@ pub fn tree(dice: &mut impl Rng, most_buses: usize) -> FrozenTree {
     }
 }
 
-fn unlimited_case(dice: &mut impl Rng, most_buses: usize) -> Case {
+fn unlimited_case<D: Rng>(dice: &mut D, most_buses: usize, line: fn(&mut D, f64) -> Line) -> Case {
     let count = dice.random_range(1..=most_buses);
     let (chain, loaded, equipped) =
         (dice.random(), one_of(dice, &[0.0, 0.3, 1.0, 1.0]), one_of(dice, &[0.0, 0.3, 0.7, 0.7]));

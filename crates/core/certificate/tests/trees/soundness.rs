@@ -1,9 +1,10 @@
 //! Nothing false is ever proved, whatever the estimates.
 
-use crate::frozen_tree::FrozenTree;
+use crate::frozen_tree::{FrozenTree, SESSION};
 use crate::{for_seeds, random};
-use feederwide_certificate::{Certificate, Obstacle};
-use feederwide_model::{Estimate, tolerance};
+use feederwide_certificate::{Certificate, LATE, Obstacle};
+use feederwide_grid::{Case, Conditions, Network};
+use feederwide_model::{Device, DeviceId, DeviceKind, DeviceRange, Estimate, tolerance};
 use rand::Rng;
 
 /// A hair more of each tolerance than the certificate may use, so that its margin hides no mistake.
@@ -95,6 +96,52 @@ fn the_bound_is_below_the_optimum_under_wrong_prices() {
             audit_every_centre(&blurred, optimum)
         });
         audit_every_centre(&solved, optimum) + blurred_audits.iter().sum::<usize>()
+    });
+    assert!(audits > 20_000, "{audits}");
+}
+
+/// The optimum of the relaxation, including what it gains from switches.
+///
+/// An unrated switch can waste any amount of reactive power, but only at a current so large that Clarabel never finds
+/// it. So each is given a reactive load, with a free device that can cancel it or double it.
+fn optimum_with_switches(tree: &FrozenTree) -> Option<f64> {
+    let (network, conditions) = (tree.case.network(), tree.case.conditions(SESSION));
+    let (mut specs, size) = (network.specs(), tree.estimates[0].size_mva.max(1e-3));
+    let (mut loads, mut ranges) = (conditions.loads.clone(), Vec::new());
+    for (bus, spec) in specs.iter_mut().enumerate() {
+        ranges.extend(&conditions.ranges[network.devices_at(bus)]);
+        if spec.feed.is_some_and(|(_, line)| random::is_switch(&line) && line.i_max_pu.is_none()) {
+            spec.devices.push(Device {
+                id: DeviceId(1000 + bus as u64),
+                kind: DeviceKind::Flex,
+                s_max_mva: size,
+                q_per_p: None,
+                cost_p: 0.0,
+                cost_pp: 0.0,
+                cost_qq: 0.0,
+                fallback_mw: None,
+            });
+            ranges.push(DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 });
+            loads[bus].q += size;
+        }
+    }
+    let case =
+        Case::new(Network::new(specs).unwrap(), vec![Conditions { loads, ranges, ..conditions.clone() }]);
+    Some(feederwide_central::optimum(&case.problem(&case.network().trees()[0], SESSION)).ok()??.cost)
+}
+
+/// Reactive prices are often negative here, so the bound is nearly tight only if lifts and uncapped bounds are used.
+#[test]
+fn the_bound_is_below_the_optimum_behind_reactances_and_switches() {
+    let audits = for_seeds(3000, |dice| {
+        let feasible = random::substation(dice, 10);
+        let Some(optimum) = optimum_with_switches(&feasible) else { return 0 };
+        let mut solved = FrozenTree::solved(feasible.case, dice.random_range(1..120));
+        let late = dice.random_range(-0.5..1.5_f64).clamp(0.0, 1.0);
+        solved.ages.fill_with(|| LATE * u32::from(dice.random_bool(late)));
+        let mut blurred = solved.clone();
+        blurred.blur_prices(dice);
+        audit_every_centre(&solved, optimum) + audit_every_centre(&blurred, optimum)
     });
     assert!(audits > 20_000, "{audits}");
 }

@@ -146,5 +146,5 @@ fn profitable_losses_are_reported_as_inexact() {
     let feasible = feederwide_central::optimum(&ordinary.problem(&ordinary.network().trees()[0], SESSION));
     let tree = FrozenTree::exact(case, feasible.unwrap().unwrap().setpoints).unwrap();
     assert!(!feederwide_central::optimum(&tree.problem()).unwrap().unwrap().is_exact);
-    tree.buses().for_each(|centre| assert_eq!(tree.conclude(centre), Err(Obstacle::Inexact)));
+    tree.buses().for_each(|centre| assert!(matches!(tree.conclude(centre), Err(Obstacle::Inexact { .. }))));
 }

@@ -1,7 +1,7 @@
 //! Summaries on the wire and in the wrong hands.
 
 use crate::{for_seeds, random};
-use feederwide_certificate::{Obstacle, Summary, conclude};
+use feederwide_certificate::{LATE, Obstacle, Summary, conclude};
 use rand::Rng;
 
 fn encoded(summary: &Summary) -> Vec<u8> {
@@ -74,10 +74,15 @@ fn a_missing_repeated_or_misdirected_summary_is_refused() {
     assert!(refusals > 20, "{refusals}");
 }
 
+/// A summary that outgrew the limit would stop its controller, so the longest kind must be known to fit.
 #[test]
-fn every_obstacle_has_its_own_code() {
-    for obstacle in Obstacle::ALL {
-        assert_eq!(Obstacle::from_code(obstacle.code()), Some(obstacle));
-    }
-    assert_eq!(Obstacle::from_code(Obstacle::ALL.len() as u8), None);
+fn the_longest_summary_is_as_long_as_is_allowed_for() {
+    let longest = for_seeds(300, |dice| {
+        let mut tree = random::tree(dice, 30);
+        tree.blur_prices(dice);
+        tree.ages.fill(LATE);
+        let votes = tree.votes(tree.buses().end - 1).unwrap_or_default();
+        votes.iter().flatten().filter(|summary| encoded(summary).len() == Summary::MAX_BYTES).count()
+    });
+    assert!(longest > 0);
 }

@@ -13,7 +13,7 @@ use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Request, Timing, VoteRef};
-use feederwide_certificate::{Frozen, Summary, conclude, summarise};
+use feederwide_certificate::{Frozen, LATE, Summary, conclude, says_more_when_late, summarise};
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub(crate) struct Voting {
     released_at: Option<Instant>,
     /// What the last certificate concluded here proved.
     gap_share: Option<f64>,
+    /// The newest session that has been seen to be [`LATE`].
+    late_session: Session,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -116,6 +118,7 @@ impl Voting {
             applied_at: now,
             released_at: None,
             gap_share: None,
+            late_session: Session(0),
         }
     }
 
@@ -184,6 +187,13 @@ impl Voting {
         now: Instant,
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
+        // A late summary says more, so it is worth a vote even if the solver has settled.
+        if self.late_at().is_some_and(|at| at <= now) {
+            self.late_session = self.agreement.session();
+            if says_more_when_late(iteration.solver().estimate()) {
+                self.agreement.on_setpoints_changed();
+            }
+        }
         let mut outputs = Vec::new();
         let certify = |request: Request<_>| assess(iteration, basis, request, &mut self.gap_share);
         let wake = self.agreement.poll(now, certify, &mut outputs);
@@ -206,7 +216,13 @@ impl Voting {
                 Output::Report(event) => out.push(Action::Report(report::event(event, site, self.gap_share))),
             }
         }
-        wake
+        wake.into_iter().chain(self.late_at()).min()
+    }
+
+    /// When the session becomes [`LATE`], unless it is over or has done so.
+    fn late_at(&self) -> Option<Instant> {
+        let is_awaited = self.late_session != self.agreement.session() && !self.agreement.is_session_over();
+        self.agreement.time_at_age(LATE).filter(|_| is_awaited)
     }
 
     fn order(&mut self, order: agreement::Order<Plan>, now: Instant) -> Order {
@@ -290,6 +306,7 @@ fn assess(
         forecast: &problem.forecast,
         setpoints: &injections,
         estimate: solver.estimate(),
+        age: request.age,
     };
     let verdict = match request.towards {
         Some(port) => summarise(&own, &heard, port).map(|summary| Some((digest, summary))),

@@ -114,7 +114,7 @@ impl From<Objection> for Cause {
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Unsound(VoltageHigh | VoltageLow | Current | DeviceRange) => Self::Limit,
             Objection::Unsound(Residual | CostGap) => Self::Unproved,
-            Objection::Unsound(Inexact) => Self::Inexact,
+            Objection::Unsound(Inexact { .. }) => Self::Inexact,
         }
     }
 }

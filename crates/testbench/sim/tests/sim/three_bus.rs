@@ -10,6 +10,7 @@ use feederwide_record::Record;
 use feederwide_sim::{Options, run};
 use feederwide_solver::{Method, Solver};
 use std::path::Path;
+use std::time::Duration;
 
 const SESSION: Session = Session(1);
 const SOURCE: usize = 0;
@@ -54,7 +55,13 @@ impl Example {
 
     fn frozen(&self, bus: usize) -> Frozen<'_> {
         let (site, forecast, solver) = (&self.case.sites()[bus], &self.forecasts[bus], &self.solvers[bus]);
-        Frozen { site, forecast, setpoints: solver.setpoints(), estimate: solver.estimate() }
+        Frozen {
+            site,
+            forecast,
+            setpoints: solver.setpoints(),
+            estimate: solver.estimate(),
+            age: Duration::ZERO,
+        }
     }
 
     fn vote(&self, bus: usize) -> Result<Summary, Obstacle> {

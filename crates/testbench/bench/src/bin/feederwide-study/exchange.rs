@@ -5,9 +5,10 @@ use feederwide_model::{Instant, Port, Power, Session};
 use feederwide_solver::{Message, Method, Solver};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// What a hop costs on a long path of `field` links.
-const HOP_MICROS: u64 = 70_000;
+pub const HOP: Duration = Duration::from_millis(70);
 
 /// How messages are held up, and whether buses wait for them.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -76,7 +77,7 @@ impl<'a> Exchange<'a> {
     }
 
     fn now(&self) -> Instant {
-        Instant::from_micros(self.hop * HOP_MICROS)
+        Instant::default() + HOP * self.hop as u32
     }
 
     pub fn set_forecast(&mut self, session: Session) {

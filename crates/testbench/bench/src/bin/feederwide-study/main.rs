@@ -9,7 +9,8 @@ mod votes;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use exchange::{Exchange, Timing};
+use exchange::{Exchange, HOP, Timing};
+use feederwide_certificate::LATE;
 use feederwide_grid::{Case, Problem, Tree};
 use feederwide_model::{Session, tolerance};
 use feederwide_solver::Method;
@@ -169,7 +170,8 @@ fn study_session(
                 );
             }
         }
-        if quiet_hops > radius + 60 {
+        let has_heard_late_votes = HOP * hop.saturating_sub(radius + 10) as u32 > LATE;
+        if quiet_hops > radius + 60 && (proved.is_some() || has_heard_late_votes) {
             break;
         }
     }

@@ -1,5 +1,6 @@
 //! Votes that flow to the centre, one link a hop, each merging the latest from farther out.
 
+use crate::exchange::HOP;
 use feederwide_certificate::{Certificate, Frozen, Obstacle, Summary, conclude, summarise};
 use feederwide_grid::{Case, Tree};
 use feederwide_model::{Forecast, Port, Session};
@@ -63,6 +64,7 @@ impl<'a> Votes<'a> {
                 forecast: &self.forecasts[index],
                 setpoints: solvers[index].setpoints(),
                 estimate: solvers[index].estimate(),
+                age: HOP * hop as u32,
             };
             let refusal = match voter.inward {
                 Some(port) => summarise(&own, &heard, port).map(|vote| self.latest[index] = Some(vote)).err(),

@@ -1,0 +1,65 @@
+//! One bus's part in one lower bound.
+
+use super::correction::{corrected, uncapped};
+use super::{Downstream, DualLine, Upstream};
+use crate::Frozen;
+use crate::plane::Vec2;
+use feederwide_model::Line;
+
+/// The share of its estimated `kappa` that a line requires of the true one, in return for shifting its tangent. More
+/// makes the bound tighter where the estimated flows are wrong, and leaves fewer prices feasible.
+const MIN_KAPPA_SHARE: f64 = 0.1;
+
+/// The same for the uncapped bound. Without their upper voltage limits, the devices would want quite different flows.
+const UNCAPPED_MIN_KAPPA_SHARE: f64 = 0.5;
+
+/// A bus together with the subtrees that it has heard from, and the rest of the tree if it has heard from that.
+pub struct Part<'a> {
+    own: Frozen<'a>,
+    min_kappa_share: f64,
+    rest: Downstream,
+    upstream: Option<Upstream>,
+}
+
+impl<'a> Part<'a> {
+    /// The bus alone, in the bound from the solver's multipliers.
+    pub fn main(own: &Frozen<'a>) -> Self {
+        Self::new(*own, MIN_KAPPA_SHARE)
+    }
+
+    /// The bus alone, in the bound without upper voltage limits.
+    pub fn uncapped(own: &Frozen<'a>) -> Self {
+        Self::new(Frozen { estimate: uncapped(own.estimate), ..*own }, UNCAPPED_MIN_KAPPA_SHARE)
+    }
+
+    fn new(own: Frozen<'a>, min_kappa_share: f64) -> Self {
+        let own = Frozen { estimate: corrected(&own), ..own };
+        Self { own, min_kappa_share, rest: Downstream::own(&own), upstream: None }
+    }
+
+    pub fn join(&mut self, subtree: &Downstream) {
+        self.rest.join(subtree, &self.own);
+    }
+
+    pub fn hear_upstream(&mut self, upstream: Upstream) {
+        self.upstream = Some(upstream);
+    }
+
+    /// The bus and its subtrees, as the parent sees them through `line`. `g` is the line's likely `S / v`.
+    pub fn as_subtree(&self, line: &Line, g: Vec2) -> Downstream {
+        self.rest.across(&DualLine::new(&self.own, line, g), &self.own, self.min_kappa_share)
+    }
+
+    /// The bus and all that it has heard, as seen from a further subtree.
+    pub fn with_upstream(&self, g: Vec2) -> Upstream {
+        match self.own.site.line.zip(self.upstream) {
+            Some((line, upstream)) => {
+                upstream.across(&DualLine::new(&self.own, &line, g), &self.rest, &self.own)
+            }
+            None => {
+                assert!(self.own.site.line.is_none(), "only the source has nothing upstream");
+                Upstream::source(&self.own, &self.rest)
+            }
+        }
+    }
+}
