@@ -81,6 +81,24 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A second copy of {{ $labels.instance }} has been running." }
 
+      - alert: ShardStopped
+        expr: feederwide_shards_stopped > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No host runs some buses that {{ $labels.instance }} could run: it lacks a majority of their group." }
+
+      - alert: NoFailureTolerated
+        expr: feederwide_failures_tolerated == 0 and feederwide_hosts_down > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "If one more host near {{ $labels.instance }} fails, its tree may stop committing." }
+
+      - alert: StandingIn
+        expr: feederwide_shards_standing_in > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is running the buses of a host that is down." }
+
       - alert: LinkDown
         expr: feederwide_links_down > 0
         for: 2m

@@ -23,9 +23,9 @@ static BUNDLE: LazyLock<Folder> = LazyLock::new(|| {
     let site = config(1).site;
     let keys =
         Keyring([(site.bus, site.neighbours.iter().map(|&bus| (bus, Key(KEY).into())).collect())].into());
-    let part = Part { sites: vec![site], peers: [0, 2].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into() };
+    let part = Part { sites: vec![site], peers: [0, 2].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into(), failover: None };
     let config = toml::from_str(CONFIG).unwrap();
-    Bundle { dir: scratch().into(), config, part, keys, token: "t".repeat(16) }.write().unwrap();
+    Bundle { dir: scratch().into(), config, part, keys, host_keys: Default::default(), token: "t".repeat(16) }.write().unwrap();
     Bundle::read(scratch()).unwrap();
     Folder::of(&["node.toml", "sites.json", "keys.json", "token"])
 });

@@ -32,6 +32,9 @@ pub struct Scenario {
     /// How long a device keeps a setpoint without hearing from its controller.
     #[arg(long, value_name = "SECONDS", default_value_t = DeviceTiming::default().revert.as_secs(), value_parser = clap::value_parser!(u64).range(4..=3600))]
     revert_s: u64,
+    /// Give each machine standbys, which run its controllers while it is down.
+    #[arg(long)]
+    pub failover: bool,
     /// A fault script, or `random` to draw one from the seed that spares the last two sessions.
     #[arg(long, value_name = "FILE|random")]
     faults: Option<PathBuf>,

@@ -49,6 +49,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         period: PERIOD,
         revert: feederwide_model::DeviceTiming::default().revert,
         seed: 1,
+        failover: false,
         keep_nodes: false,
     };
     Run::new(&case, PROCESSES, options)?.perform(&[], &record_dir, &output::progress)?;

@@ -9,6 +9,7 @@ mod feed;
 mod generate;
 mod import;
 mod merge;
+mod plant;
 mod provision;
 mod replay;
 mod report;
@@ -63,6 +64,8 @@ pub enum Command {
     RotateKeys(rotate_keys::Args),
     /// Post a bundle's forecasts to its node on the wall clock, and simulate its devices.
     Feed(feed::Args),
+    /// Simulate the devices of many hosts on a machine of their own, until it is stopped.
+    Plant(plant::Args),
     /// Pack a host's logbooks into one small file.
     Collect(collect::Args),
     /// Merge the logbooks of many hosts into one record.
@@ -94,6 +97,7 @@ impl Command {
             Self::Node(args) => node::run(&args, feederwide_testnode::load),
             Self::RotateKeys(args) => rotate_keys::run(&args),
             Self::Feed(args) => feed::run(&args),
+            Self::Plant(args) => plant::run(&args),
             Self::Collect(args) => collect::run(&args),
             Self::Merge(args) => merge::run(&args),
         }

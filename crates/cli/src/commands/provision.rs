@@ -11,6 +11,7 @@ use feederwide_provision::{Division, Host, Settings};
 use feederwide_testnode::EmulationConfig;
 use std::fs;
 use std::io::{self, Write};
+use std::net::ToSocketAddrs;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -38,6 +39,12 @@ pub struct Args {
     /// For a test bench: the nodes keep logbooks, and drive the devices that `feed` simulates.
     #[arg(long)]
     bench: bool,
+    /// With `--bench`: all the devices are simulated by one `feederwide plant` at this `host:port`, and not by `feed`.
+    #[arg(long, value_name = "ADDRESS", requires = "bench")]
+    plant: Option<String>,
+    /// Give each host standbys, which run its controllers while it is down. They must be able to reach its devices.
+    #[arg(long)]
+    failover: bool,
     /// The controllers' solver: curvature or plain.
     #[arg(long, value_name = "NAME", default_value_t)]
     solver: Method,
@@ -46,6 +53,8 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     let case = Case::read_balanced(&args.case)?;
     let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
+    let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
+    let plant = args.plant_place().map_err(bad_input)?;
     if fs::read_dir(&args.out).is_ok_and(|mut entries| entries.next().is_some()) {
         return Err(bad_input(anyhow!(
             "{} is not empty, and may hold keys that are in use",
@@ -59,8 +68,8 @@ pub fn run(args: &Args) -> Result<Exit> {
     let settings = Settings { solver: args.solver, rate_bit_s: args.links.rate_bit_s() };
     let bundles = division.provision(&args.out, &settings)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
-    fit_for_bench(&bundles, args.bench.then_some(PlantPlace::OnEachHost), emulation)?;
-    let sizes = || bundles.iter().map(|bundle| bundle.part.sites.len());
+    fit_for_bench(&bundles, plant, emulation)?;
+    let sizes = || bundles.iter().map(|bundle| bundle.part.home_buses().len());
     let (least, most) = (sizes().min().unwrap_or(0), sizes().max().unwrap_or(0));
     let (count, out) = (bundles.len(), args.out.display());
     writeln!(
@@ -71,6 +80,19 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 impl Args {
+    fn plant_place(&self) -> Result<Option<PlantPlace>> {
+        let Some(name) = &self.plant else {
+            let needs_plant = self.bench && self.failover;
+            ensure!(
+                !needs_plant,
+                "a bench with standbys needs --plant, so that the devices outlive their host"
+            );
+            return Ok(self.bench.then_some(PlantPlace::OnEachHost));
+        };
+        let mut addresses = name.to_socket_addrs().with_context(|| format!("looking up the plant {name}"))?;
+        Ok(Some(PlantPlace::Shared(addresses.next().with_context(|| format!("{name} has no address"))?)))
+    }
+
     fn hosts(&self) -> Result<Vec<Host>> {
         let Some(path) = &self.hosts else {
             return Ok(Host::on_loopback(self.nodes.into(), 0, DEFAULT_PORT));

@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let Scenario { links, solver, period_s: period, seed, ref out, .. } = args.scenario;
+    let Scenario { links, solver, period_s: period, seed, failover, ref out, .. } = args.scenario;
     let (faults, case) = (args.scenario.faults()?, Case::read_balanced(&args.scenario.case)?);
     let cores = std::thread::available_parallelism()?.get();
     let processes = args.processes.map_or(cores.min(case.sites().len()), |count| count as usize);
@@ -37,6 +37,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         solver,
         period,
         seed,
+        failover,
         keep_nodes: args.keep_nodes,
     };
     let run = Run::new(&case, processes, options).map_err(bad_input)?;

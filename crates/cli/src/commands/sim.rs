@@ -19,9 +19,6 @@ pub struct Args {
     /// Share the buses among this many machines, as `provision` would. The record's `machines.csv` says how.
     #[arg(long, value_name = "N")]
     machines: Option<usize>,
-    /// Give each machine standbys, which run its controllers while it is down.
-    #[arg(long)]
-    failover: bool,
     /// Let devices take only multiples of this many W and var, as a real device's registers do.
     #[arg(long, value_name = "WATTS", value_parser = crate::numbers::positive)]
     device_step_w: Option<f64>,
@@ -34,7 +31,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
     let resolution = args.device_step_w.map(|watts| Resolution::uniform(watts / 1e6)).unwrap_or_default();
     let devices = DeviceOptions { timing: args.scenario.device_timing(), resolution };
-    let (machines, failover) = (args.machines, args.failover);
+    let (machines, failover) = (args.machines, args.scenario.failover);
     let (args, faults) = (&args.scenario, args.scenario.faults()?);
     let (links, method, period, seed) = (args.links, args.solver, args.period_s, args.seed);
     let options = Options { links, method, period, seed, devices, faults, machines, failover, bug: None };

@@ -2,6 +2,7 @@
 
 mod api;
 mod devices;
+mod failover;
 mod fencing;
 mod hosts;
 mod inverters;

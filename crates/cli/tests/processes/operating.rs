@@ -65,7 +65,11 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() {
     let _node = bench.start_node(&host);
     assert_eq!(host.post_forecast(1), 200);
     host.wait_until_applied(1);
-    let metrics = host.metrics();
+    let with_standbys = Bench::new(1);
+    let other = with_standbys.provision(3, "--links lan --failover").remove(0);
+    let _other_node = with_standbys.start_node(&other);
+    let metrics: std::collections::BTreeMap<_, _> =
+        host.metrics().into_iter().chain(other.metrics()).collect();
     let names: Vec<_> = metrics.keys().filter_map(|series| series.split('{').next()).collect();
     for name in &names {
         let documented = format!("`{}`", name.trim_start_matches("feederwide_"));

@@ -303,7 +303,10 @@ impl Failover {
         }
         let (booted_at, Epoch(clock_ms)) = self.booted;
         let least_epoch = Epoch(clock_ms.saturating_add((now - booted_at).as_millis() as u64));
-        let is_up = |host| self.peers.iter().any(|peer| peer.host == host && peer.up_for(now).is_some());
+        // Hosts that start together become ready together, but hear of it a little later.
+        let is_starting = now < booted_at + Timing::STANDARD.grant * 2;
+        let counts = |peer: &Peer| peer.up_for(now).is_some() || (is_starting && peer.is_heard(now));
+        let is_up = |host| self.peers.iter().any(|peer| peer.host == host && counts(peer));
         let shard = &mut self.shards[index];
         let due = shard.member.poll(is_up, least_epoch, now);
 

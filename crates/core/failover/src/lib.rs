@@ -32,4 +32,4 @@ pub use host::{Action, Config, Failover};
 pub use lease::Lease;
 pub use replication::RecordKey;
 pub use status::{Role, ShardStatus, Status};
-pub use wire::is_failover_datagram;
+pub use wire::sender_of;

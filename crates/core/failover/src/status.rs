@@ -48,6 +48,23 @@ pub enum Role {
     Witness,
 }
 
+impl Status {
+    /// The shards that this host could run, and that nobody is known to be running.
+    pub fn stopped(&self) -> impl Iterator<Item = &ShardStatus> {
+        self.shards.iter().filter(|shard| shard.role != Role::Witness && shard.holder.is_none())
+    }
+
+    /// The shards that this host is running in the place of their homes.
+    pub fn standing_in(&self) -> impl Iterator<Item = &ShardStatus> {
+        self.shards.iter().filter(|shard| shard.role == Role::Standby && shard.holder == Some(self.host))
+    }
+
+    /// How many more hosts may fail, whichever they are, before a shard that this host could run is stopped for good.
+    pub fn failures_tolerated(&self) -> usize {
+        self.shards.iter().filter_map(|shard| shard.failures_tolerated).min().unwrap_or(0)
+    }
+}
+
 impl Failover {
     /// A snapshot for operators.
     pub fn status(&self, now: Instant) -> Status {

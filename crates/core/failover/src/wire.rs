@@ -14,11 +14,6 @@ const TAG_BYTES: usize = 8;
 /// The longest datagram that is sent.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1200;
 
-/// Whether a datagram is for [`Failover::on_datagram`](crate::Failover::on_datagram), and not for a controller.
-pub fn is_failover_datagram(datagram: &[u8]) -> bool {
-    datagram.first() == Some(&KIND)
-}
-
 /// A moment in one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
@@ -85,8 +80,9 @@ impl Direction {
     }
 }
 
-/// The host that a datagram claims to be from.
-pub(crate) fn sender_of(datagram: &[u8]) -> Option<HostId> {
+/// The host that a datagram claims to be from, if it is for [`Failover::on_datagram`](crate::Failover::on_datagram) and
+/// not for a controller.
+pub fn sender_of(datagram: &[u8]) -> Option<HostId> {
     postcard::from_bytes(datagram.strip_prefix(&[KIND])?).ok()
 }
 

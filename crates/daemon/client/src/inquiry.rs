@@ -48,9 +48,17 @@ impl Inquiry {
 impl Snapshot {
     /// The first thing on this node that wants an operator's attention, causes before their effects.
     pub fn trouble(&self) -> Option<String> {
-        [second_copy, device_trouble, link_trouble, void_proof, session_trouble]
-            .iter()
-            .find_map(|trouble| self.buses.iter().find_map(trouble))
+        let of_buses = [second_copy, device_trouble, link_trouble, void_proof, session_trouble];
+        self.failover_trouble()
+            .or_else(|| of_buses.iter().find_map(|trouble| self.buses.iter().find_map(trouble)))
+    }
+
+    fn failover_trouble(&self) -> Option<String> {
+        let failover = self.node.failover.as_ref()?;
+        let stopped = failover.stopped().map(|shard| format!("nobody runs the buses of host {}", shard.home));
+        let standing_in = failover.standing_in().map(|shard| format!("it stands in for host {}", shard.home));
+        let down = failover.hosts_down.iter().map(|host| format!("it does not hear host {host}"));
+        stopped.chain(standing_in).chain(down).next()
     }
 }
 

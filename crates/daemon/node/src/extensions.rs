@@ -6,7 +6,7 @@
 use crate::BundleError;
 use crate::devices::Driver;
 use feederwide_controller::{Address, Event};
-use feederwide_model::{BusId, Instant, Train};
+use feederwide_model::{BusId, HostId, Instant, Train};
 use std::io;
 
 /// The parts to plug in. The default is a node as it runs in the field.
@@ -20,11 +20,13 @@ pub struct Extensions {
     pub observer: Option<Box<dyn Observer>>,
 }
 
-/// A train of copies of one datagram that a controller wants sent.
+/// A train of copies of one datagram that is to be sent.
 #[derive(Clone, Copy, Debug)]
 pub struct Outgoing {
-    /// The buses that it goes from and to.
-    pub address: Address,
+    /// The buses that it goes from and to, unless it concerns leases and goes from host to host.
+    pub address: Option<Address>,
+    /// With standbys, the host that it goes to, unless both buses are in the same shard.
+    pub host: Option<HostId>,
     /// Whether both buses are in this process, so that the datagram needs no socket.
     pub is_internal: bool,
     /// Its size, and how it is to be repeated.
@@ -35,6 +37,11 @@ pub struct Outgoing {
 pub trait Scheduler {
     /// Calls `send` with each time at which some copies are to leave, and with their number.
     fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16));
+
+    /// When a datagram about leases, which has just come from the host `from`, is to be taken in.
+    fn arrival(&mut self, now: Instant, _from: HostId, _payload_bytes: usize) -> Instant {
+        now
+    }
 
     /// Reads its files again, after a SIGHUP. If that fails, it must change nothing.
     fn reload(&mut self) -> Result<(), BundleError> {
@@ -49,6 +56,9 @@ pub trait Observer {
 
     /// A controller has reported an event.
     fn report(&mut self, bus: BusId, event: Event);
+
+    /// With standbys: the node has gained the lease of these buses, or lost it.
+    fn lease_changed(&mut self, buses: &[BusId], is_held: bool);
 
     /// Is called before any datagram or order that follows from the events so far leaves the process.
     fn flush(&mut self);

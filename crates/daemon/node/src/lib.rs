@@ -25,7 +25,8 @@ mod wire;
 
 pub use bundle::{
     BUNDLE_VERSION, BadEndpoint, Bundle, BundleError, CONFIG_FILE, DEFAULT_PORT, DevicesConfig, Endpoint,
-    HttpConfig, Keyring, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit, TlsConfig, files,
+    FailoverPlan, HttpConfig, Keyring, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit, TlsConfig,
+    files,
 };
 pub use clock::unix_micros;
 pub use daemon::{NodeError, die_with_parent, run, validate};

@@ -3,6 +3,7 @@
 use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
+use feederwide_failover::Status as FailoverStatus;
 use feederwide_model::{BusId, DeviceId, Epoch, KW_PER_MW, Power, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -44,6 +45,8 @@ pub struct NodeStatus {
     pub events: BTreeMap<EventKind, u64>,
     /// Why some bus's session failed or is in doubt.
     pub reason: Option<String>,
+    /// With standbys: who runs the shards of its groups, and which hosts are down.
+    pub failover: Option<FailoverStatus>,
     /// Its traffic.
     pub datagrams: WireCounters,
     /// Its disk.

@@ -2,7 +2,7 @@
 
 use crate::Profile;
 use crate::spells::Spells;
-use feederwide_model::{BusId, HEADER_BYTES, Instant, MAX_PAYLOAD_BYTES, Train};
+use feederwide_model::{BusId, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES, Train};
 use rand::{RngCore, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 
@@ -34,6 +34,12 @@ impl Channel {
         let mut channel = Self { profile, random, spells: None, lost_below: 0, idle_from_nanos: 0 };
         channel.set_loss(profile.loss());
         channel
+    }
+
+    /// The direction `from` one host `to` another, for their leases and copies.
+    pub fn between_hosts(profile: Profile, seed: u64, from: HostId, to: HostId) -> Self {
+        let [from, to] = [from, to].map(|host| BusId(!u64::from(host.0)));
+        Self::new(profile, seed, from, to)
     }
 
     /// Loses this share of datagrams from now on, in place of the profile's. A share of 1 cuts the direction.

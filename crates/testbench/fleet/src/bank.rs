@@ -11,6 +11,7 @@ use feederwide_node::devices::Command;
 use feederwide_plant::Mode;
 use feederwide_testnode::logbook::{Happening, Logbook};
 use feederwide_testnode::plant::{self, Reach, Request};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -51,6 +52,21 @@ pub(crate) fn start(address: SocketAddr, dir: &Path, name: &str) -> Result<(Bank
     let address = listener.local_addr()?;
     tokio::spawn(serve(listener, bank.clone()));
     Ok((bank, address))
+}
+
+/// Simulates the devices of any node that connects to `address`, for ever, with their logbook in `dir`.
+pub fn serve_plant(address: SocketAddr, dir: &Path) -> Result<()> {
+    allow_many_connections()?;
+    tokio::runtime::Builder::new_multi_thread().enable_all().build()?.block_on(async {
+        start(address, dir, "plant")?;
+        std::future::pending().await
+    })
+}
+
+/// Each of thousands of nodes may connect.
+pub(crate) fn allow_many_connections() -> std::io::Result<()> {
+    let limit = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?)
 }
 
 fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {

@@ -1,6 +1,7 @@
 //! One host's end of a test bench on many machines: its forecasts, on the wall clock, and its simulated devices.
 
 use crate::bank;
+use crate::fitting::is_own_plant;
 use anyhow::{Context, Result, ensure};
 use feederwide_client::Client;
 use feederwide_model::tolerance::DEADLINE;
@@ -22,7 +23,7 @@ pub struct Timetable {
     pub period: Duration,
 }
 
-/// Posts the bundle's forecasts to its node as they fall due, and simulates its devices if it has a plant.
+/// Posts the bundle's forecasts to its node as they fall due, and simulates its devices if it has a plant of its own.
 ///
 /// It may be started, or started again, at any time: sessions that are over are skipped. It ends two deadlines
 /// after the last forecast, to leave time for late outcomes.
@@ -33,7 +34,8 @@ pub fn feed(bundle: &Bundle, bench: &BenchConfig, timetable: Timetable, say: &dy
     );
     let forecasts = read_forecasts(bundle)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        if let (Some(address), Some(dir)) = (bench.plant.map(|plant| plant.address), &bench.record_dir) {
+        let own_plant = bench.plant.map(|plant| plant.address).filter(|&at| is_own_plant(bundle, at));
+        if let (Some(address), Some(dir)) = (own_plant, &bench.record_dir) {
             bank::start(address, &bundle.resolve(dir), &format!("{}-plant", bundle.config.name))?;
         }
         let (client, mut due) = (Client::of(bundle), timetable.start);

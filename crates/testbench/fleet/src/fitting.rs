@@ -39,6 +39,11 @@ pub fn fit_for_bench(
     })
 }
 
+/// Whether the plant at `address` is the one that the bundle's own host simulates.
+pub(crate) fn is_own_plant(bundle: &Bundle, address: SocketAddr) -> bool {
+    PlantPlace::OnEachHost.address_for(bundle).is_ok_and(|own| own == address)
+}
+
 impl PlantPlace {
     fn address_for(self, bundle: &Bundle) -> Result<SocketAddr> {
         match self {

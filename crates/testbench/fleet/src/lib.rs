@@ -11,6 +11,7 @@ mod fitting;
 mod records;
 pub mod run;
 
+pub use bank::serve_plant;
 pub use feed::{Timetable, feed};
 pub use fitting::{PlantPlace, fit_for_bench};
 pub use records::Logbooks;

@@ -12,7 +12,7 @@ use feederwide_controller::{Config, Key, LinkKeys};
 use feederwide_failover::Group;
 use feederwide_faults::{Strike, Trigger};
 use feederwide_grid::Case;
-use feederwide_model::{BusId, Epoch, HostId};
+use feederwide_model::{Epoch, HostId};
 use feederwide_plant::Meter;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -203,9 +203,7 @@ impl<'a> Placement<'a> {
         let wire = |&peer: &HostId| {
             let peer_port =
                 self.peers_of(peer).iter().position(|&other| other == host).expect("peers are mutual");
-            // Channels are seeded by their ends, and no bus has a number as high as these.
-            let [from, to] = [host, peer].map(|end| BusId(!u64::from(end.0)));
-            let channel = Channel::new(options.links, options.seed, from, to);
+            let channel = Channel::between_hosts(options.links, options.seed, host, peer);
             Wire::new(vec![(peer, self.actors_on[peer.0 as usize].start)], peer_port, channel, false)
         };
         let config = feederwide_failover::Config {

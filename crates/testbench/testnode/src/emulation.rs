@@ -4,11 +4,14 @@
 //! is sent exactly when it is due. The others are all sent when the last is due, which costs both ends one wake-up
 //! instead of one for each. Between two of the node's own controllers there is no socket to load, and only the
 //! first is delivered.
+//!
+//! A datagram that is held back dies with its sender, which one on a real link would not. Copies of saved records
+//! rely on that difference, so between hosts the sender only draws the losses, and the *receiver* adds the delay.
 
 use crate::EmulationConfig;
 use feederwide_channel::Channel;
 use feederwide_controller::Address;
-use feederwide_model::{BusId, Instant};
+use feederwide_model::{BusId, HostId, Instant, Train};
 use feederwide_node::extensions::{Outgoing, Scheduler};
 use feederwide_node::{BundleError, files};
 use serde::{Deserialize, Serialize};
@@ -18,19 +21,39 @@ use std::path::{Path, PathBuf};
 /// In a bundle, optionally: the links that a test bench has cut or made lossy. It is read again on SIGHUP.
 const LOSSES_FILE: &str = "losses.json";
 
-/// An emulated link direction that loses another share of its datagrams than its profile says.
+/// Datagrams of which another share is lost than the profile says. A share of 1 cuts them off.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LinkLoss {
-    /// The sending bus, which is one of the node's.
-    pub from: BusId,
-    /// The receiving bus.
-    pub to: BusId,
-    /// The share lost; 1 cuts the direction.
-    pub share: f64,
+#[serde(deny_unknown_fields, untagged)]
+pub enum LinkLoss {
+    /// Those on one direction of a link.
+    Link {
+        /// The sending bus, which is one of the node's.
+        from: BusId,
+        /// The receiving bus.
+        to: BusId,
+        /// The share lost.
+        share: f64,
+    },
+    /// With standbys, all that this node sends to other hosts.
+    Host {
+        /// Only to this one, if given.
+        host: Option<HostId>,
+        /// The share lost.
+        share: f64,
+    },
 }
 
 impl LinkLoss {
+    /// The share that it loses of the datagrams on a path, if it concerns that.
+    fn share_on(self, (address, to_host): Way) -> Option<f64> {
+        match self {
+            Self::Link { from, to, share } => (address == Some(Address { to, from })).then_some(share),
+            Self::Host { host, share } => {
+                to_host.filter(|&to| host.is_none_or(|only| only == to)).map(|_| share)
+            }
+        }
+    }
+
     /// Replaces the losses of the bundle in `dir`, atomically.
     pub fn write_all(dir: &Path, losses: &[Self]) -> Result<(), BundleError> {
         files::write_json(&dir.join(LOSSES_FILE), &losses, files::PUBLIC)
@@ -42,31 +65,60 @@ impl LinkLoss {
     }
 }
 
+/// The link that a datagram is for, if any, and the other host that it goes to, if that has a number.
+type Way = (Option<Address>, Option<HostId>);
+
 pub(crate) struct EmulatedLinks {
     config: EmulationConfig,
     bundle_dir: PathBuf,
-    /// A direction gets its channel when it is first used.
-    channels: HashMap<Address, Channel>,
+    /// This host's number, with standbys.
+    host: HostId,
+    losses: Vec<LinkLoss>,
+    /// Each gets its channel when it is first used.
+    channels: HashMap<Way, Channel>,
+    /// From each other host. They lose nothing.
+    arrivals: HashMap<HostId, Channel>,
 }
 
 impl EmulatedLinks {
-    pub fn new(config: EmulationConfig, bundle_dir: &Path) -> Result<Self, BundleError> {
-        let mut links = Self { config, bundle_dir: bundle_dir.to_owned(), channels: HashMap::new() };
-        links.reload()?;
-        Ok(links)
+    pub fn new(config: EmulationConfig, bundle_dir: &Path, host: HostId) -> Result<Self, BundleError> {
+        let losses = LinkLoss::read_all(bundle_dir)?;
+        Ok(Self {
+            config,
+            bundle_dir: bundle_dir.to_owned(),
+            host,
+            losses,
+            channels: HashMap::new(),
+            arrivals: HashMap::new(),
+        })
     }
 
-    fn channel(&mut self, address: Address) -> &mut Channel {
+    fn channel(&mut self, way: Way) -> &mut Channel {
         let EmulationConfig { profile, seed } = self.config;
-        self.channels.entry(address).or_insert_with(|| Channel::new(profile, seed, address.from, address.to))
+        self.channels.entry(way).or_insert_with(|| {
+            let mut channel = match way {
+                (Some(address), _) => Channel::new(profile, seed, address.from, address.to),
+                (None, to) => Channel::between_hosts(profile, seed, self.host, to.unwrap_or_default()),
+            };
+            channel.set_loss(loss_on(way, &self.losses).unwrap_or(profile.loss()));
+            channel
+        })
     }
+}
+
+/// Of several losses on one way, the greatest counts.
+fn loss_on(way: Way, losses: &[LinkLoss]) -> Option<f64> {
+    losses.iter().filter_map(|loss| loss.share_on(way)).reduce(f64::max)
 }
 
 impl Scheduler for EmulatedLinks {
     fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16)) {
-        let channel = self.channel(outgoing.address);
+        let channel = self.channel((outgoing.address, outgoing.host.filter(|_| !outgoing.is_internal)));
         if outgoing.is_internal {
             return channel.send(now, outgoing.train).into_iter().for_each(|first| send(first, 1));
+        }
+        if outgoing.address.is_none() {
+            return channel.send_each(now, outgoing.train, |_| send(now, 1));
         }
         let (mut first, mut last, mut survivors) = (Instant::from_micros(u64::MAX), now, 0_u16);
         channel.send_each(now, outgoing.train, |time| {
@@ -76,12 +128,20 @@ impl Scheduler for EmulatedLinks {
         parcels.into_iter().filter(|&(_, copies)| copies > 0).for_each(|(time, copies)| send(time, copies));
     }
 
+    fn arrival(&mut self, now: Instant, from: HostId, payload_bytes: usize) -> Instant {
+        let channel = self.arrivals.entry(from).or_insert_with(|| {
+            let mut channel = Channel::between_hosts(self.config.profile, !self.config.seed, from, self.host);
+            channel.set_loss(0.0);
+            channel
+        });
+        channel.send(now, Train::single(payload_bytes)).unwrap_or(now)
+    }
+
     /// Gives the listed directions their losses, and all others the profile's.
     fn reload(&mut self) -> Result<(), BundleError> {
-        let (losses, usual) = (LinkLoss::read_all(&self.bundle_dir)?, self.config.profile.loss());
-        self.channels.values_mut().for_each(|channel| channel.set_loss(usual));
-        for LinkLoss { from, to, share } in losses {
-            self.channel(Address { to, from }).set_loss(share);
+        self.losses = LinkLoss::read_all(&self.bundle_dir)?;
+        for (&way, channel) in &mut self.channels {
+            channel.set_loss(loss_on(way, &self.losses).unwrap_or(self.config.profile.loss()));
         }
         Ok(())
     }
@@ -100,7 +160,7 @@ mod tests {
     /// When each copy of one train leaves.
     fn departures(links: &mut EmulatedLinks, from: u64, to: u64, is_internal: bool) -> Vec<Instant> {
         let (address, mut times) = (Address { from: BusId(from), to: BusId(to) }, Vec::new());
-        let outgoing = Outgoing { address, is_internal, train: TRAIN };
+        let outgoing = Outgoing { address: Some(address), host: None, is_internal, train: TRAIN };
         links.schedule(START, outgoing, &mut |time, copies| times.extend(vec![time; copies.into()]));
         times
     }
@@ -108,7 +168,8 @@ mod tests {
     #[test]
     fn the_profile_delays_links_inside_the_process_too() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Field);
-        let mut links = EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path()).unwrap();
+        let mut links =
+            EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
         let (internal, external) = (departures(&mut links, 2, 1, true), departures(&mut links, 2, 3, false));
         let expected = START + profile.floor()..=START + Duration::from_secs(3);
         assert!(internal.iter().chain(&external).all(|time| expected.contains(time)));
@@ -119,9 +180,10 @@ mod tests {
     #[test]
     fn a_cut_direction_carries_nothing_until_it_is_mended() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Lan);
-        let mut links = EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path()).unwrap();
+        let mut links =
+            EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
         for (losses, expected) in
-            [(vec![LinkLoss { from: BusId(2), to: BusId(1), share: 1.0 }], 0), (vec![], 1)]
+            [(vec![LinkLoss::Link { from: BusId(2), to: BusId(1), share: 1.0 }], 0), (vec![], 1)]
         {
             LinkLoss::write_all(dir.path(), &losses).unwrap();
             links.reload().unwrap();

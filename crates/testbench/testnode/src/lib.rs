@@ -28,7 +28,8 @@ pub fn load(dir: &Path) -> Result<(Bundle, Extensions), BundleError> {
     let (bundle, config) = BenchConfig::read(dir)?;
     let mut extensions = Extensions::default();
     if let Some(emulation) = config.emulation {
-        extensions.scheduler = Some(Box::new(EmulatedLinks::new(emulation, dir)?));
+        let host = bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default();
+        extensions.scheduler = Some(Box::new(EmulatedLinks::new(emulation, dir, host)?));
     }
     if let Some(plant) = config.plant {
         extensions.driver = Some(Box::new(plant));

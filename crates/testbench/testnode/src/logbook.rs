@@ -5,7 +5,7 @@
 //! configured. Each incarnation starts on a fresh line, and readers skip a line that a crash has torn.
 
 use feederwide_controller::Event;
-use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_model::{BusId, DeviceId, HostId, Session};
 use feederwide_node::devices::Command;
 use feederwide_node::extensions::Observer;
 use feederwide_node::{Bundle, unix_micros};
@@ -51,6 +51,10 @@ pub enum Happening {
         /// The reading.
         soc: f64,
     },
+    /// With standbys: this host gained the lease of these buses, and started their controllers.
+    LeaseGained(Vec<BusId>, HostId),
+    /// With standbys: this host's lease of these buses ended, and it stopped their controllers.
+    LeaseEnded(Vec<BusId>, HostId),
     /// A test bench did something to the node that controls these buses.
     Disturbed(Vec<BusId>, Disturbance),
 }
@@ -123,13 +127,15 @@ pub(crate) struct NodeLogbook {
     dir: PathBuf,
     name: String,
     buses: Vec<BusId>,
+    host: HostId,
     open: Option<Logbook>,
 }
 
 impl NodeLogbook {
     pub fn new(bundle: &Bundle, record_dir: &Path) -> Self {
         let buses = bundle.part.sites.iter().map(|site| site.bus).collect();
-        Self { dir: bundle.resolve(record_dir), name: bundle.config.name.clone(), buses, open: None }
+        let host = bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default();
+        Self { dir: bundle.resolve(record_dir), name: bundle.config.name.clone(), buses, host, open: None }
     }
 
     fn logbook(&mut self) -> &mut Logbook {
@@ -145,6 +151,12 @@ impl Observer for NodeLogbook {
 
     fn report(&mut self, bus: BusId, event: Event) {
         self.logbook().note(Happening::Reported(bus, event));
+    }
+
+    fn lease_changed(&mut self, buses: &[BusId], is_held: bool) {
+        let change = if is_held { Happening::LeaseGained } else { Happening::LeaseEnded };
+        let change = change(buses.to_vec(), self.host);
+        self.logbook().note(change);
     }
 
     fn flush(&mut self) {

@@ -1,5 +1,6 @@
 //! From a case and a list of hosts to one bundle for each host.
 
+mod failover;
 mod hosts;
 mod partition;
 mod rotation;
@@ -12,6 +13,7 @@ pub use rotation::{RotationStep, rotate_keys};
 
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, Method};
+use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_node::{
@@ -45,6 +47,10 @@ pub struct Division<'a> {
     host_of: Vec<usize>,
     /// By host.
     buses_of: Vec<Vec<usize>>,
+    /// By host: the group that decides who runs its buses. There are none without standbys.
+    groups: Vec<Group>,
+    /// By host: its own buses, and then those that it stands by for.
+    runnable_on: Vec<Vec<usize>>,
 }
 
 impl<'a> Division<'a> {
@@ -59,13 +65,13 @@ impl<'a> Division<'a> {
         };
         let mut buses_of = vec![Vec::new(); nodes];
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
-        Ok(Self { case, hosts, host_of, buses_of })
+        Ok(Self { case, hosts, host_of, runnable_on: buses_of.clone(), buses_of, groups: Vec::new() })
     }
 
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
     pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         let bundles = self.write_bundles(dir, settings)?;
-        bundles.par_iter().zip(&self.buses_of).try_for_each(|(bundle, buses)| {
+        bundles.par_iter().zip(&self.runnable_on).try_for_each(|(bundle, buses)| {
             let lines =
                 self.case.sessions().map(|session| serde_json::to_string(&self.submission(session, buses)));
             let text = lines.map(|line| Ok(line? + "\n")).collect::<Result<String>>()?;
@@ -79,12 +85,14 @@ impl<'a> Division<'a> {
     pub fn write_bundles(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         // A link's key is kept at the index of the bus that its line feeds.
         let keys: Vec<Key> = self.host_of.iter().map(|_| fresh_key()).collect();
+        let host_keys = self.host_keys();
         let write = |(index, host): (usize, &Host)| {
             let bundle = Bundle {
                 dir: dir.join(&host.name),
                 config: settings.config_of(host),
                 part: self.part_of(index),
                 keys: self.keyring_of(index, &keys),
+                host_keys: host_keys.get(index).cloned().unwrap_or_default(),
                 token: fresh_key().into(),
             };
             bundle.write()?;
@@ -125,12 +133,18 @@ impl<'a> Division<'a> {
         &self.buses_of
     }
 
+    /// The bus indices that each host can run, and so needs the forecasts of: its own and any that it stands by for.
+    pub fn runnable_on(&self) -> &[Vec<usize>] {
+        &self.runnable_on
+    }
+
     fn part_of(&self, host: usize) -> Part {
-        let (sites, buses) = (self.case.sites(), &self.buses_of[host]);
+        let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         Part {
             sites: buses.iter().map(|&bus| sites[bus].clone()).collect(),
+            failover: self.failover_plan(host),
             peers: foreign
                 .map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()))
                 .collect(),
@@ -143,7 +157,7 @@ impl<'a> Division<'a> {
             let links = self.case.network().links(bus).iter();
             links.map(|&(other, _)| (sites[other].bus, keys[bus.max(other)].into())).collect()
         };
-        Keyring(self.buses_of[host].iter().map(|&bus| (sites[bus].bus, keys_at(bus))).collect())
+        Keyring(self.runnable_on[host].iter().map(|&bus| (sites[bus].bus, keys_at(bus))).collect())
     }
 }
 

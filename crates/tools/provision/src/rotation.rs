@@ -10,10 +10,10 @@
 //! | `retire` | new | |
 
 use super::fresh_key;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use feederwide_controller::LinkKeys;
 use feederwide_node::Keyring;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -39,21 +39,22 @@ pub fn rotate_keys(dir: &Path) -> Result<RotationStep> {
         "switch" => RotationStep::Retire,
         _ => RotationStep::Offer,
     };
-    let mut keyrings = read_keyrings(dir)?;
-    let mut links = HashMap::new();
-    for (_, keyring) in &mut keyrings {
-        for (&bus, own) in &mut keyring.0 {
-            for (&neighbour, keys) in own {
-                let (next, ends) =
-                    links.entry((bus.min(neighbour), bus.max(neighbour))).or_insert((step.of(*keys), 0));
-                (*keys, *ends) = (*next, *ends + 1);
-            }
-        }
+    let bundles = bundles_in(dir)?;
+    let mut link_keys = bundles.iter().map(|bundle| Keyring::read(bundle)).collect::<Result<Vec<_>, _>>()?;
+    let mut host_keys =
+        bundles.iter().map(|bundle| Keyring::read_hosts(bundle)).collect::<Result<Vec<_>, _>>()?;
+    // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
+    let has_standbys = host_keys.iter().any(|keyring| !keyring.0.is_empty());
+    if let Some((a, b)) = step.take(&mut link_keys).filter(|_| !has_standbys) {
+        bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
     }
-    if let Some(((a, b), _)) = links.iter().find(|(_, (_, ends))| *ends != 2) {
-        anyhow::bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
+    if let Some((a, b)) = step.take(&mut host_keys) {
+        bail!("{} must hold exactly one bundle for each of the hosts {a} and {b}", dir.display());
     }
-    keyrings.iter().try_for_each(|(dir, keyring)| keyring.write(dir))?;
+    for ((bundle, link_keys), host_keys) in bundles.iter().zip(link_keys).zip(host_keys) {
+        link_keys.write(bundle)?;
+        host_keys.write_hosts(bundle)?;
+    }
     match step {
         RotationStep::Offer => fs::write(&progress, "offer")?,
         RotationStep::Switch => fs::write(&progress, "switch")?,
@@ -63,6 +64,19 @@ pub fn rotate_keys(dir: &Path) -> Result<RotationStep> {
 }
 
 impl RotationStep {
+    /// Moves every key on. Returns a pair whose key is not in exactly two of the keyrings, if there is one.
+    fn take<Id: Copy + Ord>(self, keyrings: &mut [Keyring<Id>]) -> Option<(Id, Id)> {
+        let mut pairs = BTreeMap::new();
+        for (&own, others) in keyrings.iter_mut().flat_map(|keyring| &mut keyring.0) {
+            for (&other, keys) in others {
+                let (next, ends) =
+                    pairs.entry((own.min(other), own.max(other))).or_insert((self.of(*keys), 0));
+                (*keys, *ends) = (*next, *ends + 1);
+            }
+        }
+        pairs.into_iter().find(|(_, (_, ends))| *ends != 2).map(|(pair, _)| pair)
+    }
+
     fn of(self, keys: LinkKeys) -> LinkKeys {
         let LinkKeys { current, also_accepted } = keys;
         match self {
@@ -75,14 +89,14 @@ impl RotationStep {
     }
 }
 
-fn read_keyrings(dir: &Path) -> Result<Vec<(PathBuf, Keyring)>> {
-    let mut keyrings = Vec::new();
+fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut bundles = Vec::new();
     for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
         let path = entry?.path();
         if path.is_dir() {
-            keyrings.push((path.clone(), Keyring::read(&path)?));
+            bundles.push(path);
         }
     }
-    ensure!(!keyrings.is_empty(), "{} holds no bundles", dir.display());
-    Ok(keyrings)
+    ensure!(!bundles.is_empty(), "{} holds no bundles", dir.display());
+    Ok(bundles)
 }

@@ -5,7 +5,7 @@ use crate::output::{self, Format};
 use anyhow::Result;
 use feederwide_client::{Inquiry, Snapshot};
 use feederwide_controller::Phase;
-use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_model::{BusId, DeviceId, HostId, Session};
 use feederwide_node::devices::DeviceState;
 use feederwide_node::{BusStatus, Endpoint};
 use serde::Serialize;
@@ -36,6 +36,8 @@ enum View {
     Buses,
     Links,
     Devices,
+    /// With standbys: who runs the buses of each host that these nodes can run.
+    Shards,
 }
 
 /// Asks the nodes, and prints their answers.
@@ -55,6 +57,9 @@ pub fn run(args: &Args) -> Result<Exit> {
         View::Buses => output::print(&Vec::from_iter(buses().map(BusRow::of)), args.format),
         View::Links => output::print(&Vec::from_iter(buses().flat_map(LinkRow::all_of)), args.format),
         View::Devices => output::print(&Vec::from_iter(buses().flat_map(DeviceRow::all_of)), args.format),
+        View::Shards => {
+            output::print(&Vec::from_iter(snapshots.iter().flat_map(ShardRow::all_of)), args.format)
+        }
     }?;
     let is_well = snapshots.len() == hosts.len() && snapshots.iter().all(|node| node.trouble().is_none());
     Ok(if is_well { Exit::Success } else { Exit::CheckFailed })
@@ -84,6 +89,32 @@ impl<'a> NodeRow<'a> {
             links_down: node.links_down,
             trouble: snapshot.trouble(),
         }
+    }
+}
+
+#[derive(Serialize)]
+struct ShardRow<'a> {
+    node: &'a str,
+    host: HostId,
+    home: HostId,
+    holder: Option<HostId>,
+    failures_tolerated: usize,
+}
+
+impl<'a> ShardRow<'a> {
+    fn all_of(Snapshot { node, .. }: &'a Snapshot) -> impl Iterator<Item = Self> {
+        node.failover.iter().flat_map(|failover| {
+            failover.shards.iter().filter_map(|shard| {
+                let (host, home, holder) = (failover.host, shard.home, shard.holder);
+                Some(Self {
+                    node: &node.name,
+                    host,
+                    home,
+                    holder,
+                    failures_tolerated: shard.failures_tolerated?,
+                })
+            })
+        })
     }
 }
 

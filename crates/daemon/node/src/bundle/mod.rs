@@ -5,22 +5,25 @@
 //! | `node.toml` | the [settings](NodeConfig), with the format's version |
 //! | `sites.json` | its own buses, and the addresses of their neighbours on other nodes |
 //! | `keys.json` | the keys of its own links (secret) |
+//! | `host-keys.json` | only with standbys: the keys that it shares with the hosts of its groups (secret) |
 //! | `token` | the credential for writes to its HTTP API (secret) |
 //!
 //! A running node reads `keys.json` again on SIGHUP.
 
 mod config;
 mod endpoint;
+mod failover;
 pub mod files;
 
 pub use config::{
     DEFAULT_PORT, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, SunSpecConfig, SunSpecUnit, TlsConfig,
 };
 pub use endpoint::{BadEndpoint, Endpoint};
+pub use failover::FailoverPlan;
 pub use files::BundleError;
 
 use feederwide_controller::LinkKeys;
-use feederwide_model::{BusId, Site};
+use feederwide_model::{BusId, HostId, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -32,6 +35,7 @@ pub const BUNDLE_VERSION: u32 = 1;
 pub const CONFIG_FILE: &str = "node.toml";
 const SITES_FILE: &str = "sites.json";
 const KEYS_FILE: &str = "keys.json";
+const HOST_KEYS_FILE: &str = "host-keys.json";
 const TOKEN_FILE: &str = "token";
 const TOKEN_CHARS_MIN: usize = 16;
 
@@ -46,6 +50,8 @@ pub struct Bundle {
     pub part: Part,
     /// The keys of its links.
     pub keys: Keyring,
+    /// With standbys, the keys that it shares with other hosts.
+    pub host_keys: Keyring<HostId>,
     /// The bearer credential for writes.
     pub token: String,
 }
@@ -54,16 +60,48 @@ pub struct Bundle {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
-    /// The buses it controls.
+    /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
+    /// Its standbys, and the hosts that it stands by for, if the fleet has failover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failover: Option<FailoverPlan>,
 }
 
-/// Link keys, by own bus and then by neighbour.
+/// Shared keys, by own bus and then by neighbour, or likewise for hosts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Keyring(pub BTreeMap<BusId, BTreeMap<BusId, LinkKeys>>);
+pub struct Keyring<Id: Ord = BusId>(pub BTreeMap<Id, BTreeMap<Id, LinkKeys>>);
+
+impl Keyring<HostId> {
+    /// Reads the host keys of the bundle in `dir`. A bundle without standbys has none.
+    pub fn read_hosts(dir: &Path) -> Result<Self, BundleError> {
+        let path = dir.join(HOST_KEYS_FILE);
+        if path.exists() { files::read_json(&path) } else { Ok(Self::default()) }
+    }
+
+    /// Replaces the host keys of the bundle in `dir`, atomically, if there are any.
+    pub fn write_hosts(&self, dir: &Path) -> Result<(), BundleError> {
+        if self.0.is_empty() {
+            Ok(())
+        } else {
+            files::write_json(&dir.join(HOST_KEYS_FILE), self, files::SECRET)
+        }
+    }
+
+    /// The key for each other member of the host's groups.
+    pub(crate) fn of_peers(&self, plan: &FailoverPlan) -> Result<BTreeMap<HostId, LinkKeys>, BundleError> {
+        let find = |peer: HostId| {
+            let keys = self.0.get(&plan.host).and_then(|peers| peers.get(&peer));
+            Ok((
+                peer,
+                *keys.ok_or_else(|| BundleError::new(HOST_KEYS_FILE, format!("host {peer} has no key")))?,
+            ))
+        };
+        plan.peers().into_iter().map(find).collect()
+    }
+}
 
 impl Keyring {
     /// Reads the keys of the bundle in `dir`.
@@ -100,6 +138,7 @@ impl Bundle {
             config: files::parse_config(&dir.join(CONFIG_FILE), settings)?,
             part: files::read_json(&dir.join(SITES_FILE))?,
             keys: Keyring::read(dir)?,
+            host_keys: Keyring::read_hosts(dir)?,
             token: files::read_text(&dir.join(TOKEN_FILE))?.trim().to_owned(),
         };
         bundle.check()?;
@@ -112,6 +151,7 @@ impl Bundle {
         files::write_config(&self.dir.join(CONFIG_FILE), &self.config)?;
         files::write_json(&self.dir.join(SITES_FILE), &self.part, files::PUBLIC)?;
         files::write_text(&self.dir.join(TOKEN_FILE), &format!("{}\n", self.token), files::SECRET)?;
+        self.host_keys.write_hosts(&self.dir)?;
         self.keys.write(&self.dir)
     }
 
@@ -132,11 +172,18 @@ impl Bundle {
             config.check(&self.part.sites).map_err(|problem| refuse(CONFIG_FILE, problem))?;
         }
         self.part.check().map_err(|problem| refuse(SITES_FILE, problem))?;
+        self.part.failover.iter().try_for_each(|plan| self.host_keys.of_peers(plan).map(drop))?;
         self.part.sites.iter().try_for_each(|site| self.keys.of(site).map(drop))
     }
 }
 
 impl Part {
+    /// The buses that were provisioned on this node, without those that it only stands by for.
+    pub fn home_buses(&self) -> Vec<BusId> {
+        let all = || self.sites.iter().map(|site| site.bus).collect();
+        self.failover.as_ref().map_or_else(all, |plan| plan.shards[&plan.host].clone())
+    }
+
     fn check(&self) -> Result<(), String> {
         let mut own = BTreeMap::new();
         for site in &self.sites {
@@ -154,7 +201,7 @@ impl Part {
                 return Err(format!("bus {}: its neighbour {lost} has no address or no link back", site.bus));
             }
         }
-        Ok(())
+        self.failover.iter().try_for_each(|plan| plan.check(&self.sites))
     }
 }
 

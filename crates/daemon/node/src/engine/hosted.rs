@@ -1,9 +1,9 @@
-//! The node's controllers, and which of them are due to be polled.
+//! The controllers of one shard, and which of them are due to be polled.
 
 use crate::devices::DeviceStatuses;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
 use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, ForecastError};
-use feederwide_model::{BusId, DeviceId, Epoch, Forecast, HostId, Instant, UnixTime};
+use feederwide_model::{BusId, DeviceId, Epoch, Forecast, Instant, Site, UnixTime};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 pub(super) struct HostedBus {
@@ -14,7 +14,7 @@ pub(super) struct HostedBus {
     is_dirty: bool,
 }
 
-/// Controllers are known by their place among the bundle's sites.
+/// Controllers are known by their place among the shard's sites.
 pub(super) struct Hosted {
     hosted_buses: Vec<HostedBus>,
     places: HashMap<BusId, usize>,
@@ -27,9 +27,9 @@ pub(super) struct Hosted {
 }
 
 impl Hosted {
-    pub fn boot(bundle: &Bundle, mut saved: Saved, epoch: Epoch) -> Result<Self, NodeError> {
-        let mut hosted_buses = Vec::with_capacity(bundle.part.sites.len());
-        for site in &bundle.part.sites {
+    pub fn boot(bundle: &Bundle, sites: &[Site], saved: &mut Saved, epoch: Epoch) -> Result<Self, NodeError> {
+        let mut hosted_buses = Vec::with_capacity(sites.len());
+        for site in sites {
             let config = Config {
                 site: site.clone(),
                 method: bundle.config.solver,
@@ -37,7 +37,7 @@ impl Hosted {
                 session_limit: bundle.config.session_limit,
                 link_rate_bit_s: bundle.config.links.rate_bit_s,
                 epoch,
-                host: HostId::default(),
+                host: bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default(),
             };
             let mut entropy = [0; 16];
             getrandom::fill(&mut entropy).map_err(NodeError::while_trying("to draw random bytes"))?;

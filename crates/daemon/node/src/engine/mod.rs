@@ -3,29 +3,36 @@
 mod event_log;
 mod fence;
 mod handle;
+mod held_forecasts;
 mod hosted;
+mod shard;
+mod shards;
+mod standby;
+mod status;
 
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Alarm};
-use crate::devices::{self, Command, Devices, Driver, Notice};
+use crate::devices::{self, Command, Driver, Notice};
 use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{End, Wire};
-use crate::{Bundle, BundleError, Keyring, NodeError, NodeStatus};
+use crate::{Bundle, BundleError, Keyring, NodeError};
 use event_log::EventLog;
-use feederwide_controller::{Action, Phase, Ticket};
-use feederwide_model::{BusId, Forecast, Instant, Session, Train, UnixTime};
+use feederwide_controller::{Action, Ticket};
+use feederwide_model::{BusId, Epoch, Forecast, Instant, Session, Train, UnixTime};
 use fence::{Fence, Lineage};
 use handle::{Refusals, Request};
-use hosted::Hosted;
-use std::collections::BTreeMap;
+use shard::Shard;
+use shards::{Location, Shards};
+use standby::Standby;
 use std::io;
 use tokio::sync::{mpsc, oneshot};
 
 /// Who is waiting for a sync.
 enum Receipt {
-    Controller(usize, Ticket),
+    /// A ticket is handed back only to the incarnation that issued it.
+    Controller(Location, Epoch, Ticket),
     Client(Posting),
 }
 
@@ -34,18 +41,18 @@ struct Posting {
     answer: oneshot::Sender<Refusals>,
     refusals: Refusals,
     /// The controllers that took one and may not have saved it yet.
-    unsaved: Vec<(usize, Session)>,
+    unsaved: Vec<(Location, Session)>,
 }
 
 pub(crate) struct Engine {
     bundle: Bundle,
     started: Instant,
-    hosted: Hosted,
+    shards: Shards,
+    /// Only a node with standbys has one.
+    standby: Option<Standby>,
     wire: Wire,
     store: Store<Receipt>,
     driver: Box<dyn Driver>,
-    devices: Devices,
-    fence: Fence,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -56,29 +63,32 @@ impl Engine {
     /// Boots the bundle's controllers from its store. Nothing is sent before [`run`](Self::run).
     pub fn boot(bundle: &Bundle, extensions: Extensions) -> Result<(Self, Handle), NodeError> {
         let wire = Wire::bind(bundle, extensions.scheduler)?;
-        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
+        let (store, mut saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
         let (handle, requests) = Handle::new();
         let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
-        let (fence, devices) = Fence::start(Lineage::new(), &bundle.part.sites, &*driver);
+        let standby =
+            bundle.part.failover.as_ref().map(|plan| Standby::new(bundle, plan, &mut saved)).transpose()?;
+        let mut shards = Shards::new(&bundle.part);
+        if standby.is_none() {
+            shards.all[0].running = Some(Shard::alone(bundle, &mut saved, Lineage::new(), &*driver)?);
+        }
         let mut engine = Self {
             bundle: bundle.clone(),
             started: clock::now(),
-            hosted: Hosted::boot(bundle, saved, fence.epoch())?,
+            shards,
+            standby,
             wire,
             store,
             driver,
-            devices,
-            fence,
             event_log: EventLog::default(),
             observer: extensions.observer,
             requests,
             actions: Vec::new(),
         };
-        engine.take_notice(engine.devices.conditions());
         if let Some(observer) = &mut engine.observer {
             observer.started().map_err(NodeError::while_trying("to start recording events"))?;
         }
-        let buses = engine.hosted.statuses(None, engine.devices.statuses());
+        let buses = engine.bus_statuses(None);
         let records: u32 = buses.iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {
             tracing::warn!(
@@ -93,79 +103,108 @@ impl Engine {
     pub async fn run(mut self) -> io::Result<()> {
         let mut alarm = Alarm::new()?;
         loop {
-            self.turn();
+            self.turn().map_err(io::Error::other)?;
             if self.replace_if_displaced().map_err(io::Error::other)? {
                 continue;
             }
-            let timers = [self.hosted.next_timer(), self.wire.next_due(), self.fence.next_timer()];
-            let next = timers.into_iter().flatten().min();
+            let timers = self.shards.running().map(Shard::next_timer);
+            let next = timers
+                .chain([self.wire.next_due(), self.standby.as_ref().map(|own| own.wake)])
+                .flatten()
+                .min();
             // A busy engine must not starve the runtime's other tasks, nor keep it from noticing input.
             tokio::task::coop::consume_budget().await;
-            let hosted = &mut self.hosted;
             tokio::select! {
-                outcome = self.wire.receive(|end, datagram| deliver(hosted, end, datagram)) => outcome?,
+                readable = self.wire.readable() => readable.map(|()| self.receive())?,
                 outcome = alarm.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
                 receipts = self.store.receipts() => receipts.into_iter().for_each(|receipt| self.saved(receipt)),
-                notice = self.devices.notice() => self.take_notice(notice),
+                (shard, notice) = shards::next_notice(&mut self.shards.all) => self.take_notice(shard, notice),
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
     }
 
     /// Does all that is due. Nothing that a controller asks for here leaves the process before its reports do.
-    fn turn(&mut self) {
+    fn turn(&mut self) -> Result<(), NodeError> {
         let now = clock::now();
-        self.wire.dispatch(now, |end, datagram| deliver(&mut self.hosted, end, datagram));
-        self.hosted.wake(now);
-        self.fence.probe_if_due(now, &mut self.hosted);
-        self.poll_dirty();
+        self.wire.dispatch(now, |end, datagram| match end {
+            Some(end) => deliver(&mut self.shards, end, datagram),
+            None => self.standby.iter_mut().for_each(|own| own.failover.on_datagram(datagram, clock::now())),
+        });
+        self.follow_leases()?;
+        self.shards.running_mut().for_each(|shard| shard.wake(now));
+        if self.poll_dirty() {
+            // The copies of what has just been saved must leave before the votes do.
+            self.follow_leases()?;
+        }
         if let Some(observer) = &mut self.observer {
             observer.flush();
         }
         self.store.submit();
+        Ok(())
     }
 
-    /// Boots the controllers anew from the store, if they have been displaced and may try again. Returns whether it did.
+    fn receive(&mut self) {
+        self.wire.receive(|end, datagram| deliver(&mut self.shards, end, datagram));
+    }
+
+    /// Without standbys: boots the controllers anew from the store, if they have been displaced and may try again.
+    /// Returns whether it did.
     fn replace_if_displaced(&mut self) -> Result<bool, NodeError> {
-        let Some(lineage) = self.fence.successor() else { return Ok(false) };
-        let Some(saved) = self.store.contents() else { return Ok(false) };
+        let successor = self.shards.running().find_map(Shard::fence).and_then(Fence::successor);
+        let Some(lineage) = successor else { return Ok(false) };
+        let Some(mut saved) = self.store.contents(self.store.written()) else { return Ok(false) };
         tracing::warn!(epoch = lineage.epoch.0, "starting the controllers again with a higher epoch");
-        (self.fence, self.devices) = Fence::start(lineage, &self.bundle.part.sites, &*self.driver);
-        self.hosted = Hosted::boot(&self.bundle, saved, lineage.epoch)?;
-        self.take_notice(self.devices.conditions());
-        self.fence.publish_all(&mut self.hosted, &self.devices);
+        self.shards.all[0].running = Some(Shard::alone(&self.bundle, &mut saved, lineage, &*self.driver)?);
         Ok(true)
     }
 
-    fn poll_dirty(&mut self) {
-        let mut actions = std::mem::take(&mut self.actions);
-        while let Some(place) = self.hosted.poll_next(clock::now(), &mut actions) {
-            actions.drain(..).for_each(|action| self.carry_out(place, action));
-            self.fence.review(place, &mut self.hosted, &mut self.devices);
+    /// Returns whether any controller was polled.
+    fn poll_dirty(&mut self) -> bool {
+        let (mut actions, mut has_polled) = (std::mem::take(&mut self.actions), false);
+        for shard in 0..self.shards.all.len() {
+            while let Some(place) =
+                self.shards.all[shard].running.as_mut().and_then(|own| own.poll_next(&mut actions))
+            {
+                actions.drain(..).for_each(|action| self.carry_out(Location { shard, place }, action));
+                self.shards.all[shard].running.iter_mut().for_each(|own| own.review(place));
+                has_polled = true;
+            }
         }
         self.actions = actions;
+        has_polled
     }
 
-    fn carry_out(&mut self, place: usize, action: Action) {
-        let hosted_bus = self.hosted.hosted_bus(place);
+    fn carry_out(&mut self, at: Location, action: Action) {
+        let candidacy = &self.shards.all[at.shard];
+        let shard = candidacy.running.as_ref().expect("only running controllers are polled");
+        let (hosted_bus, epoch) = (shard.hosted.hosted_bus(at.place), shard.epoch());
+        let bus = hosted_bus.bus;
         match action {
-            Action::Transmit { port, datagram, copies, gap, .. } => {
+            Action::Transmit { port, host, datagram, copies, gap } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
-                self.wire.transmit(clock::now(), End { controller: place, port }, datagram.into(), train);
+                let end = End { controller: candidacy.bundle_places[at.place], port };
+                self.wire.transmit(clock::now(), (end, host), datagram.into(), train);
             }
             Action::Save { ticket, slot, record } => {
-                self.store.write(hosted_bus.bus, slot, record);
-                self.store.ask_receipt(Receipt::Controller(place, ticket));
+                self.copy(at, slot, &record);
+                self.store.write(bus, slot, record);
+                self.store.ask_receipt(Receipt::Controller(at, epoch, ticket));
             }
             Action::Command { ticket, order } => {
-                let (devices, epoch) = (hosted_bus.devices.clone(), self.fence.epoch());
-                self.devices.command(Command { bus: hosted_bus.bus, devices, order, ticket, epoch });
+                shard.devices.command(Command {
+                    bus,
+                    devices: hosted_bus.devices.clone(),
+                    order,
+                    ticket,
+                    epoch,
+                });
             }
-            Action::ProbeDevices => self.devices.probe(&hosted_bus.devices),
+            Action::ProbeDevices => shard.devices.probe(&hosted_bus.devices),
             Action::Report(event) => {
-                self.event_log.note(hosted_bus.bus, &event);
+                self.event_log.note(bus, &event);
                 if let Some(observer) = &mut self.observer {
-                    observer.report(hosted_bus.bus, event);
+                    observer.report(bus, event);
                 }
             }
         }
@@ -173,15 +212,23 @@ impl Engine {
 
     fn saved(&mut self, receipt: Receipt) {
         match receipt {
-            Receipt::Controller(place, ticket) => {
-                self.hosted.mark_dirty(place).on_saved(clock::now(), ticket)
+            Receipt::Controller(at, epoch, ticket) => {
+                let issuer =
+                    self.shards.all[at.shard].running.as_mut().filter(|shard| shard.epoch() == epoch);
+                issuer
+                    .into_iter()
+                    .for_each(|shard| shard.hosted.mark_dirty(at.place).on_saved(clock::now(), ticket));
             }
             Receipt::Client(posting) => self.answer_once_saved(posting),
         }
     }
 
+    /// A controller that has stopped meanwhile is not waited for: its forecast was also saved as a held one.
     fn answer_once_saved(&mut self, mut posting: Posting) {
-        posting.unsaved.retain(|&(place, session)| self.hosted.mark_dirty(place).saved_session() < session);
+        let is_unsaved = |&(at, session): &(Location, Session)| {
+            self.shards.controller(at).is_some_and(|controller| controller.saved_session() < session)
+        };
+        posting.unsaved.retain(is_unsaved);
         if posting.unsaved.is_empty() {
             reply(posting.answer, posting.refusals);
         } else {
@@ -189,21 +236,9 @@ impl Engine {
         }
     }
 
-    fn take_notice(&mut self, notice: Notice) {
-        match notice {
-            Notice::Confirmed(commands) => self.confirmed(commands),
-            Notice::Conditions(conditions) => conditions
-                .into_iter()
-                .for_each(|(device, condition)| self.hosted.set_condition(device, condition)),
-            Notice::LeaseWanted => self.fence.probe_wanted(&mut self.hosted, &self.devices),
-        }
-    }
-
-    fn confirmed(&mut self, commands: Vec<Command>) {
-        for command in commands {
-            let place = self.hosted.place_of(command.bus);
-            self.hosted.mark_dirty(place).on_devices_confirmed(clock::now(), command.ticket);
-        }
+    fn take_notice(&mut self, shard: usize, notice: Notice) {
+        let shard = self.shards.all[shard].running.as_mut().expect("only running shards have a driver");
+        shard.take_notice(notice);
     }
 
     fn answer(&mut self, request: Request) {
@@ -214,9 +249,7 @@ impl Engine {
                 self.store.ask_receipt(Receipt::Client(posting));
             }
             Request::Status(answer) => reply(answer, self.status()),
-            Request::Buses(only, answer) => {
-                reply(answer, self.hosted.statuses(only, self.devices.statuses()))
-            }
+            Request::Buses(only, answer) => reply(answer, self.bus_statuses(only)),
             Request::Reload => match self.reload() {
                 Ok(()) => tracing::info!("reloaded"),
                 Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),
@@ -232,52 +265,19 @@ impl Engine {
     ) -> Posting {
         let mut posting = Posting { answer, refusals: Refusals::new(), unsaved: Vec::new() };
         for (bus, forecast) in forecasts {
-            let (place, session) = (self.hosted.place_of(bus), forecast.session);
-            match self.hosted.give_forecast(place, forecast, issued) {
-                Ok(()) => posting.unsaved.push((place, session)),
-                Err(refusal) => posting.refusals.push((bus, refusal)),
+            let at = self.shards.locate(bus).expect("the API takes forecasts only for the node's buses");
+            if let Some(shard) = &mut self.shards.all[at.shard].running {
+                if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), issued) {
+                    posting.refusals.push((bus, refusal));
+                    continue;
+                }
+                posting.unsaved.push((at, forecast.session));
+            }
+            if let Some(standby) = &mut self.standby {
+                standby.forecasts.hold(bus, forecast, issued, &mut self.store);
             }
         }
         posting
-    }
-
-    fn status(&self) -> NodeStatus {
-        let buses = self.hosted.statuses(None, self.devices.statuses());
-        let mut phases = BTreeMap::new();
-        for bus in &buses {
-            *phases.entry(bus.phase).or_default() += 1;
-        }
-        let mut devices = BTreeMap::new();
-        for device in buses.iter().flat_map(|bus| &bus.devices) {
-            *devices.entry(device.state).or_default() += 1;
-        }
-        NodeStatus {
-            name: self.bundle.config.name.clone(),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
-            uptime_s: (clock::now() - self.started).as_secs_f64(),
-            ready: !phases.contains_key(&Phase::Joining) && self.fence.is_ready(clock::now()),
-            epoch: self.fence.epoch(),
-            has_seen_second_copy: self.fence.has_seen_second_copy(),
-            session: buses.iter().map(|bus| bus.forecast).max().unwrap_or_default(),
-            oldest_session: buses.iter().map(|bus| bus.forecast).min().unwrap_or_default(),
-            phases,
-            devices,
-            left_out_devices: buses
-                .iter()
-                .flat_map(|bus| &bus.applied)
-                .map(|applied| applied.left_out.len())
-                .sum(),
-            proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
-            links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
-            clock_error_s: buses
-                .iter()
-                .filter_map(|bus| bus.clock_error_s)
-                .max_by(|a, b| a.abs().total_cmp(&b.abs())),
-            events: self.event_log.counts.clone(),
-            reason: buses.into_iter().find_map(|bus| bus.reason),
-            datagrams: self.wire.counters(),
-            store: self.store.counters(),
-        }
     }
 
     /// Changes nothing unless everything can be read.
@@ -285,19 +285,27 @@ impl Engine {
         let keyring = Keyring::read(&self.bundle.dir)?;
         let keys: Vec<_> =
             self.bundle.part.sites.iter().map(|site| keyring.of(site)).collect::<Result<_, _>>()?;
+        let host_keyring = Keyring::read_hosts(&self.bundle.dir)?;
+        let host_keys =
+            self.bundle.part.failover.as_ref().map(|plan| host_keyring.of_peers(plan)).transpose()?;
         self.wire.reload()?;
         for (place, keys) in keys.into_iter().enumerate() {
-            keys.into_iter()
-                .enumerate()
-                .for_each(|(port, keys)| self.hosted.mark_dirty(place).set_keys(port, keys));
+            if let Some(controller) = self.shards.controller(self.shards.locate_site(place)) {
+                keys.into_iter().enumerate().for_each(|(port, keys)| controller.set_keys(port, keys));
+            }
+        }
+        if let Some((standby, keys)) = self.standby.as_mut().zip(host_keys) {
+            keys.into_iter().for_each(|(host, keys)| standby.failover.set_keys(host, keys));
         }
         self.bundle.keys = keyring;
         Ok(())
     }
 }
 
-fn deliver(hosted: &mut Hosted, end: End, datagram: &[u8]) {
-    hosted.mark_dirty(end.controller).on_datagram(clock::now(), end.port, datagram);
+fn deliver(shards: &mut Shards, end: End, datagram: &[u8]) {
+    if let Some(controller) = shards.controller(shards.locate_site(end.controller)) {
+        controller.on_datagram(clock::now(), end.port, datagram);
+    }
 }
 
 /// A client that has hung up needs no answer.

@@ -28,6 +28,7 @@ pub(super) fn render(node: &NodeStatus, buses: &[BusStatus]) -> String {
     page.devices(node, buses);
     page.links(node, buses);
     page.datagrams(node.datagrams, buses);
+    node.failover.iter().for_each(|failover| page.failover(failover));
     page.store(node.store, buses);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a string takes any text");
@@ -121,6 +122,29 @@ impl Page {
             Some(link.loss_share)
         });
         by_link("link_silent_seconds", "The time since the neighbour was heard", |link| link.silent_s);
+    }
+
+    fn failover(&mut self, failover: &feederwide_failover::Status) {
+        let counts = [
+            ("shards_standing_in", "Other hosts' shards that this node runs", failover.standing_in().count()),
+            (
+                "shards_stopped",
+                "Shards that this node could run, and nobody runs",
+                failover.stopped().count(),
+            ),
+            ("hosts_down", "Hosts of this node's groups that it does not hear", failover.hosts_down.len()),
+            (
+                "failures_tolerated",
+                "How many more hosts may fail near this one",
+                failover.failures_tolerated(),
+            ),
+        ];
+        counts.into_iter().for_each(|(name, help, count)| self.gauge(name, help, [count as f64]));
+        self.counter(
+            "takeovers",
+            "The times that this node started another host's shard",
+            failover.takeovers,
+        );
     }
 
     fn datagrams(&mut self, wire: WireCounters, buses: &[BusStatus]) {

@@ -8,8 +8,8 @@ pub use server::crypto_provider;
 pub(crate) use server::{serve, tls_acceptor};
 
 use crate::engine::Handle;
-use crate::forecast::{BadForecast, Heading, Submission};
-use crate::{Bundle, BusStatus, NodeStatus};
+use crate::forecast::{BadForecast, Heading, Row, Submission};
+use crate::{Bundle, BusStatus, FailoverPlan, NodeStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -20,8 +20,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use connections::Authenticated;
 use feederwide_controller::ForecastError;
-use feederwide_model::{BusId, Site};
+use feederwide_model::{BusId, HostId, Site};
 use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
 
@@ -31,11 +32,31 @@ const BYTES_PER_ROW_MAX: usize = 512;
 struct Api {
     engine: Handle,
     sites: Vec<Site>,
+    /// The shard of each bus that the node only stands by for.
+    standby_shards: BTreeMap<BusId, HostId>,
     token: String,
 }
 
+impl Api {
+    /// The buses that a forecast is for if it lists none: the node's own, and each shard that it stands by for and has
+    /// a row of. A shard without rows is left alone, or a client that knows nothing of standbys would erase its loads.
+    fn default_buses(&self, rows: &[Row]) -> Vec<BusId> {
+        let named: BTreeSet<_> = rows.iter().filter_map(|row| self.standby_shards.get(&row.bus)).collect();
+        let is_meant = |bus: &BusId| self.standby_shards.get(bus).is_none_or(|shard| named.contains(shard));
+        self.sites.iter().map(|site| site.bus).filter(is_meant).collect()
+    }
+}
+
 pub(crate) fn routes(bundle: &Bundle, engine: Handle) -> Router {
-    let api = Arc::new(Api { engine, sites: bundle.part.sites.clone(), token: bundle.token.clone() });
+    let of_others =
+        |plan: &FailoverPlan| plan.shard_of().into_iter().filter(|&(_, home)| home != plan.host).collect();
+    let standby_shards = bundle.part.failover.as_ref().map(of_others).unwrap_or_default();
+    let api = Arc::new(Api {
+        engine,
+        sites: bundle.part.sites.clone(),
+        standby_shards,
+        token: bundle.token.clone(),
+    });
     let rows: usize = api.sites.iter().map(|site| 1 + site.devices.len()).sum();
     Router::new()
         .route("/v1/status", get(node_status))
@@ -101,7 +122,7 @@ async fn take_forecast(
 ) -> Result<Json<Value>, Problem> {
     let body = body.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    let submission = match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
+    let mut submission = match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
         Some("application/json") => Submission::from_json(&body)?,
         Some("text/csv") => {
             let Query(heading) = heading.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
@@ -112,6 +133,7 @@ async fn take_forecast(
             return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, problem));
         }
     };
+    submission.buses.get_or_insert_with(|| api.default_buses(&submission.rows));
     let forecasts = submission.forecasts(&api.sites)?;
     let buses = forecasts.len();
     let refusals =

@@ -119,7 +119,7 @@ components:
         soc: { type: number, minimum: 0, maximum: 1, description: Its state of charge when the forecast was issued. }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, left_out_devices, proof_void_buses, links_down, clock_error_s, events, reason, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, left_out_devices, proof_void_buses, links_down, clock_error_s, events, reason, failover, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
@@ -137,6 +137,24 @@ components:
         clock_error_s: { type: [number, "null"], description: How far its wall clock is ahead of most of its tree's. Less than 3 s shows as 0. }
         events: { type: object, propertyNames: { $ref: "#/components/schemas/EventKind" }, additionalProperties: { type: integer } }
         reason: { type: [string, "null"], description: Why some bus's session failed or is in doubt. }
+        failover:
+          type: [object, "null"]
+          description: Only with standbys. A shard is the set of buses provisioned on one host, and is named by that host's number.
+          properties:
+            host: { type: integer, description: This host's number. }
+            hosts_down: { type: array, items: { type: integer }, description: The members of its groups that it does not hear. }
+            takeovers: { type: integer, description: How often this process has started another host's controllers. }
+            rejected: { type: integer, description: Datagrams about leases that were unreadable or forged. }
+            shards:
+              type: array
+              items:
+                type: object
+                properties:
+                  home: { type: integer }
+                  role: { enum: [home, standby, witness], description: What this host is to the shard. }
+                  holder: { type: [integer, "null"], description: The host that runs the shard's controllers. }
+                  epoch: { type: [integer, "null"], description: "The epoch of the lease, if this host holds it." }
+                  failures_tolerated: { type: [integer, "null"], description: How many more hosts may fail before the shard stops for good. }
         datagrams:
           type: object
           properties:

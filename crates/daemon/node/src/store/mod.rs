@@ -88,10 +88,15 @@ impl<R: Send + 'static> Store<R> {
         self.written += 1;
     }
 
-    /// All that has been written, once it is durable and has been read back. Until then, call this again after each
-    /// return of [`receipts`](Self::receipts).
-    pub fn contents(&mut self) -> Option<Saved> {
-        let current = self.contents.take().filter(|&(written, _)| written == self.written);
+    /// How many records have been written so far.
+    pub fn written(&self) -> u64 {
+        self.written
+    }
+
+    /// What the store holds, once at least the first `written` records are durable and have been read back. Until
+    /// then, call this again after each return of [`receipts`](Self::receipts).
+    pub fn contents(&mut self, written: u64) -> Option<Saved> {
+        let current = self.contents.take().filter(|&(covered, _)| covered >= written);
         if current.is_none() && !std::mem::replace(&mut self.is_reading, true) {
             self.open.read_after = Some(self.written);
             self.submit();
@@ -106,7 +111,7 @@ impl<R: Send + 'static> Store<R> {
 
     /// Hands the batch to the disk.
     pub fn submit(&mut self) {
-        if !self.open.receipts.is_empty() || self.open.read_after.is_some() {
+        if !self.open.changes.is_empty() || !self.open.receipts.is_empty() || self.open.read_after.is_some() {
             let batch = std::mem::replace(&mut self.open, Batch::new());
             self.batches.send(batch).expect("the store's thread runs as long as the store");
         }

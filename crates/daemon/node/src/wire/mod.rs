@@ -9,13 +9,15 @@ pub(crate) use routes::End;
 use crate::extensions::{Outgoing, Scheduler};
 use crate::{Bundle, BundleError, NodeError, clock};
 use feederwide_controller::{WIRE_VERSION, addressee, version_of};
-use feederwide_model::{Instant, MAX_PAYLOAD_BYTES, Train};
+use feederwide_failover::sender_of;
+use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train};
 use routes::{Destination, Routes};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::rc::Rc;
+use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// What the kernel may hold for the socket, if it allows that much. It is also the bound under a flood.
@@ -113,29 +115,57 @@ impl Wire {
         self.scheduler.reload()
     }
 
-    /// Schedules a train of copies of `datagram`.
-    pub fn transmit(&mut self, now: Instant, from: End, datagram: Rc<[u8]>, train: Train) {
-        let route = self.routes.leaving(from);
+    /// Schedules a train of copies of `datagram` for the neighbour on `host`, or else wherever it may be running.
+    pub fn transmit(
+        &mut self,
+        now: Instant,
+        (from, host): (End, Option<HostId>),
+        datagram: Rc<[u8]>,
+        train: Train,
+    ) {
+        for index in 0..self.routes.leaving(from).destinations.len() {
+            let route = self.routes.leaving(from);
+            let (address, (candidate, destination)) = (Some(route.address), route.destinations[index]);
+            if host.zip(candidate).is_none_or(|(host, candidate)| host == candidate) {
+                let is_internal = matches!(destination, Destination::Own(_));
+                self.enqueue(
+                    now,
+                    destination,
+                    &datagram,
+                    Outgoing { address, host: candidate, is_internal, train },
+                );
+            }
+        }
+    }
+
+    /// Schedules a train of copies of a datagram about leases.
+    pub fn transmit_to_host(&mut self, now: Instant, host: HostId, datagram: Rc<[u8]>, train: Train) {
+        let outgoing = Outgoing { address: None, host: Some(host), is_internal: false, train };
+        self.enqueue(now, Destination::Peer(self.routes.address_of(host)), &datagram, outgoing);
+    }
+
+    fn enqueue(&mut self, now: Instant, destination: Destination, datagram: &Rc<[u8]>, outgoing: Outgoing) {
         let mut schedule = |time, copies| {
-            let parcel = Parcel { destination: route.destination, datagram: Rc::clone(&datagram), copies };
             self.scheduled += 1;
-            self.schedule.insert((time, self.scheduled), parcel);
+            self.schedule.insert(
+                (time, self.scheduled),
+                Parcel { destination, datagram: Rc::clone(datagram), copies },
+            );
         };
-        let is_internal = matches!(route.destination, Destination::Own(_));
-        self.scheduler.schedule(now, Outgoing { address: route.address, is_internal, train }, &mut schedule);
+        self.scheduler.schedule(now, outgoing, &mut schedule);
     }
 
     pub fn next_due(&self) -> Option<Instant> {
         self.schedule.first_key_value().map(|(&(time, _), _)| time)
     }
 
-    /// Sends what is due, and gives `deliver` what is due at the node's own controllers.
-    pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(End, &[u8])) {
+    /// Sends what is due, and gives `deliver` what is due at the node's own controllers, or else at its leases.
+    pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(Option<End>, &[u8])) {
         while let Some(due) = self.schedule.first_entry().filter(|entry| entry.key().0 <= now) {
             let Parcel { destination, datagram, copies } = due.remove();
             match destination {
                 Destination::Own(end) => {
-                    self.counters.internal += 1;
+                    self.counters.internal += u64::from(end.is_some());
                     deliver(end, &datagram);
                 }
                 Destination::Peer(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
@@ -150,14 +180,22 @@ impl Wire {
         }
     }
 
-    /// Waits for datagrams, and gives `deliver` a batch of them. They are not yet authenticated.
-    pub async fn receive(&mut self, mut deliver: impl FnMut(End, &[u8])) -> io::Result<()> {
-        let mut readiness = self.socket.readable().await?;
+    /// Waits until datagrams may have arrived.
+    pub async fn readable(&self) -> io::Result<()> {
+        self.socket.readable().await.map(drop)
+    }
+
+    /// Gives `deliver` a batch of datagrams, which are not yet authenticated. Those about leases go into the schedule.
+    pub fn receive(&mut self, mut deliver: impl FnMut(End, &[u8])) {
         let mut buffer = [0; MAX_PAYLOAD_BYTES];
         for _ in 0..RECEIVE_BATCH {
-            match readiness.try_io(|socket| socket.get_ref().recv(&mut buffer)) {
-                Ok(Ok(length)) => {
+            match self.socket.try_io(Interest::READABLE, |socket| socket.recv(&mut buffer)) {
+                Ok(length) => {
                     self.counters.received += 1;
+                    if let Some(from) = sender_of(&buffer[..length]) {
+                        self.take_from_host(from, &buffer[..length]);
+                        continue;
+                    }
                     match self.routes.arrival_of(&buffer[..length]) {
                         Some(end) if version_of(&buffer) == Some(WIRE_VERSION) => {
                             deliver(end, &buffer[..length])
@@ -166,12 +204,24 @@ impl Wire {
                         None => self.counters.stray += 1,
                     }
                 }
-                // An error on a datagram socket concerns one datagram, which is as good as lost.
-                Ok(Err(_)) => {}
-                Err(_would_block) => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                // Any other error on a datagram socket concerns one datagram, which is as good as lost.
+                Err(_) => {}
             }
         }
-        Ok(())
+    }
+
+    fn take_from_host(&mut self, from: HostId, datagram: &[u8]) {
+        if !self.routes.knows(from) {
+            self.counters.stray += 1;
+            return;
+        }
+        self.scheduled += 1;
+        let due = (self.scheduler.arrival(clock::now(), from, datagram.len()), self.scheduled);
+        self.schedule.insert(
+            due,
+            Parcel { destination: Destination::Own(None), datagram: datagram.into(), copies: 1 },
+        );
     }
 
     pub fn counters(&self) -> WireCounters {

@@ -31,21 +31,28 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         devices: DevicesConfig::Advisory {},
     };
     let peers = [(BusId(3), peer.local_addr().unwrap().to_string())].into();
-    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers };
-    let bundle = Bundle { dir: ".".into(), config, part, keys: Keyring::default(), token: String::new() };
+    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, failover: None };
+    let bundle = Bundle {
+        dir: ".".into(),
+        config,
+        part,
+        keys: Keyring::default(),
+        host_keys: Keyring::default(),
+        token: String::new(),
+    };
     (Wire::bind(&bundle, scheduler).unwrap(), peer)
 }
 
 fn delivered_by(wire: &mut Wire, after: Duration) -> Vec<End> {
     let mut ends = Vec::new();
-    wire.dispatch(START + after, |end, _| ends.push(end));
+    wire.dispatch(START + after, |end, _| ends.extend(end));
     ends
 }
 
 #[tokio::test]
 async fn copies_leave_one_gap_apart() {
     let (mut wire, peer) = wire(None);
-    wire.transmit(START, TO_PEER, [7].into(), TRAIN);
+    wire.transmit(START, (TO_PEER, None), [7].into(), TRAIN);
     delivered_by(&mut wire, TRAIN.gap * 2);
     assert_eq!((wire.counters().sent, wire.next_due()), (3, Some(START + TRAIN.gap * 3)));
     assert_eq!(peer.recv(&mut [0; 9]).unwrap(), 1);
@@ -56,14 +63,15 @@ async fn a_scheduler_decides_for_links_inside_the_process_too() {
     struct Late;
     impl Scheduler for Late {
         fn schedule(&mut self, now: Instant, outgoing: Outgoing, send: &mut dyn FnMut(Instant, u16)) {
-            let Outgoing { address, is_internal, train } = outgoing;
+            let Outgoing { address, is_internal, train, .. } = outgoing;
+            let address = address.unwrap();
             assert_eq!((address.from, address.to), (BusId(2), BusId(if is_internal { 1 } else { 3 })));
             send(now + Duration::from_secs(1), train.copies);
         }
     }
     let (mut wire, _peer) = wire(Some(Box::new(Late)));
-    wire.transmit(START, TO_OWN, [7].into(), TRAIN);
-    wire.transmit(START, TO_PEER, [7].into(), TRAIN);
+    wire.transmit(START, (TO_OWN, None), [7].into(), TRAIN);
+    wire.transmit(START, (TO_PEER, None), [7].into(), TRAIN);
     assert_eq!(wire.next_due(), Some(START + Duration::from_secs(1)));
     assert_eq!(delivered_by(&mut wire, Duration::from_secs(1)), [End { controller: 0, port: 0 }]);
     assert_eq!(wire.counters().sent, 20, "every copy to another process is really sent");

@@ -1,6 +1,7 @@
 //! From the logbooks of nodes and plants to the record of a run.
 
 mod incarnations;
+mod leases;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -93,8 +94,10 @@ fn from_first_forecast(entries: Vec<Entry>) -> Vec<(f64, Happening)> {
 /// entry of its former one.
 fn in_order(incarnations: Vec<Incarnation>) -> Vec<Entry> {
     let is_disturbance = |entry: &Entry| matches!(entry.what, Happening::Disturbed(..));
+    let entries = || incarnations.iter().flat_map(|incarnation| &incarnation.entries);
+    let has_standbys = entries().any(|entry| matches!(entry.what, Happening::LeaseGained(..)));
     let mut inferred = Vec::new();
-    if !incarnations.iter().flat_map(|incarnation| &incarnation.entries).any(is_disturbance) {
+    if !has_standbys && !entries().any(is_disturbance) {
         for [former, next] in incarnations.array_windows().filter(|[former, next]| former.name == next.name) {
             let at = |unix_us, what| Entry { unix_us, what: Happening::Disturbed(next.buses.clone(), what) };
             inferred.extend([
@@ -105,6 +108,10 @@ fn in_order(incarnations: Vec<Incarnation>) -> Vec<Entry> {
     }
     inferred.extend(incarnations.into_iter().flat_map(|incarnation| incarnation.entries));
     inferred.par_sort_by_key(|entry| entry.unix_us);
+    if has_standbys {
+        inferred = leases::reconcile(inferred);
+        inferred.par_sort_by_key(|entry| entry.unix_us);
+    }
     inferred
 }
 
@@ -124,6 +131,12 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
             }
             Happening::Disturbed(buses, how) => {
                 buses.iter().try_for_each(|&bus| push(bus, as_recorded(*how)))?
+            }
+            Happening::LeaseGained(buses, host) => {
+                buses.iter().try_for_each(|&bus| push(bus, What::LeaseGained(*host)))?
+            }
+            Happening::LeaseEnded(buses, _) => {
+                buses.iter().try_for_each(|&bus| push(bus, What::LeaseEnded))?
             }
             Happening::Started { .. } => {}
         }

@@ -125,7 +125,9 @@ impl Conductor<'_> {
                 (0..self.node_count()).for_each(|node| self.deliver_current(node));
             }
             Step::ForecastAt(session, bus) => {
-                self.deliver(host_of[bus], session, &[bus], Instant::now() + DEADLINE)
+                for node in self.division.candidates_of(bus) {
+                    self.deliver(node, session, &[bus], Instant::now() + DEADLINE);
+                }
             }
             Step::BackUp(bus) => self.nodes.processes()[host_of[bus]].back_up_disk()?,
             Step::Begin(Strike { bus, device: Some(nth), .. }) => {
@@ -143,7 +145,7 @@ impl Conductor<'_> {
 
     fn deliver_current(&mut self, node: usize) {
         if let Some((session, until)) = self.current.filter(|&(_, until)| Instant::now() < until) {
-            let buses = self.division.buses_of()[node].iter().copied();
+            let buses = self.division.runnable_on()[node].iter().copied();
             let buses: Vec<_> = buses.filter(|&bus| !self.agenda.is_withheld(session, bus)).collect();
             self.deliver(node, session, &buses, until);
         }
@@ -172,6 +174,7 @@ impl Conductor<'_> {
                 }
                 match (&entry.what, self.nodes.processes().get_mut(index)) {
                     (Happening::Started { .. }, Some(process)) => process.note_started(entry.unix_us),
+                    (Happening::LeaseGained(buses, _), _) => self.nodes.note_holder(index, buses),
                     (Happening::Reported(bus, event), _) => {
                         let bus = self.division.case().network().bus_index(*bus);
                         bus.into_iter().for_each(|bus| self.agenda.observe(origin.elapsed(), bus, event));
@@ -195,8 +198,9 @@ impl Conductor<'_> {
         let Some(progress) = self.current.and_then(|(session, _)| self.tracker.of(session)) else {
             return false;
         };
-        let mut buses = self.division.host_of().iter().enumerate();
-        buses.all(|(bus, &node)| progress.has_reached(bus) || !self.nodes.is_running(node))
+        let is_down =
+            |bus| !self.division.candidates_of(bus).into_iter().any(|node| self.nodes.is_running(node));
+        (0..self.division.host_of().len()).all(|bus| progress.has_reached(bus) || is_down(bus))
             && !self.tracker.awaits_a_deadline(unix_micros())
     }
 }

@@ -30,7 +30,6 @@ use feederwide_testnode::logbook::{self, Logbook};
 use meters::Meters;
 use nodes::Nodes;
 use progress::ProgressTracker;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -59,6 +58,8 @@ pub struct Options {
     pub revert: Duration,
     /// The seed of the links' losses and delays, and of the faults.
     pub seed: u64,
+    /// Whether each process has standbys.
+    pub failover: bool,
     /// Whether to leave the nodes' folders behind.
     pub keep_nodes: bool,
 }
@@ -89,7 +90,12 @@ impl<'a> Run<'a> {
         let hosts =
             Host::on_loopback(processes, rand::random_range(1..=200), rand::random_range(10_000..30_000));
         let centres = case.network().trees().iter().map(|tree| tree.centre).collect();
-        Ok(Self { division: Division::new(case, hosts)?, centres, options })
+        let division = Division::new(case, hosts)?;
+        Ok(Self {
+            division: if options.failover { division.with_standbys()? } else { division },
+            centres,
+            options,
+        })
     }
 
     /// What a fault script needs to know. Each process counts as a machine.
@@ -97,7 +103,7 @@ impl<'a> Run<'a> {
         let case = self.division.case();
         let sessions = case.sessions().len() as u32;
         Layout {
-            has_standbys: false,
+            has_standbys: self.division.has_standbys(),
             sites: case.sites(),
             machines: self.division.host_of(),
             centres: &self.centres,
@@ -182,6 +188,5 @@ fn prepare(dir: &Path) -> std::io::Result<()> {
     }
     dir.parent().map_or(Ok(()), fs::create_dir_all)?;
     fs::create_dir(dir)?;
-    let limit = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?)
+    bank::allow_many_connections()
 }

@@ -5,6 +5,7 @@
 use super::process::NodeProcess;
 use anyhow::Result;
 use feederwide_faults::{Direction, DiskDamage, Effect, Strike};
+use feederwide_model::{BusId, HostId};
 use feederwide_node::Bundle;
 use feederwide_provision::Division;
 use feederwide_testnode::LinkLoss;
@@ -48,6 +49,8 @@ pub(super) struct Nodes<'a> {
     program: PathBuf,
     processes: Vec<NodeProcess>,
     afflictions: Vec<Affliction>,
+    /// By bus index: the node that last started its controller.
+    holders: Vec<usize>,
     logbook: Logbook,
     random: StdRng,
 }
@@ -62,7 +65,16 @@ impl<'a> Nodes<'a> {
     ) -> Self {
         let processes = bundles.iter().map(NodeProcess::new).collect();
         let afflictions = vec![Affliction::default(); bundles.len()];
-        Self { division, program, processes, afflictions, logbook, random: StdRng::seed_from_u64(seed) }
+        let holders = division.host_of().to_vec();
+        Self {
+            division,
+            program,
+            processes,
+            afflictions,
+            holders,
+            logbook,
+            random: StdRng::seed_from_u64(seed),
+        }
     }
 
     pub fn processes(&mut self) -> &mut [NodeProcess] {
@@ -78,6 +90,12 @@ impl<'a> Nodes<'a> {
         Ok(())
     }
 
+    /// A node's logbook says that it has gained the lease of these buses.
+    pub fn note_holder(&mut self, node: usize, buses: &[BusId]) {
+        let network = self.division.case().network();
+        buses.iter().filter_map(|&bus| network.bus_index(bus)).for_each(|bus| self.holders[bus] = node);
+    }
+
     pub fn is_running(&self, node: usize) -> bool {
         self.afflictions[node].state == State::Running
     }
@@ -86,7 +104,10 @@ impl<'a> Nodes<'a> {
     pub fn inflict(&mut self, strike: Strike, begins: bool) -> Result<Option<usize>> {
         let node = self.division.host_of()[strike.bus];
         let (affliction, change) = (&mut self.afflictions[node], if begins { 1 } else { -1 });
+        let is_machine_wide = self.division.has_standbys() && strike.is_machine_wide();
         match strike.effect {
+            Effect::Cut { direction, .. } if is_machine_wide => self.isolate(node, direction, 1.0, begins)?,
+            Effect::Loss { share } if is_machine_wide => self.isolate(node, Direction::Out, share, begins)?,
             Effect::Kill { disk } => {
                 affliction.kills += change;
                 affliction.damage.extend(begins.then_some(disk));
@@ -138,7 +159,7 @@ impl<'a> Nodes<'a> {
     fn spoil(
         &mut self,
         bus: usize,
-        only: Option<feederwide_model::BusId>,
+        only: Option<BusId>,
         direction: Direction,
         share: f64,
         begins: bool,
@@ -149,21 +170,29 @@ impl<'a> Nodes<'a> {
         for other in others.filter(|&other| only.is_none_or(|only| only == id(other))) {
             let ways = [(bus, other, Direction::In), (other, bus, Direction::Out)];
             for (from, to, _) in ways.into_iter().filter(|&(.., spared_by)| spared_by != direction) {
-                self.set_loss(
-                    self.division.host_of()[from],
-                    LinkLoss { from: id(from), to: id(to), share },
-                    begins,
-                )?;
+                for node in self.division.candidates_of(from) {
+                    self.set_loss(node, LinkLoss::Link { from: id(from), to: id(to), share }, begins)?;
+                }
             }
         }
         Ok(())
     }
 
-    /// Of two losses on one direction the later in the file counts, so the greatest is put last.
+    /// With standbys: adds or removes a loss between a node and all the others.
+    fn isolate(&mut self, node: usize, direction: Direction, share: f64, begins: bool) -> Result<()> {
+        if direction != Direction::In {
+            self.set_loss(node, LinkLoss::Host { host: None, share }, begins)?;
+        }
+        for other in (0..self.processes.len()).filter(|&other| other != node && direction != Direction::Out) {
+            self.set_loss(other, LinkLoss::Host { host: Some(HostId(node as u32)), share }, begins)?;
+        }
+        Ok(())
+    }
+
     fn set_loss(&mut self, node: usize, loss: LinkLoss, begins: bool) -> Result<()> {
         let losses = &mut self.afflictions[node].losses;
         if begins {
-            losses.insert(losses.partition_point(|other| other.share <= loss.share), loss);
+            losses.push(loss);
         } else if let Some(index) = losses.iter().position(|other| *other == loss) {
             losses.remove(index);
         }
@@ -172,7 +201,8 @@ impl<'a> Nodes<'a> {
 
     fn note(&mut self, node: usize, disturbance: Disturbance) {
         let sites = self.division.case().sites();
-        let buses = self.division.buses_of()[node].iter().map(|&bus| sites[bus].bus).collect();
+        let held = self.division.runnable_on()[node].iter().filter(|&&bus| self.holders[bus] == node);
+        let buses = held.map(|&bus| sites[bus].bus).collect();
         self.logbook.note(Happening::Disturbed(buses, disturbance));
         self.logbook.flush();
     }

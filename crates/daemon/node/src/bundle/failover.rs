@@ -1,0 +1,73 @@
+//! What a node with standbys knows of the hosts around it.
+
+use feederwide_failover::Group;
+use feederwide_model::{BusId, HostId, Site};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The failover part of `sites.json`. A *shard* is the set of buses provisioned on one host, and is named by that host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FailoverPlan {
+    /// This host's number.
+    pub host: HostId,
+    /// Every group that it is a member of.
+    pub groups: Vec<Group>,
+    /// The buses of each shard that it can run: its own, and those that it stands by for.
+    pub shards: BTreeMap<HostId, Vec<BusId>>,
+    /// The hosts that can run each bus that is adjacent to one of those shards.
+    pub candidates: BTreeMap<BusId, Vec<HostId>>,
+    /// The `host:port` of every other host that is named above.
+    pub addresses: BTreeMap<HostId, String>,
+}
+
+impl FailoverPlan {
+    /// The shard of each bus that this host can run.
+    pub fn shard_of(&self) -> BTreeMap<BusId, HostId> {
+        self.shards.iter().flat_map(|(&shard, buses)| buses.iter().map(move |&bus| (bus, shard))).collect()
+    }
+
+    /// The other members of its groups.
+    pub fn peers(&self) -> BTreeSet<HostId> {
+        self.groups.iter().flat_map(Group::members).filter(|&member| member != self.host).collect()
+    }
+
+    pub(super) fn check(&self, sites: &[Site]) -> Result<(), String> {
+        self.check_groups()?;
+        let shard_of = self.shard_of();
+        let listed = self.shards.values().map(Vec::len).sum::<usize>();
+        if listed != sites.len() || sites.iter().any(|site| !shard_of.contains_key(&site.bus)) {
+            return Err("every bus must be in exactly one shard".to_owned());
+        }
+        let is_outside = |site: &Site, other: &BusId| shard_of.get(other) != shard_of.get(&site.bus);
+        let mut adjacent =
+            sites.iter().flat_map(|site| site.neighbours.iter().filter(|other| is_outside(site, other)));
+        if let Some(bus) = adjacent.find(|bus| !self.candidates.contains_key(bus)) {
+            return Err(format!("no host is named for bus {bus}"));
+        }
+        let mut named = self.candidates.values().flatten().copied().chain(self.peers());
+        let lost = named.find(|host| *host != self.host && !self.addresses.contains_key(host));
+        lost.map_or(Ok(()), |host| Err(format!("host {host} has no address")))
+    }
+
+    fn check_groups(&self) -> Result<(), String> {
+        for group in &self.groups {
+            let members = BTreeSet::from_iter(group.members());
+            if members.len() != group.members().count() || members.len() < Group::LEAST_HOSTS {
+                return Err(format!("the group of host {} needs three or more distinct members", group.home));
+            }
+            if !members.contains(&self.host) {
+                return Err(format!("this host is not in the group of host {}", group.home));
+            }
+        }
+        let homes = BTreeSet::from_iter(self.groups.iter().map(|group| group.home));
+        let runnable =
+            self.groups.iter().filter(|group| group.rank_of(self.host).is_some()).map(|group| group.home);
+        let is_complete = homes.len() == self.groups.len()
+            && homes.contains(&self.host)
+            && BTreeSet::from_iter(runnable).iter().eq(self.shards.keys());
+        is_complete
+            .then_some(())
+            .ok_or("each shard that this host can run needs one group, and its buses".to_owned())
+    }
+}

@@ -1,0 +1,69 @@
+//! Giving each host standbys.
+
+use crate::{Division, failover_groups, fresh_key};
+use anyhow::{Result, ensure};
+use feederwide_controller::LinkKeys;
+use feederwide_failover::Group;
+use feederwide_model::HostId;
+use feederwide_node::{FailoverPlan, Keyring};
+use std::collections::{BTreeMap, BTreeSet};
+
+impl Division<'_> {
+    /// Lets a few hosts near each host run its buses in its place. Hosts are numbered in the order of their list.
+    pub fn with_standbys(mut self) -> Result<Self> {
+        let (least, hosts) = (Group::LEAST_HOSTS, self.hosts.len());
+        ensure!(
+            hosts >= least,
+            "failover needs at least {least} hosts, so that a majority outlives one, not {hosts}"
+        );
+        self.groups = failover_groups(self.case.network(), &self.host_of);
+        for (group, buses) in self.groups.iter().zip(&self.buses_of) {
+            group.standbys.iter().for_each(|standby| self.runnable_on[standby.0 as usize].extend(buses));
+        }
+        Ok(self)
+    }
+
+    /// Whether the hosts have standbys.
+    pub fn has_standbys(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
+    /// The hosts that can run a bus, its own first.
+    pub fn candidates_of(&self, bus: usize) -> Vec<usize> {
+        let home = self.host_of[bus];
+        let standbys = self.groups.get(home).into_iter().flat_map(|group| &group.standbys);
+        std::iter::once(home).chain(standbys.map(|standby| standby.0 as usize)).collect()
+    }
+
+    pub(crate) fn failover_plan(&self, index: usize) -> Option<FailoverPlan> {
+        let (host, sites) = (self.groups.get(index)?.home, self.case.sites());
+        let groups: Vec<Group> = self.groups.iter().filter(|group| group.includes(host)).cloned().collect();
+        let (mut shards, mut candidates) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for &bus in &self.runnable_on[index] {
+            shards.entry(HostId(self.host_of[bus] as u32)).or_default().push(sites[bus].bus);
+            let adjacent = self.case.network().links(bus).iter().map(|&(other, _)| other);
+            for other in adjacent.filter(|&other| self.host_of[other] != self.host_of[bus]) {
+                candidates.insert(sites[other].bus, self.groups[self.host_of[other]].candidates().collect());
+            }
+        }
+        let named: BTreeSet<HostId> =
+            groups.iter().flat_map(Group::members).chain(candidates.values().flatten().copied()).collect();
+        let others = named.into_iter().filter(|&other| other != host);
+        let addresses = others.map(|other| (other, self.hosts[other.0 as usize].address.clone())).collect();
+        Some(FailoverPlan { host, groups, shards, candidates, addresses })
+    }
+
+    /// By host: a fresh key for each other host that it shares a group with.
+    pub(crate) fn host_keys(&self) -> Vec<Keyring<HostId>> {
+        let mut keys = vec![BTreeMap::<HostId, LinkKeys>::new(); self.groups.len()];
+        for group in &self.groups {
+            let pairs =
+                group.members().flat_map(|a| group.members().filter(move |&b| a < b).map(move |b| (a, b)));
+            for (a, b) in pairs {
+                let key = *keys[a.0 as usize].entry(b).or_insert_with(|| fresh_key().into());
+                keys[b.0 as usize].insert(a, key);
+            }
+        }
+        (0..).map(HostId).zip(keys).map(|own| Keyring([own].into())).collect()
+    }
+}
