@@ -47,6 +47,9 @@ pub struct Args {
     /// Write `provisional.csv`, in which each session but the first has the rows of the session before.
     #[arg(long, conflicts_with = "family")]
     provisional: bool,
+    /// Make the network unbalanced, with laterals, transformers and connections that are drawn from the seed.
+    #[arg(long, conflicts_with = "family")]
+    unbalanced: bool,
     /// Instead of one case, write this many of the standard family of awkward networks, each in a subfolder.
     #[arg(long, value_name = "COUNT", conflicts_with_all = ["buses", "depth", "shape", "start", "sessions", "loss_price", "seed", "with"])]
     family: Option<u64>,
@@ -75,6 +78,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     };
     let cap_mw = args.fallback_kw.map(|kw| kw / KW_PER_MW);
     let case = cap_mw.into_iter().fold(case.map_err(bad_input)?, Case::with_solar_fallback);
+    let case = if args.unbalanced { case.unbalanced(seed) } else { case };
     let case = if args.provisional { case.with_persistence_forecasts() } else { case };
     write(&args.battery_hours.into_iter().fold(case, with_capacities), &args.out)?;
     Ok(Exit::Success)

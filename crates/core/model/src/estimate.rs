@@ -1,6 +1,6 @@
 //! What a solver hands to the certificate beside its setpoints.
 
-use crate::Power;
+use crate::{Phasors, Power};
 use serde::{Deserialize, Serialize};
 
 /// A bus's current estimate of the optimum around it.
@@ -26,5 +26,35 @@ pub struct Estimate {
     pub size_mva: f64,
     /// The tree's cost tolerance divided by the size of the tree: a price error that is just affordable if
     /// every device makes it. Always positive.
+    pub price_resolution: f64,
+}
+
+/// The [`Estimate`] of an unbalanced bus. These too are only hints.
+///
+/// Prices leave out the energy price, which every bus accounts for by itself. A price `π` of a current or a voltage
+/// means that a change `d` of that phasor costs `Re(conj(π) d)`.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PhaseEstimate {
+    /// The voltages at this bus.
+    pub voltage: Phasors,
+    /// The price of drawing more current here.
+    pub current_price: Phasors,
+    /// The price of raising the voltages here, through all the loads and limits at and below this bus.
+    pub voltage_price: Phasors,
+    /// The voltages at the parent's end of the branch.
+    pub parent_voltage: Phasors,
+    /// The price of drawing more current there.
+    pub parent_current_price: Phasors,
+    /// The currents that each child's branch draws.
+    pub outflows: Vec<Phasors>,
+    /// For each of [`Wiring::limited`](crate::Wiring::limited), as [`Estimate::voltage_multiplier`].
+    pub voltage_multipliers: Vec<f64>,
+    /// For each phase, as [`Estimate::current_multiplier`].
+    pub current_multipliers: Vec<f64>,
+    /// As [`Estimate::size_mva`], with the shunts.
+    pub size_mva: f64,
+    /// The size of the prices in this tree. Always positive.
+    pub typical_price: f64,
+    /// As [`Estimate::price_resolution`].
     pub price_resolution: f64,
 }

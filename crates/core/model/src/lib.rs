@@ -20,6 +20,7 @@ mod estimate;
 mod forecast;
 mod ids;
 mod phases;
+pub mod rectangular;
 mod resolution;
 mod site;
 mod time;
@@ -29,14 +30,14 @@ mod wiring;
 pub use charge::Charge;
 pub use datagram::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
 pub use device_timing::DeviceTiming;
-pub use estimate::Estimate;
+pub use estimate::{Estimate, PhaseEstimate};
 pub use forecast::{DeviceRange, Forecast, Power};
 pub use ids::{BusId, DeviceId, Epoch, HostId, Port, Session};
 pub use phases::{Connection, MOST_PHASES, PhaseError, Phases};
 pub use resolution::{Levels, Resolution};
 pub use site::{Device, DeviceKind, Line, Site};
 pub use time::{Instant, UnixTime};
-pub use wiring::{Branch, Complex, Leg, Legs, Phasors, Wiring};
+pub use wiring::{Branch, Complex, Leg, Legs, Phasors, Tie, Wiring};
 
 /// Files and the HTTP API count power in kW; the program counts it in MW.
 pub const KW_PER_MW: f64 = 1000.0;

@@ -34,8 +34,8 @@ pub struct Wiring {
     pub shunt: DMatrix<Complex>,
     /// The line or transformer from the parent. A source has none.
     pub branch: Option<Branch>,
-    /// For each child, in the order of the ports, the phases of this bus that its branch is tied to.
-    pub children: Vec<Phases>,
+    /// How each child's branch is tied to this bus, in the order of the ports.
+    pub children: Vec<Tie>,
     /// Where each device is connected.
     pub connections: BTreeMap<DeviceId, Connection>,
 }
@@ -52,6 +52,17 @@ pub struct Branch {
     pub ratio: DMatrix<f64>,
     /// `Z`.
     pub impedance: DMatrix<Complex>,
+}
+
+/// The parent's view of a child's [`Branch`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tie {
+    /// The parent's phases that the branch is tied to.
+    pub phases: Phases,
+    /// Projects currents on those phases onto the currents that the branch can draw. For a line that is the identity.
+    /// A delta winding draws no zero-sequence current, so its projection removes that.
+    pub projection: DMatrix<f64>,
 }
 
 /// A pair of terminals at a bus, with all the fixed load between them.

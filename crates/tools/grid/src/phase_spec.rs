@@ -1,6 +1,6 @@
 //! The phases of an unbalanced bus as a case describes them, and the [`Wiring`] that its controller is told.
 
-use feederwide_model::{Branch, Complex, Connection, DeviceId, Line, Phases, Phasors, Wiring};
+use feederwide_model::{Branch, Complex, Connection, DeviceId, Line, Phases, Phasors, Tie, Wiring};
 use nalgebra::DMatrix;
 use std::collections::BTreeMap;
 
@@ -85,7 +85,9 @@ impl PhaseSpec {
             ratio: ratio.select_columns(&tied),
             impedance: self.impedance.clone(),
         };
-        parent.children.push(branch.parent_phases.clone());
+        parent
+            .children
+            .push(Tie { phases: branch.parent_phases.clone(), projection: onto_row_space(&branch.ratio) });
         Ok(self.wiring(no_load, Some(branch)))
     }
 
@@ -93,4 +95,13 @@ impl PhaseSpec {
         let Self { phases, shunt, connections, .. } = self.clone();
         Wiring { phases, no_load, shunt, branch, children: Vec::new(), connections }
     }
+}
+
+/// The orthogonal projection onto all the currents `Nᵀ I`.
+fn onto_row_space(ratio: &DMatrix<f64>) -> DMatrix<f64> {
+    const NEGLIGIBLE: f64 = 1e-10;
+    if ratio.rank(NEGLIGIBLE) == ratio.ncols() {
+        return DMatrix::identity(ratio.ncols(), ratio.ncols());
+    }
+    ratio.clone().pseudo_inverse(NEGLIGIBLE).expect("the threshold is positive") * ratio
 }

@@ -3,6 +3,7 @@
 mod phases;
 mod provisional;
 mod read;
+mod unbalance;
 mod vary;
 mod write;
 

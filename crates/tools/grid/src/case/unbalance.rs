@@ -1,0 +1,112 @@
+//! An unbalanced feeder that is drawn from a balanced one, for tests that need many.
+//!
+//! It has every kind of element that the case format allows: coupled lines, laterals of one and two phases, regulators,
+//! delta-wye and centre-tapped transformers, capacitors, and loads and devices on every kind of connection.
+
+use super::{Case, Conditions};
+use crate::generate::Dice;
+use crate::{BusSpec, Network, PhaseSpec};
+use feederwide_model::{Complex, Connection, Line, Phases, Power};
+use nalgebra::DMatrix;
+
+/// A subtree may lose phases only if it has less than this share of its tree's buses.
+const LATERAL_SHARE: f64 = 0.15;
+/// The phases do not share a line's flow equally, so each has this many times an equal share of its rating.
+const RATING_ROOM: f64 = 1.25;
+/// One step of a regulator.
+const TAP_STEP: f64 = 0.00625;
+
+impl Case {
+    /// A feeder of the same shape, loads and devices, with about the same voltage drops, but unbalanced at random.
+    pub fn unbalanced(self, seed: u64) -> Self {
+        let (mut dice, mut specs) = (Dice::new(seed, 0), self.network.specs());
+        let mut buses_below = vec![1.0; specs.len()];
+        for bus in (0..specs.len()).rev() {
+            self.parent(bus).into_iter().for_each(|parent| buses_below[parent] += buses_below[bus]);
+        }
+        for bus in 0..specs.len() {
+            let tree = &self.network.trees()[self.network.tree_of(bus)];
+            let is_lateral = buses_below[bus] < LATERAL_SHARE * tree.buses.len() as f64;
+            let parent = self.parent(bus).and_then(|parent| specs[parent].phases.as_ref());
+            let (phases, ratio) = parent.map_or((digits("123"), Vec::new()), |parent| {
+                draw_branch(&parent.phases, is_lateral, &mut dice)
+            });
+            wire(&mut specs[bus], phases, ratio, &mut dice);
+        }
+        let mut conditions = self.conditions;
+        for (bus, phases) in specs.iter().flat_map(|spec| &spec.phases).enumerate() {
+            spread_load(&mut conditions, bus, &phases.phases, &mut dice);
+        }
+        Self { network: Network::new(specs).expect("every phase is fed"), conditions, ..self }
+    }
+}
+
+/// The phases of a bus whose parent has these, and the ratio between the two.
+fn draw_branch(parent: &Phases, is_lateral: bool, dice: &mut Dice) -> (Phases, Vec<f64>) {
+    let count = parent.count();
+    let all_but = |left_out| parent.select(&Vec::from_iter((0..count).filter(|at| *at != left_out)));
+    match dice.index(0..12) {
+        0 => {
+            let taps = DMatrix::from_fn(count, count, |row, column| {
+                f64::from(row == column) * (1.0 + TAP_STEP * dice.pick(&[-1.0, 0.0, 1.0]))
+            });
+            (parent.clone(), taps.as_slice().to_vec())
+        }
+        1 if count == 3 => (
+            parent.clone(),
+            [1.0, 0.0, -1.0, -1.0, 1.0, 0.0, 0.0, -1.0, 1.0].map(|turns| turns / 3f64.sqrt()).to_vec(),
+        ),
+        2..=5 if is_lateral && count == 1 => (digits("12"), vec![1.0, -1.0]),
+        2..=5 if is_lateral => (parent.select(&[dice.index(0..count)]), Vec::new()),
+        6 if is_lateral && count == 3 => (all_but(dice.index(0..count)), Vec::new()),
+        _ => (parent.clone(), Vec::new()),
+    }
+}
+
+/// Gives a bus these phases. Each carries its share of the flow, so its impedance is that many times the balanced one.
+fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, dice: &mut Dice) {
+    let count = phases.count();
+    let line = spec.feed.map_or(Line { r_pu: 0.0, x_pu: 0.0, i_max_pu: None }, |(_, line)| line);
+    let (own, coupling) = (count as f64 * Complex::new(line.r_pu, line.x_pu), dice.between(0.0, 0.3));
+    let device_rating: f64 = spec.devices.iter().map(|device| device.s_max_mva).sum();
+    let shunt = if dice.chance(0.2) { Complex::new(0.002, 0.1) * device_rating } else { Complex::ZERO };
+    let wired = PhaseSpec {
+        impedance: DMatrix::from_fn(count, count, |row, column| {
+            own * if row == column { 1.0 } else { coupling }
+        }),
+        ratio,
+        shunt: DMatrix::from_diagonal_element(count, count, shunt / count as f64),
+        angles_deg: if spec.feed.is_none() { vec![0.0, -120.0, 120.0] } else { Vec::new() },
+        connections: spec.devices.iter().map(|device| (device.id, draw_connection(&phases, dice))).collect(),
+        phases,
+    };
+    let rating = line.i_max_pu.map(|rating| RATING_ROOM * rating / count as f64);
+    spec.feed = spec.feed.map(|(parent, _)| (parent, wired.mean_line(rating)));
+    spec.phases = Some(wired);
+}
+
+/// Half of a bus's load is on one connection, and the rest is spread over its phases.
+fn spread_load(sessions: &mut [Conditions], bus: usize, phases: &Phases, dice: &mut Dice) {
+    let grounded =
+        phases.digits().iter().map(|&phase| (Connection::Ground(phase), 0.5 / phases.count() as f64));
+    let shares: Vec<_> = grounded.chain([(draw_connection(phases, dice), 0.5)]).collect();
+    for conditions in sessions {
+        let Power { p, q } = conditions.loads[bus];
+        for &(connection, share) in shares.iter().filter(|_| (p, q) != (0.0, 0.0)) {
+            conditions.add_phase_load(bus, connection, Power { p: share * p, q: share * q });
+        }
+    }
+}
+
+fn draw_connection(phases: &Phases, dice: &mut Dice) -> Connection {
+    let (first, second) = (dice.pick(phases.digits()), dice.pick(phases.digits()));
+    match phases.count() {
+        3 if dice.chance(0.7) => dice.pick(&[Connection::Wye, Connection::Delta]),
+        _ if first == second => Connection::Ground(first),
+        _ => Connection::Between(first.min(second), first.max(second)),
+    }
+}
+
+fn digits(text: &str) -> Phases {
+    text.parse().expect("these are phases")
+}
