@@ -17,7 +17,7 @@ use crate::Method;
 use crate::device::{DeviceProblem, proximal_curvature};
 use crate::scale::PriceScale;
 use feederwide_model::{Forecast, Power, Site};
-use nalgebra::Vector2;
+use nalgebra::{SVector, Vector2};
 use serde::{Deserialize, Serialize};
 
 /// How long the mean price and the price deviation remember.
@@ -30,28 +30,35 @@ const HALF_OSCILLATION: f64 = 5.0;
 /// How far anchors lag their setpoints.
 const ANCHOR_LAG_S: f64 = 0.7;
 
-/// What a bus remembers of its prices, as premiums over the energy price, and its devices' anchors.
+/// What a bus remembers of its `N` prices, as premiums over the energy price, and its devices' anchors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Damping {
+pub struct Damping<const N: usize = 2> {
     /// `plain` has its fixed penalties instead, and does not watch its prices.
     enabled: bool,
-    last_premium: Vector2<f64>,
-    mean_premium: Vector2<f64>,
+    last_premium: SVector<f64, N>,
+    mean_premium: SVector<f64, N>,
     price_deviation: f64,
     total_variation: f64,
     anchors: Vec<Vector2<f64>>,
+    /// The share of the premium that is added to the proximal weight.
+    premium_share: f64,
 }
 
-impl Damping {
+impl<const N: usize> Damping<N> {
     pub fn new(method: Method, site: &Site) -> Self {
         Self {
             enabled: method == Method::Curvature,
-            last_premium: Vector2::zeros(),
-            mean_premium: Vector2::zeros(),
+            last_premium: SVector::zeros(),
+            mean_premium: SVector::zeros(),
             price_deviation: 0.0,
             total_variation: 0.0,
+            premium_share: 0.0,
             anchors: vec![Vector2::zeros(); site.devices.len()],
         }
+    }
+
+    pub fn with_premium_share(self, premium_share: f64) -> Self {
+        Self { premium_share, ..self }
     }
 
     /// Brings the anchors into a new forecast's ranges.
@@ -77,16 +84,19 @@ impl Damping {
 
     /// The least change of price that may move a device by its rating.
     fn proximal_weight(&self, scale: PriceScale) -> f64 {
-        3.0 * scale.resolution + 0.3 * self.price_deviation + 4.0 * self.oscillation() * scale.typical
+        3.0 * scale.resolution
+            + 0.3 * self.price_deviation
+            + 4.0 * self.oscillation() * scale.typical
+            + self.premium_share * self.last_premium.norm()
     }
 
     /// The swing of price that the reported slopes allow for, now that the prices stand at `premium`.
-    pub fn spread(&self, premium: &Vector2<f64>, scale: PriceScale) -> f64 {
+    pub fn spread(&self, premium: &SVector<f64, N>, scale: PriceScale) -> f64 {
         0.02 * scale.typical + self.price_deviation.max((premium - self.mean_premium).norm())
     }
 
     /// Takes note of the prices after `elapsed_s`. Returns whether the damping has yet to fade.
-    pub fn observe_prices(&mut self, premium: &Vector2<f64>, scale: PriceScale, elapsed_s: f64) -> bool {
+    pub fn observe_prices(&mut self, premium: &SVector<f64, N>, scale: PriceScale, elapsed_s: f64) -> bool {
         if !self.enabled {
             return false;
         }

@@ -44,6 +44,15 @@ impl DeviceProblem {
             && injection.norm() <= self.s_max * (1.0 + 1e-6) + 1e-12
     }
 
+    pub fn rating(&self) -> f64 {
+        self.s_max
+    }
+
+    /// The gradient of its cost, proximal term included.
+    pub fn marginal_cost(&self, injection: &Vector2<f64>) -> Vector2<f64> {
+        2.0 * self.curvature.component_mul(injection) - self.linear
+    }
+
     pub fn best_response(&self, price: &Vector2<f64>) -> BestResponse {
         let half_linear = (self.linear + price) / 2.0;
         match self.q_per_p {

@@ -27,6 +27,7 @@ mod scale;
 mod search;
 mod solver;
 mod subproblem;
+pub mod unbalanced;
 
 pub use message::Message;
 pub use method::{Method, UnknownMethod};

@@ -12,10 +12,10 @@ const PLAIN_VOLTAGE_PENALTY: f64 = 10.0;
 
 /// The least moves worth a message: of a flow or a large price, of a squared voltage, of any price, and the
 /// relative change of a slope or a scale.
-const LEAST_SHARE: f64 = 1e-4;
-const LEAST_V: f64 = 1e-5;
-const LEAST_RESOLUTIONS: f64 = 0.1;
-const LEAST_STEERING: f64 = 0.1;
+pub const LEAST_SHARE: f64 = 1e-4;
+pub const LEAST_V: f64 = 1e-5;
+pub const LEAST_RESOLUTIONS: f64 = 0.1;
+pub const LEAST_STEERING: f64 = 0.1;
 
 /// Which neighbour lies on a side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,22 +137,19 @@ impl LineEnd {
         let bent =
             loop_gains(&new).zip_map(&loop_gains(&old), |new, old| (new - old).abs() / (1.0 + new.min(old)));
         let flipped = f64::from(outgoing.infeasible() != last_sent.infeasible());
-        let steering =
-            bent.max().max(self.rescaling(&outgoing, last_sent, prices)).max(flipped) / LEAST_STEERING;
+        let rescaled =
+            rescaling(self.neighbour, [outgoing.scale_data(), last_sent.scale_data()], self.size, prices);
+        let steering = bent.max().max(rescaled).max(flipped) / LEAST_STEERING;
         moved.max(steering.min(2.0))
     }
+}
 
-    /// The largest relative change in the numbers of scale.
-    fn rescaling(&self, outgoing: &Message, last_sent: &Message, prices: PriceScale) -> f64 {
-        let (new, old) = (outgoing.scale_data(), last_sent.scale_data());
-        let least = match self.neighbour {
-            Neighbour::Parent => {
-                [0.0, prices.typical, 1.0, 100.0 * prices.resolution].map(|unit| unit * self.size)
-            }
-            Neighbour::Child => [0.0, 0.0, 0.0, 1.0],
-        };
-        let change =
-            |index: usize| (new[index] - old[index]).abs() / (new[index].abs() + least[index] + 1e-12);
-        (0..new.len()).map(change).fold(0.0, f64::max)
-    }
+/// The largest relative change in the numbers of scale that are sent to `neighbour`, on a line of this `size`.
+pub fn rescaling(neighbour: Neighbour, [new, old]: [ScaleData; 2], size: f64, prices: PriceScale) -> f64 {
+    let least = match neighbour {
+        Neighbour::Parent => [0.0, prices.typical, 1.0, 100.0 * prices.resolution].map(|unit| unit * size),
+        Neighbour::Child => [0.0, 0.0, 0.0, 1.0],
+    };
+    let change = |index: usize| (new[index] - old[index]).abs() / (new[index].abs() + least[index] + 1e-12);
+    (0..new.len()).map(change).fold(0.0, f64::max)
 }

@@ -24,8 +24,9 @@ pub struct Totals {
 impl Totals {
     pub fn of_bus(site: &Site, forecast: &Forecast, setpoints: &[Power]) -> Self {
         let Power { p: load, q } = forecast.load;
+        let shunts = site.wiring.as_ref().map_or(0.0, |wiring| wiring.shunt.norm());
         let loads = Self {
-            size: (load * load + q * q).sqrt(),
+            size: (load * load + q * q).sqrt() + shunts,
             device_value: 0.0,
             load,
             cost: forecast.energy_price * load,
@@ -101,6 +102,11 @@ impl TreeScaling {
         }
     }
 
+    /// Whether this has come all the way from the source. A cold bus has only the default.
+    pub fn is_from_source(&self) -> bool {
+        self.resolution > 0.0
+    }
+
     /// The scaling one line farther out.
     pub fn beyond(self, impedance: f64) -> Self {
         Self { impedance: self.impedance + impedance, ..self }
@@ -109,7 +115,7 @@ impl TreeScaling {
     pub fn prices(&self, forecast: &Forecast) -> PriceScale {
         let market = forecast.energy_price.abs() + forecast.loss_price.abs();
         let typical = market.max(self.device_price).max(tolerance::LEAST_COST_SCALE_PER_MWH);
-        let resolution = if self.resolution > 0.0 { self.resolution } else { 1e-3 * typical };
+        let resolution = if self.is_from_source() { self.resolution } else { 1e-3 * typical };
         PriceScale { typical, resolution: resolution.max(1e-5 * typical).min(0.1 * typical) }
     }
 }

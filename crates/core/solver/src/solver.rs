@@ -14,16 +14,16 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// How often multipliers and anchors are updated at a bus that hears nothing.
-const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+pub const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A bus whose residual is above this steps again unprompted.
-const AT_REST: f64 = 1e-3;
+pub const AT_REST: f64 = 1e-3;
 
 /// A price this many times the typical one marks an infeasible session.
-const ABSURD_PRICE: f64 = 1e5;
+pub const ABSURD_PRICE: f64 = 1e5;
 
 /// A limit's complementarity gap may use this share of the cost tolerance that falls to its subtree.
-const COMPLEMENTARITY_SHARE: f64 = 0.3;
+pub const COMPLEMENTARITY_SHARE: f64 = 0.3;
 
 /// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
 /// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.

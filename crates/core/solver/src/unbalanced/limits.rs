@@ -1,0 +1,140 @@
+//! The limits of an unbalanced bus: the balanced solver's penalty terms, once for each limited voltage and current.
+//!
+//! A voltage's term is a function of the supply, so its gradient is part of the bus's demand. A current's term is a
+//! function of the demand, so its gradient is part of the supply: it raises the price of current behind the line.
+
+use super::legs::incidence;
+use super::response::{Part, Response, Vector};
+use crate::limits::{LimitPenalties, Limits};
+use feederwide_model::{Leg, MOST_PHASES};
+use nalgebra::{Matrix2, SMatrix, Vector2};
+use serde::{Deserialize, Serialize};
+
+/// The multiplier states of each phase, and then of each pair of phases.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PhaseLimits([Limits; 2 * MOST_PHASES]);
+
+/// The penalty terms of each limited voltage. Those to ground come first, and have their phase's current with them.
+#[derive(Default)]
+pub struct Penalties(Vec<(Leg, LimitPenalties)>);
+
+fn place(leg: &Leg) -> usize {
+    leg.to.map_or(leg.from, |to| MOST_PHASES + leg.from + to - 1)
+}
+
+impl PhaseLimits {
+    /// `build` makes the penalty terms from one set of states.
+    pub fn penalties(&self, limited: Vec<Leg>, build: impl Fn(&Limits) -> LimitPenalties) -> Penalties {
+        let of_leg = |leg: Leg| {
+            let all = build(&self.0[place(&leg)]);
+            (leg, LimitPenalties { current: all.current.filter(|_| leg.to.is_none()), ..all })
+        };
+        Penalties(limited.into_iter().map(of_leg).collect())
+    }
+
+    /// As [`Limits::update`], with the `allowance` shared among the limited voltages.
+    pub fn update<const D: usize>(
+        &mut self,
+        penalties: &Penalties,
+        supply: &Vector<D>,
+        demand: &Vector<D>,
+        allowance: f64,
+        elapsed_s: f64,
+    ) -> bool {
+        let (before, allowance) = (std::mem::take(self), allowance / penalties.0.len() as f64);
+        penalties.0.iter().fold(false, |moving, (leg, own)| {
+            let (v, current) = (voltage(leg, supply).norm_squared(), current(leg, demand).norm());
+            self.0[place(leg)] = before.0[place(leg)];
+            self.0[place(leg)].update(own, v, current, allowance, elapsed_s) || moving
+        })
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.0.iter().any(Limits::is_saturated)
+    }
+}
+
+impl Penalties {
+    /// The multiplier of each squared voltage: positive for the upper limit, and negative for the lower.
+    pub fn voltage_multipliers<const D: usize>(&self, supply: &Vector<D>) -> impl Iterator<Item = f64> {
+        self.0.iter().map(|(leg, own)| {
+            let v = voltage(leg, supply).norm_squared();
+            own.high.multiplier(v) + own.low.multiplier(v)
+        })
+    }
+
+    /// The multiplier of each squared current.
+    pub fn current_multipliers<const D: usize>(&self, demand: &Vector<D>) -> impl Iterator<Item = f64> {
+        self.0.iter().filter(|(leg, _)| leg.to.is_none()).map(|(leg, own)| {
+            let current = current(leg, demand).norm().max(f64::MIN_POSITIVE);
+            own.current.map_or(0.0, |penalty| penalty.multiplier(current) / (2.0 * current))
+        })
+    }
+
+    /// The limits that have a multiplier. At most buses there are none.
+    fn active(
+        &self,
+        multipliers: impl Iterator<Item = f64>,
+    ) -> impl Iterator<Item = (&(Leg, LimitPenalties), f64)> {
+        self.0.iter().zip(multipliers).filter(|(_, multiplier)| *multiplier != 0.0)
+    }
+
+    /// The gradient of the voltages' terms in the supply.
+    pub fn voltage_gradient<const D: usize>(&self, supply: &Vector<D>) -> Vector<D> {
+        let term = |((leg, _), multiplier): (&(Leg, _), f64)| {
+            voltage_rows::<D>(leg).tr_mul(&(2.0 * multiplier * voltage(leg, supply)))
+        };
+        self.active(self.voltage_multipliers(supply)).map(term).sum()
+    }
+
+    /// The gradient of the currents' terms in the demand.
+    pub fn current_gradient<const D: usize>(&self, demand: &Vector<D>) -> Vector<D> {
+        let term = |((leg, _), multiplier): (&(Leg, _), f64)| {
+            incidence::<D>(leg, Part::Current).tr_mul(&(2.0 * multiplier * current(leg, demand)))
+        };
+        self.active(self.current_multipliers(demand)).map(term).sum()
+    }
+
+    /// The tangent to [`voltage_gradient`](Self::voltage_gradient). A lower limit is concave in the angle, and that
+    /// part of its slope is left out.
+    pub fn voltage_tangent<const D: usize>(&self, supply: &Vector<D>) -> Response<D> {
+        let hessians = self.active(self.voltage_multipliers(supply)).map(|((leg, own), multiplier)| {
+            let (rows, at) = (voltage_rows::<D>(leg), voltage(leg, supply));
+            let stiffness =
+                own.high.multiplier_slope(at.norm_squared()) + own.low.multiplier_slope(at.norm_squared());
+            rows.transpose()
+                * (4.0 * stiffness * at * at.transpose() + 2.0 * multiplier.max(0.0) * Matrix2::identity())
+                * rows
+        });
+        let hessian = hessians.sum();
+        Response::through(supply, self.voltage_gradient(supply), hessian)
+    }
+
+    /// The tangent to [`current_gradient`](Self::current_gradient).
+    pub fn current_tangent<const D: usize>(&self, demand: &Vector<D>) -> Response<D> {
+        let hessians =
+            self.active(self.current_multipliers(demand)).filter_map(|((leg, own), multiplier)| {
+                let (rows, at) = (incidence::<D>(leg, Part::Current), current(leg, demand));
+                let along = at.try_normalize(0.0).map(|normal| normal * normal.transpose())?;
+                let block = own.current?.multiplier_slope(at.norm()) * along
+                    + 2.0 * multiplier * (Matrix2::identity() - along);
+                Some(rows.transpose() * block * rows)
+            });
+        let hessian = hessians.sum();
+        Response::through(demand, self.current_gradient(demand), hessian)
+    }
+}
+
+/// The rows that give a leg's voltage, over its nominal value.
+fn voltage_rows<const D: usize>(leg: &Leg) -> SMatrix<f64, 2, D> {
+    incidence(leg, Part::Voltage) / leg.nominal
+}
+
+fn voltage<const D: usize>(leg: &Leg, supply: &Vector<D>) -> Vector2<f64> {
+    let of_phase = |phase| supply.fixed_rows::<2>(Part::Voltage.index(phase)).into_owned();
+    (of_phase(leg.from) - leg.to.map(of_phase).unwrap_or_default()) / leg.nominal
+}
+
+fn current<const D: usize>(leg: &Leg, demand: &Vector<D>) -> Vector2<f64> {
+    demand.fixed_rows::<2>(Part::Current.index(leg.from)).into()
+}

@@ -1,0 +1,18 @@
+//! The solver for unbalanced feeders: the same method, on voltage and current phasors.
+//!
+//! In these variables lines, transformers and shunts are linear, so their responses are exact. Only the `legs`, where
+//! loads and devices draw constant power, have to be expanded. The devices, the penalty terms, the damping and the
+//! scales are the balanced solver's own. `docs/unbalanced.md` has the derivation.
+
+mod circuit;
+mod iterate;
+mod legs;
+mod limits;
+mod line_end;
+mod message;
+mod response;
+mod solver;
+mod subproblem;
+
+pub use message::Message;
+pub use solver::Solver;

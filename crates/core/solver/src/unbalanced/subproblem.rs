@@ -1,0 +1,243 @@
+//! One unbalanced bus's subproblem: its devices and limits, between the responses of its neighbours.
+//!
+//! A bus has up to fifteen limits, which is too many for the balanced solver's nested searches. It uses a proximal
+//! Newton method instead. Each step replaces the gradients of the limits' penalty terms by their tangents, and solves the
+//! devices exactly against the linear network that is left. A line search on the true objective then decides how much
+//! of the step to take, so that it cannot cycle. The legs are expanded again only about whole solutions.
+
+use super::legs::{LegExpansion, PricedDevice};
+use super::limits::Penalties;
+use super::response::{Matrix, PER_PHASE, Part, Response, Vector, closed_loop};
+use crate::device::DeviceProblem;
+use crate::search::first_crossing;
+use feederwide_model::{Legs, Phasors, Power};
+use nalgebra::Vector2;
+use serde::{Deserialize, Serialize};
+
+/// A solution, and the start of the next search.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Point<const D: usize> {
+    /// The supply at this bus.
+    pub supply: Vector<D>,
+    /// The demand of this bus and all below it.
+    pub demand: Vector<D>,
+    pub setpoints: Vec<Power>,
+}
+
+impl<const D: usize> Point<D> {
+    /// No current and no prices.
+    pub fn flat(voltages: &Phasors, devices: usize) -> Self {
+        let mut supply = Vector::<D>::zeros();
+        for (phase, voltage) in voltages.iter().enumerate() {
+            supply.fixed_rows_mut::<2>(Part::Voltage.index(phase)).copy_from_slice(&[voltage.re, voltage.im]);
+        }
+        Self { supply, demand: Vector::zeros(), setpoints: vec![Power::default(); devices] }
+    }
+
+    /// Only a neighbour's absurd message can lead to a point that is not.
+    pub fn is_sane(&self) -> bool {
+        self.supply.norm() < 1e12 && self.demand.norm() < 1e12
+    }
+
+    fn injections(&self) -> impl Iterator<Item = Vector2<f64>> {
+        self.setpoints.iter().map(|setpoint| Vector2::new(setpoint.p, setpoint.q))
+    }
+}
+
+/// A point that satisfies the linear network, with the limits' gradients that were assumed to get there.
+struct Trial<const D: usize> {
+    point: Point<D>,
+    voltage_gradient: Vector<D>,
+    current_gradient: Vector<D>,
+}
+
+impl<const D: usize> Trial<D> {
+    /// The network is linear and the devices' ranges are convex, so whatever lies between two trials is a trial too.
+    fn towards(&self, other: &Self, share: f64) -> Self {
+        let injections = self.point.injections().zip(other.point.injections());
+        let point = Point {
+            supply: self.point.supply.lerp(&other.point.supply, share),
+            demand: self.point.demand.lerp(&other.point.demand, share),
+            setpoints: injections.map(|(own, theirs)| power(own.lerp(&theirs, share))).collect(),
+        };
+        Self {
+            point,
+            voltage_gradient: self.voltage_gradient.lerp(&other.voltage_gradient, share),
+            current_gradient: self.current_gradient.lerp(&other.current_gradient, share),
+        }
+    }
+}
+
+pub struct Subproblem<'a, const D: usize> {
+    /// The supply when no current flows anywhere.
+    pub no_load: Vector<D>,
+    pub legs: &'a Legs,
+    pub devices: &'a [DeviceProblem],
+    pub energy_price: f64,
+    pub penalties: &'a Penalties,
+    /// The supply that arrives over the branch.
+    pub above: Response<D>,
+    /// The demand of the shunt and the children.
+    pub below: Response<D>,
+    /// The error in a price that is too small to matter.
+    pub price_precision: f64,
+    /// The impedance to the source, which turns a price of voltage into one of current.
+    pub impedance: f64,
+}
+
+impl<const D: usize> Subproblem<'_, D> {
+    pub fn solve(&self, point: &mut Point<D>) {
+        const MOST_EXPANSIONS: usize = 4;
+        const SMALL_MOVE_PU: f64 = 3e-3;
+        for _ in 0..MOST_EXPANSIONS {
+            let about = self.plausible(&point.supply);
+            *point = self.minimise(&self.expand(point), point);
+            let moved = Part::Voltage.greatest(&(self.plausible(&point.supply) - about));
+            if self.legs.all.is_empty() || !point.is_sane() || moved < SMALL_MOVE_PU {
+                break;
+            }
+        }
+    }
+
+    fn expand(&self, point: &Point<D>) -> LegExpansion<'_, D> {
+        LegExpansion::new(
+            self.legs,
+            self.devices,
+            &point.setpoints,
+            self.energy_price,
+            &self.plausible(&point.supply),
+        )
+    }
+
+    /// Iterates can pass through voltage collapse. No answer lies there, so the legs are expanded about the nearest
+    /// plausible supply instead.
+    fn plausible(&self, supply: &Vector<D>) -> Vector<D> {
+        const MOST_DROP: f64 = 0.6;
+        let mut supply = *supply;
+        for at in (0..D).step_by(PER_PHASE) {
+            let (mut voltage, no_load) = (supply.fixed_rows_mut::<2>(at), self.no_load.fixed_rows::<2>(at));
+            voltage.copy_from(&(no_load + (&voltage - no_load).cap_magnitude(MOST_DROP * no_load.norm())));
+        }
+        supply
+    }
+
+    fn minimise(&self, legs: &LegExpansion<D>, start: &Point<D>) -> Point<D> {
+        const MOST_STEPS: usize = 25;
+        let mut trial = self.newton_step(legs, start);
+        for _ in 0..MOST_STEPS {
+            if self.is_solution(&trial) || !trial.point.is_sane() {
+                break;
+            }
+            let target = self.newton_step(legs, &trial.point);
+            let descent =
+                |share| self.descent(legs, &trial.towards(&target, share), &trial.point, &target.point);
+            let initial = descent(0.0);
+            trial =
+                if initial > 0.0 { trial.towards(&target, first_crossing(initial, descent)) } else { target };
+        }
+        trial.point
+    }
+
+    /// The solution when the limits' gradients are replaced by their tangents at `from`.
+    fn newton_step(&self, legs: &LegExpansion<D>, from: &Point<D>) -> Trial<D> {
+        let voltage_limits = self.penalties.voltage_tangent(&from.supply);
+        let current_limits = self.penalties.current_tangent(&from.demand);
+        let below = self.below + legs.idle_demand + voltage_limits;
+        let network = (self.above + current_limits).loaded_with(&below);
+        let guess = legs.devices.iter().zip(from.injections()).map(|(device, at)| device.demand(&at)).sum();
+        let (device_demand, setpoints) = clear(&legs.devices, &network, guess);
+        let supply = network.at(&device_demand);
+        let demand = below.at(&supply) + device_demand;
+        Trial {
+            voltage_gradient: voltage_limits.at(&supply),
+            current_gradient: current_limits.at(&demand),
+            point: Point { supply, demand, setpoints },
+        }
+    }
+
+    /// By how much the limits' true gradients exceed those that `trial` assumed.
+    fn mismatch(&self, trial: &Trial<D>) -> (Vector<D>, Vector<D>) {
+        (
+            self.penalties.voltage_gradient(&trial.point.supply) - trial.voltage_gradient,
+            self.penalties.current_gradient(&trial.point.demand) - trial.current_gradient,
+        )
+    }
+
+    fn is_solution(&self, trial: &Trial<D>) -> bool {
+        let (voltage, current) = self.mismatch(trial);
+        let price = self.impedance * trial.voltage_gradient.norm() + trial.current_gradient.norm();
+        self.impedance * voltage.norm() + current.norm() <= self.price_precision + 1e-4 * price
+    }
+
+    /// How fast the objective falls at `trial`, on the way from one point to another.
+    fn descent(&self, legs: &LegExpansion<D>, trial: &Trial<D>, from: &Point<D>, to: &Point<D>) -> f64 {
+        let (voltage, current) = self.mismatch(trial);
+        let moves = to.injections().zip(from.injections()).map(|(to, from)| to - from);
+        let profits =
+            (legs.devices.iter().zip(trial.point.injections()).zip(moves)).map(|((device, at), step)| {
+                (device.price(&trial.point.supply) - device.problem.marginal_cost(&at)).dot(&step)
+            });
+        profits.sum::<f64>()
+            - voltage.dot(&(to.supply - from.supply))
+            - current.dot(&(to.demand - from.demand))
+    }
+
+    /// The demand of the bus and all below it about `point`, with slopes that allow for prices moving by `spread`.
+    pub fn demand_about(&self, point: &Point<D>, spread: f64) -> Response<D> {
+        let legs = self.expand(point);
+        let fixed = self.below + legs.idle_demand + self.penalties.voltage_tangent(&point.supply);
+        legs.devices.iter().zip(point.injections()).fold(fixed, |sum, (device, injection)| {
+            let slope = device.demand_slope(&device.problem.slope_over(&device.price(&point.supply), spread));
+            sum + Response::through(&point.supply, device.demand(&injection), slope)
+        })
+    }
+}
+
+pub fn power(injection: Vector2<f64>) -> Power {
+    Power { p: injection.x, q: injection.y }
+}
+
+/// The demand of all the devices' best responses to `supply`, and those responses.
+fn best_responses<const D: usize>(
+    devices: &[PricedDevice<D>],
+    supply: &Vector<D>,
+) -> (Vector<D>, Vec<Power>) {
+    let mut demand = Vector::zeros();
+    let setpoints = devices.iter().map(|device| {
+        let injection = device.problem.best_response(&device.price(supply)).injection;
+        demand += device.demand(&injection);
+        power(injection)
+    });
+    let setpoints = setpoints.collect();
+    (demand, setpoints)
+}
+
+/// As [`crate::device::clear`]: finds where the devices and the `network` agree, from a `guess` of the devices' demand.
+fn clear<const D: usize>(
+    devices: &[PricedDevice<D>],
+    network: &Response<D>,
+    mut guess: Vector<D>,
+) -> (Vector<D>, Vec<Power>) {
+    const MOST_STEPS: usize = 20;
+    let precision = 1e-6 * devices.iter().map(|device| device.problem.rating()).sum::<f64>();
+    let mut supply = network.at(&guess);
+    let mut answer = best_responses(devices, &supply);
+    for _ in 0..MOST_STEPS {
+        let excess = answer.0 - guess;
+        if Part::Current.greatest(&excess) <= precision {
+            break;
+        }
+        let slope_of = |device: &PricedDevice<D>| {
+            device.demand_slope(&device.problem.best_response(&device.price(&supply)).slope)
+        };
+        let step = closed_loop(devices.iter().map(slope_of).sum::<Matrix<D>>() * network.slope) * excess;
+        let supply_step = network.slope * step;
+        let share = first_crossing(excess.dot(&supply_step), |share| {
+            answer = best_responses(devices, &(supply + share * supply_step));
+            (answer.0 - guess - share * step).dot(&supply_step)
+        });
+        guess += share * step;
+        supply += share * supply_step;
+    }
+    answer
+}
