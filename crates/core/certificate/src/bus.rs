@@ -100,7 +100,7 @@ fn is_usable(estimate: &Estimate) -> bool {
     others.iter().all(|number| number.abs() < 1e9) && multipliers.iter().all(|number| number.abs() < 1e13)
 }
 
-fn covers_every_port(site: &Site, heard: &[(Port, Summary)], towards: Option<Port>) -> bool {
+pub fn covers_every_port<S>(site: &Site, heard: &[(Port, S)], towards: Option<Port>) -> bool {
     let mut ports: Vec<Port> = heard.iter().map(|(port, _)| *port).chain(towards).collect();
     ports.sort_unstable();
     site.parent_port().is_none_or(|parent| ports.contains(&parent))

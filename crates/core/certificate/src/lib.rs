@@ -17,6 +17,7 @@ mod obstacle;
 mod plane;
 mod primal;
 mod summary;
+pub mod unbalanced;
 mod wire;
 
 pub use obstacle::Obstacle;

@@ -101,7 +101,7 @@ impl Downstream {
 }
 
 /// Only half of this tolerance is used: it is so small that printing a setpoint may take the rest.
-fn is_within_range(device: &Device, range: &DeviceRange, setpoint: Power) -> bool {
+pub fn is_within_range(device: &Device, range: &DeviceRange, setpoint: Power) -> bool {
     let off_tie = device.q_per_p.map_or(0.0, |ratio| (setpoint.q - ratio * setpoint.p).abs());
     let off_circle = vector(setpoint).norm() - device.s_max_mva;
     [range.p_min - setpoint.p, setpoint.p - range.p_max, off_circle, off_tie]

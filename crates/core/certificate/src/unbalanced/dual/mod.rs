@@ -1,0 +1,202 @@
+//! The dual half: a lower bound on the cost of every AC power flow that keeps the limits.
+//!
+//! A side of a cut is described by a Hermitian [`Form`] in the voltages and currents there, which is nowhere above that
+//! side's cost. A bus starts from its own cost, and adds terms that no feasible power flow makes positive: its limits
+//! and its equations, each times a multiplier, and one inequality for each leg. It adds its neighbours' forms, and then
+//! minimises over every phasor that is not at the next cut. The multipliers come from the solver, and may be anything.
+//!
+//! The source's energy is the sum of all consumption and all losses. Each bus pays for its own part of that, so the
+//! prices here leave out the energy price, and the source's current is free.
+
+mod device;
+mod form;
+
+pub use form::Form;
+
+use super::bus::{Bus, Outlet};
+use device::DeviceTerm;
+use feederwide_model::{Branch, Complex, Leg, Phasors};
+use form::Affine;
+use nalgebra::DMatrix;
+
+/// The weights on the squared residuals of Kirchhoff's current and voltage laws, in typical prices and the subtree's
+/// size. Any weight is valid. With these, the laws give way far less than the devices do, and `f32` can still carry a form.
+const CURRENT_LAW_WEIGHT: f64 = 1e4;
+const VOLTAGE_LAW_WEIGHT: f64 = 1e6;
+
+/// The curvature in its voltage that a leg gives up for each unit of its current, in typical prices.
+const VOLTAGE_CURVATURE: f64 = 0.1;
+
+/// A device lends at least this many price resolutions over its rating, even if the bound then has to pay for it.
+const LEAST_LENT: f64 = 0.15;
+
+/// A bus and its subtrees, as the parent sees them through `branch`.
+pub fn downstream(bus: &Bus, branch: &Branch) -> Option<Form> {
+    let (below, estimate, ratio) = (at_and_below(bus)?, bus.own.estimate, complex(&branch.ratio));
+    let drawn = below.current_centre();
+    let (mut form, [parent_voltage, sent, current]) =
+        Form::zero([&estimate.parent_voltage, &ratio.tr_mul(&drawn), &drawn]);
+    form.add_cut(&below, &(&ratio * &parent_voltage - &branch.impedance * &current), &current);
+    form.add_constraint(
+        &(sent - ratio.tr_mul(&current)),
+        &estimate.parent_current_price,
+        current_law_weight(bus),
+    );
+    add_branch(&mut form, bus, branch, &current);
+    form.minimised(2 * ratio.ncols())
+}
+
+/// A bus and all that it has heard, the source included, as `outlet` sees them.
+pub fn upstream(bus: &Bus, outlet: &Outlet) -> Option<Form> {
+    let (below, estimate, selection) = (at_and_below(bus)?, bus.own.estimate, complex(&outlet.selection));
+    let (is_unused, unused) = (|at: &usize| outlet.selection.column(*at).sum() == 0.0, 0..selection.ncols());
+    let others = complex(
+        &DMatrix::identity(unused.end, unused.end).select_rows(&unused.filter(is_unused).collect::<Vec<_>>()),
+    );
+    let (mut form, [at_outlet, outflow, elsewhere, drawn, parent_voltage]) = Form::zero([
+        &(&selection * &estimate.voltage),
+        &outlet.current,
+        &(&others * &estimate.voltage),
+        &below.current_centre(),
+        &estimate.parent_voltage,
+    ]);
+    let voltage = selection.tr_mul(&at_outlet) + others.tr_mul(&elsewhere);
+    form.add_cut(&below, &voltage, &drawn);
+    let residual = match bus.wiring.branch.as_ref().zip(bus.upstream.as_ref()) {
+        None => less(voltage, &bus.wiring.no_load),
+        Some((branch, above)) => {
+            let (ratio, current) = (complex(&branch.ratio), drawn + selection.tr_mul(&outflow));
+            form.add_cut(above.dual.as_ref()?, &parent_voltage, &ratio.tr_mul(&current));
+            add_branch(&mut form, bus, branch, &current);
+            voltage - ratio * parent_voltage + &branch.impedance * current
+        }
+    };
+    form.add_constraint(
+        &residual,
+        &estimate.voltage_price,
+        VOLTAGE_LAW_WEIGHT * estimate.typical_price * estimate.size_mva,
+    );
+    form.minimised(2 * selection.nrows())
+}
+
+/// Adds a branch's losses and its rating.
+fn add_branch(form: &mut Form, bus: &Bus, branch: &Branch, current: &Affine) {
+    form.add_product(bus.price_of_losses(), current, &(&branch.impedance * current));
+    let Some(rating) = bus.own.site.line.and_then(|line| line.i_max_pu) else { return };
+    for (phase, &multiplier) in (0..current.nrows()).zip(&bus.own.estimate.current_multipliers) {
+        add_limit(form, multiplier.max(0.0), &current.rows(phase, 1).into(), rating);
+    }
+}
+
+/// Adds `multiplier (|phasor|² - limit²)`.
+fn add_limit(form: &mut Form, multiplier: f64, phasor: &Affine, limit: f64) {
+    if multiplier != 0.0 {
+        form.add_square(multiplier, phasor);
+        form.add_constant(-multiplier * limit * limit);
+    }
+}
+
+/// The bus's own shunt, limits and legs, with the subtrees that it has heard from, in terms of its voltages and the
+/// current that they all draw.
+fn at_and_below(bus: &Bus) -> Option<Form> {
+    let (site, estimate, phases) = (bus.own.site, bus.own.estimate, bus.wiring.phases.count());
+    let (mut form, [voltage, drawn]) =
+        Form::zero([&estimate.voltage, &(&bus.wiring.shunt * &estimate.voltage)]);
+    let shunt_current = &bus.wiring.shunt * &voltage;
+    form.add_product(bus.own.forecast.energy_price, &voltage, &shunt_current);
+    form.add_constraint(&(drawn - shunt_current), &estimate.current_price, current_law_weight(bus));
+    for (leg, &multiplier) in bus.limited.iter().zip(&estimate.voltage_multipliers) {
+        let limit = if multiplier > 0.0 { site.v_max_pu } else { site.v_min_pu };
+        add_limit(
+            &mut form,
+            multiplier,
+            &(complex(&(leg.incidence(phases) / leg.nominal)) * &voltage),
+            limit,
+        );
+    }
+    let (device_terms, softness) = devices(bus);
+    form.add_constant(bus.fixed_cost() + device_terms);
+    for ((leg, &consumption), softness) in bus.legs.all.iter().zip(&bus.consumption).zip(softness) {
+        form = in_parallel(bus, &form, &leg_form(bus, leg, consumption, softness), &leg.incidence(phases))?;
+    }
+    bus.children
+        .iter()
+        .try_fold(form, |form, (selection, child)| in_parallel(bus, &form, child.dual.as_ref()?, selection))
+}
+
+/// Connects `part` to the phases that `selection` picks, and minimises over the share of the current that it takes.
+fn in_parallel(bus: &Bus, rest: &Form, part: &Form, selection: &DMatrix<f64>) -> Option<Form> {
+    let (selection, own) = (complex(selection), part.current_centre());
+    let total = rest.current_centre() + selection.tr_mul(&own);
+    let (mut form, [voltage, total, own]) = Form::zero([&bus.own.estimate.voltage, &total, &own]);
+    form.add_cut(rest, &voltage, &(total - selection.tr_mul(&own)));
+    form.add_cut(part, &(&selection * voltage), &own);
+    form.minimised(2 * selection.ncols())
+}
+
+/// The sum of the devices' terms, and each leg's *softness*: if its consumption moves by `ds` from the frozen one, the
+/// curvature that its devices lend amounts to at least `|ds|² / softness`, by the Cauchy-Schwarz inequality.
+fn devices(bus: &Bus) -> (f64, Vec<f64>) {
+    let (own, mut softness, mut sum) = (bus.own, vec![0.0; bus.legs.all.len()], 0.0);
+    for (index, legs) in bus.legs.of_device.iter().enumerate() {
+        let share = 1.0 / legs.len() as f64;
+        let premium: Complex = legs.iter().map(|&leg| share * power_price(bus, &bus.legs.all[leg])).sum();
+        let (device, price) = (&own.site.devices[index], premium + own.forecast.energy_price);
+        let term =
+            DeviceTerm { device, range: own.forecast.ranges[index], frozen: own.setpoints[index], price };
+        let lent = (term.free_curvature()).max(LEAST_LENT * own.estimate.price_resolution / device.s_max_mva);
+        sum += term.least(lent);
+        legs.iter().for_each(|&leg| softness[leg] += share / lent);
+    }
+    (sum, softness)
+}
+
+/// A leg's terms, in its voltage `u` and its current `i`.
+///
+/// Its consumption is `u conj(i)`, and the price is the multiplier of that equation. That leaves no curvature in `i`,
+/// and so no least value. But with `d` for a change from the frozen point, exactly `u conj(di) = ds - conj(i0) du`. So
+/// for any positive `rigidity`, at every power flow that keeps the lower voltage limit,
+///
+/// ```text
+/// u_min² |di|² / (softness + rigidity)  <=  |ds|² / softness + |i0|² |du|² / rigidity
+/// ```
+///
+/// The left side less the right is added. It has no value and no slope at the frozen point, and the devices have
+/// already paid for the first term on the right.
+fn leg_form(bus: &Bus, leg: &Leg, consumption: Complex, softness: f64) -> Form {
+    let (estimate, price) = (bus.own.estimate, power_price(bus, leg));
+    let frozen_voltage = leg.voltage(estimate.voltage.as_slice());
+    let frozen =
+        [frozen_voltage, (consumption / frozen_voltage).conj()].map(|phasor| Phasors::repeat(1, phasor));
+    let (mut form, [voltage, current]) = Form::zero([&frozen[0], &frozen[1]]);
+    form.add_constant((price.conj() * leg.load).re);
+    form.add_product(-price.conj(), &current, &voltage);
+    let least_voltage = match bus.own.site.line {
+        Some(_) => bus.own.site.v_min_pu * leg.nominal,
+        None => leg.voltage(bus.wiring.no_load.as_slice()).norm(),
+    };
+    let frozen_current = frozen[1].norm();
+    let rigidity = (frozen_current + 1e-4 * estimate.size_mva) / (VOLTAGE_CURVATURE * estimate.typical_price);
+    form.add_square(least_voltage.powi(2) / (softness + rigidity), &less(current, &frozen[1]));
+    form.add_square(-frozen_current.powi(2) / rigidity, &less(voltage, &frozen[0]));
+    form
+}
+
+/// The estimated price of consuming real and reactive power on `leg`, less the energy price.
+fn power_price(bus: &Bus, leg: &Leg) -> Complex {
+    let estimate = bus.own.estimate;
+    (leg.voltage(estimate.current_price.as_slice()) / leg.voltage(estimate.voltage.as_slice())).conj()
+}
+
+fn current_law_weight(bus: &Bus) -> f64 {
+    CURRENT_LAW_WEIGHT * bus.own.estimate.typical_price / bus.own.estimate.size_mva
+}
+
+fn less(mut phasors: Affine, constant: &Phasors) -> Affine {
+    phasors.column_mut(0).axpy(-Complex::ONE, constant, Complex::ONE);
+    phasors
+}
+
+fn complex(real: &DMatrix<f64>) -> DMatrix<Complex> {
+    real.map(Complex::from)
+}

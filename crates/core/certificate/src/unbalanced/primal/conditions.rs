@@ -1,0 +1,113 @@
+//! The limits of one side of a tree, as a bounded number of conditions on the phasors at its cut.
+//!
+//! Every limit becomes a condition `paraboloid <= 0`. Those that hold throughout the region are dropped. If too many
+//! remain, the two that are cheapest to merge are replaced by one that implies both. That is usually cheap, because the
+//! limits along one phase of a feeder all depend on the cut in nearly the same way.
+
+use super::enclosure::{Enclosure, Region, Vector};
+use super::paraboloid::{Paraboloid, Substitution};
+use crate::Obstacle;
+use crate::wire::{Reader, Writer};
+
+/// Enough for an upper and a lower limit on each of three phases, and two more.
+pub const MOST_CONDITIONS: usize = 8;
+
+/// Merging assumes that the true phasors will turn out to be about this share of the region's size from its centre.
+const EXPECTED_OFFSET: f64 = 0.1;
+
+#[derive(Clone, Debug)]
+pub struct Condition {
+    excess: Paraboloid,
+    /// What to report if it cannot hold.
+    obstacle: Obstacle,
+}
+
+impl Condition {
+    /// `|phasor|² - limit² <= 0`.
+    pub fn at_most(phasor: &Enclosure, limit: f64, region: &Region, obstacle: Obstacle) -> Self {
+        let excess = Paraboloid { curvature: 1.0, ..Paraboloid::constant(-limit * limit, 2) };
+        Self { excess, obstacle }.after(&Substitution::new(phasor, region))
+    }
+
+    /// The part of `phasor` in its expected direction is at least `limit`, and so its magnitude is too.
+    pub fn at_least(phasor: &Enclosure, limit: f64, region: &Region, obstacle: Obstacle) -> Self {
+        let direction = phasor.value.try_normalize(0.0).unwrap_or_else(|| Vector::zeros(2));
+        let excess = Paraboloid { value: limit, slope: -direction, curvature: 0.0 };
+        Self { excess, obstacle }.after(&Substitution::new(phasor, region))
+    }
+
+    pub fn after(&self, substitution: &Substitution) -> Self {
+        Self { excess: self.excess.after(substitution), obstacle: self.obstacle }
+    }
+
+    /// The same condition, scaled so that its value is about the distance to its boundary.
+    fn normalised(mut self, expected_offset: f64) -> Self {
+        let Paraboloid { value, slope, curvature } = &mut self.excess;
+        let scale = 1.0 / (slope.norm() + *curvature * expected_offset);
+        (*value, *curvature) = (*value * scale, *curvature * scale);
+        *slope *= scale;
+        self
+    }
+
+    /// How to raise this condition so that it implies `other`, which has no greater value.
+    ///
+    /// With the slopes `δ` apart and the values `gap` apart, `δ·d <= gap + |δ|² |d|² / (4 gap)`. So it is enough to
+    /// raise the curvature to `other`'s plus `|δ|² / (4 gap)`. Where the gap is small, the value is raised first.
+    fn covering(&self, other: &Self, expected_offset: f64) -> Raise {
+        let (own, other) = (&self.excess, &other.excess);
+        let apart: f64 = own.slope.iter().zip(&other.slope).map(|(a, b)| (a - b).powi(2)).sum();
+        let offset = expected_offset.max(own.value.abs());
+        let spare_curvature = (own.curvature - other.curvature).max(0.0);
+        let wanted_gap = (apart.sqrt() * offset / 2.0).min(apart / (4.0 * spare_curvature));
+        let value = own.value.max(other.value + wanted_gap);
+        let needed = if apart > 0.0 { apart / (4.0 * wanted_gap.max(own.value - other.value)) } else { 0.0 };
+        let curvature = own.curvature.max(other.curvature + needed);
+        Raise { value, curvature, loss: (value - own.value) / offset + (curvature - own.curvature) * offset }
+    }
+
+    pub fn write(&self, out: &mut Writer, region: &Region) {
+        out.byte(self.obstacle.code());
+        self.excess.write(out, region);
+    }
+
+    pub fn read(input: &mut Reader, phases: usize) -> Option<Self> {
+        Some(Self { obstacle: Obstacle::from_code(input.byte()?)?, excess: Paraboloid::read(input, phases)? })
+    }
+}
+
+struct Raise {
+    value: f64,
+    curvature: f64,
+    /// The room that is given up, as a share of the distance at which it matters.
+    loss: f64,
+}
+
+/// At most [`MOST_CONDITIONS`] conditions that imply all of `conditions` within `region`. Fails if one holds nowhere.
+pub fn condense(conditions: Vec<Condition>, region: &Region) -> Result<Vec<Condition>, Obstacle> {
+    let expected_offset = EXPECTED_OFFSET * region.radii.norm();
+    let mut kept: Vec<Condition> = Vec::new();
+    for condition in conditions {
+        match condition.excess.range(region) {
+            (_, greatest) if greatest <= 0.0 => continue,
+            (least, _) if least <= 0.0 => kept.push(condition.normalised(expected_offset)),
+            _ => return Err(condition.obstacle),
+        }
+        if kept.len() > MOST_CONDITIONS {
+            merge_cheapest_pair(&mut kept, expected_offset);
+        }
+    }
+    Ok(kept)
+}
+
+fn merge_cheapest_pair(conditions: &mut Vec<Condition>, expected_offset: f64) {
+    conditions.sort_by(|a, b| b.excess.value.total_cmp(&a.excess.value));
+    let pairs = (1..conditions.len()).flat_map(|looser| (0..looser).map(move |tighter| (tighter, looser)));
+    let (tighter, looser, raise) = pairs
+        .map(|(tighter, looser)| {
+            (tighter, looser, conditions[tighter].covering(&conditions[looser], expected_offset))
+        })
+        .min_by(|a, b| a.2.loss.total_cmp(&b.2.loss))
+        .expect("there are several conditions");
+    (conditions[tighter].excess.value, conditions[tighter].excess.curvature) = (raise.value, raise.curvature);
+    conditions.remove(looser);
+}

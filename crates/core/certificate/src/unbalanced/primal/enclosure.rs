@@ -1,0 +1,124 @@
+//! Phasors that are affine in some other phasors, give or take a bounded error.
+
+use feederwide_model::{Complex, Phasors, rectangular};
+use nalgebra::{DMatrix, DVector};
+use std::ops::Add;
+
+pub type Vector = DVector<f64>;
+pub type Matrix = DMatrix<f64>;
+
+/// One disc for each phasor of a variable. The variable's *offset* is its distance from `centre`.
+#[derive(Clone, Debug)]
+pub struct Region {
+    pub centre: Vector,
+    pub radii: Vector,
+}
+
+impl Region {
+    /// Discs of one radius, whose centres are as near to `estimate` as the wire can say.
+    pub fn around(estimate: &Phasors, radius: f64) -> Self {
+        Self {
+            centre: rectangular::vector(estimate).map(crate::wire::nearest),
+            radii: Vector::repeat(estimate.len(), radius),
+        }
+    }
+
+    /// The variable itself.
+    pub fn variable(&self) -> Enclosure {
+        let size = self.centre.len();
+        Enclosure {
+            value: self.centre.clone(),
+            slope: Matrix::identity(size, size),
+            error: Vector::zeros(size / 2),
+        }
+    }
+
+    /// Shrinks the discs until `image`, a function of this variable, stays within `target`. Fails if it does not do
+    /// so even at the centre.
+    pub fn shrink_to_keep(&mut self, image: &Enclosure, target: &Self) -> Option<()> {
+        let room = &target.radii - &image.error - magnitudes(&(&image.value - &target.centre));
+        for (row, room) in gains(&image.slope).row_iter().zip(&room) {
+            let radius = Some(room / row.sum()).filter(|_| *room > 0.0)?;
+            self.radii
+                .iter_mut()
+                .zip(&row)
+                .filter(|(_, gain)| **gain > 0.0)
+                .for_each(|(own, _)| *own = own.min(radius));
+        }
+        Some(())
+    }
+}
+
+/// The phasors `value + slope · offset + w`, where each phasor of `w` has a magnitude of at most its `error`.
+#[derive(Clone, Debug)]
+pub struct Enclosure {
+    pub value: Vector,
+    pub slope: Matrix,
+    pub error: Vector,
+}
+
+impl Enclosure {
+    /// Phasors that do not depend on a variable of `columns` coordinates.
+    pub fn constant(value: Vector, error: Vector, columns: usize) -> Self {
+        Self { slope: Matrix::zeros(value.len(), columns), value, error }
+    }
+
+    /// `matrix` times these phasors.
+    pub fn mapped(&self, matrix: &Matrix) -> Self {
+        Self { value: matrix * &self.value, slope: matrix * &self.slope, error: gains(matrix) * &self.error }
+    }
+
+    /// These phasors, less a constant.
+    pub fn less(&self, constant: &Vector) -> Self {
+        Self { value: &self.value - constant, ..self.clone() }
+    }
+
+    /// One of these phasors.
+    pub fn phasor(&self, index: usize) -> Self {
+        Self {
+            value: self.value.rows(2 * index, 2).into(),
+            slope: self.slope.rows(2 * index, 2).into(),
+            error: self.error.rows(index, 1).into(),
+        }
+    }
+
+    /// The same phasors in terms of another variable, of which this one's `offset` is a function.
+    pub fn after(&self, offset: &Self) -> Self {
+        let moved = offset.mapped(&self.slope);
+        Self { value: moved.value + &self.value, slope: moved.slope, error: moved.error + &self.error }
+    }
+}
+
+impl Add for Enclosure {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            value: self.value + other.value,
+            slope: self.slope + other.slope,
+            error: self.error + other.error,
+        }
+    }
+}
+
+/// The magnitude of each phasor.
+pub fn magnitudes(coordinates: &Vector) -> Vector {
+    Vector::from_fn(coordinates.len() / 2, |at, _| coordinates.fixed_rows::<2>(2 * at).norm())
+}
+
+/// The most by which `matrix` can multiply the magnitude of each phasor, on its way to each other.
+///
+/// A 2 by 2 block is the map `z -> a z + b conj(z)` for some complex `a` and `b`, so its gain is `|a| + |b|`.
+pub fn gains(matrix: &Matrix) -> Matrix {
+    Matrix::from_fn(matrix.nrows() / 2, matrix.ncols() / 2, |row, column| {
+        let block = matrix.fixed_view::<2, 2>(2 * row, 2 * column);
+        let direct = Complex::new(block[(0, 0)] + block[(1, 1)], block[(1, 0)] - block[(0, 1)]);
+        let conjugate = Complex::new(block[(0, 0)] - block[(1, 1)], block[(1, 0)] + block[(0, 1)]);
+        (direct.norm_sqr().sqrt() + conjugate.norm_sqr().sqrt()) / 2.0
+    })
+}
+
+/// The greatest sum of magnitudes along a row. No eigenvalue is larger.
+pub fn row_sum_norm(matrix: &Matrix) -> f64 {
+    matrix.row_iter().map(|row| row.iter().map(|entry| entry.abs()).sum()).fold(0.0, f64::max)
+}

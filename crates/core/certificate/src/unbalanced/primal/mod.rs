@@ -1,0 +1,191 @@
+//! The primal half: the frozen setpoints have an exact AC power flow that keeps the limits, and costs at most so much.
+//!
+//! Only the legs are not linear. Each bus replaces the current of a leg by its tangent at the bus's estimate, plus an
+//! unknown error. While the bus's voltages stay within [`RADIUS_PU`] of the estimate, the tangent's true error has a
+//! known bound. What is left is a *linear* network with bounded disturbances, which the votes eliminate exactly.
+//!
+//! The centre then knows that, whatever the errors are within their bounds, every voltage stays within that radius. So
+//! the map from assumed errors to true errors takes their box into itself, and by Brouwer's theorem it has a fixed point.
+//! That is an exact power flow, and all that was proved for any errors holds for it.
+
+mod conditions;
+mod enclosure;
+mod paraboloid;
+mod side;
+
+pub use side::Side;
+
+use super::bus::{Bus, Outlet};
+use crate::{Obstacle, USABLE};
+use conditions::Condition;
+use enclosure::{Enclosure, Matrix, Region, Vector, gains, row_sum_norm};
+use feederwide_model::rectangular::{self, conjugated, phasors};
+use feederwide_model::{Branch, Complex, Leg, tolerance};
+use paraboloid::Paraboloid;
+
+/// How far a bus's true voltages may lie from its estimates, after turning both by a common angle.
+const RADIUS_PU: f64 = 0.75 * tolerance::RESIDUAL_PU;
+
+/// How far a child's true current may lie from the estimate, as a share of the size of this bus's subtree.
+const CURRENT_RADIUS: f64 = 0.25;
+
+/// A drop in voltage raises the currents, which causes a further drop. The second drop is as large as the first at
+/// the point of collapse, beyond which lie the power flow's other, unphysical solutions. It may be at most this share.
+const MOST_LOOP_GAIN: f64 = 0.75;
+
+/// A bus and its subtrees, as the parent sees them through `branch`.
+pub fn downstream(bus: &Bus, branch: &Branch) -> Result<Side, Obstacle> {
+    let (below, ratio) = (at_and_below(bus)?, rectangular::matrix(&branch.ratio));
+    let region = Region::around(&bus.own.estimate.parent_voltage, tolerance::RESIDUAL_PU);
+    let open_circuit = region.variable().mapped(&ratio);
+    let no_outflow =
+        Enclosure::constant(Vector::zeros(ratio.nrows()), Vector::zeros(ratio.nrows() / 2), ratio.ncols());
+    let (voltage, current) =
+        connect(&open_circuit, &-rectangular::matrix(&branch.impedance), &below, no_outflow)?;
+    let mut side = Side::empty(region, current.mapped(&ratio.transpose()));
+    side.include(&below, &voltage)?;
+    add_branch(&mut side, bus, branch, &current);
+    side.condensed()
+}
+
+/// A bus and all that it has heard, the source included, as a function of the current that `outlet` draws.
+pub fn upstream(bus: &Bus, outlet: &Outlet) -> Result<Side, Obstacle> {
+    let (below, selection) = (at_and_below(bus)?, rectangular::matrix(&outlet.selection));
+    let region = Region::around(&outlet.current, CURRENT_RADIUS * bus.own.estimate.size_mva);
+    let (columns, size) = selection.shape();
+    // Before a delta winding the impedance to zero-sequence current can be huge, but no such current flows.
+    let outflow = region.variable().mapped(&selection.tr_mul(&rectangular::matrix(&outlet.projection)));
+    let Some((branch, above)) = bus.wiring.branch.as_ref().zip(bus.upstream.as_ref()) else {
+        let held =
+            Enclosure::constant(rectangular::vector(&bus.wiring.no_load), Vector::zeros(size / 2), columns);
+        let mut side = Side::empty(region, held.mapped(&selection));
+        side.include(&below, &held)?;
+        return side.condensed();
+    };
+    let (above, ratio) = (&above.primal, rectangular::matrix(&branch.ratio));
+    let unloaded = &above.output.value - &above.output.slope * &above.region.centre;
+    let open_circuit = Enclosure::constant(unloaded, above.output.error.clone(), columns).mapped(&ratio);
+    let by_current =
+        &ratio * &above.output.slope * ratio.transpose() - rectangular::matrix(&branch.impedance);
+    let (voltage, current) = connect(&open_circuit, &by_current, &below, outflow)?;
+    let mut side = Side::empty(region, voltage.mapped(&selection));
+    side.include(&below, &voltage)?;
+    side.include(above, &current.mapped(&ratio.transpose()))?;
+    add_branch(&mut side, bus, branch, &current);
+    side.condensed()
+}
+
+/// Solves `V = open_circuit + by_current I` and `I = below(V) + outflow`, for the bus's voltage and current.
+fn connect(
+    open_circuit: &Enclosure,
+    by_current: &Matrix,
+    below: &Side,
+    outflow: Enclosure,
+) -> Result<(Enclosure, Enclosure), Obstacle> {
+    let (admittance, centre) = (&below.output.slope, &below.region.centre);
+    let (open_loop, identity) = (by_current * admittance, Matrix::identity(centre.len(), centre.len()));
+    let is_far_from_collapse = row_sum_norm(&gains(&open_loop)) <= MOST_LOOP_GAIN;
+    let gain =
+        (&identity - open_loop).try_inverse().filter(|_| is_far_from_collapse).ok_or(Obstacle::VoltageLow)?;
+    let drawn =
+        Enclosure::constant(below.output.value.clone(), below.output.error.clone(), outflow.slope.ncols())
+            + outflow;
+    let (driven, drop) = (open_circuit.less(centre).mapped(&gain), gain * by_current);
+    let current = driven.mapped(admittance) + drawn.mapped(&(identity + admittance * &drop));
+    Ok(((driven + drawn.mapped(&drop)).less(&-centre), current))
+}
+
+/// Adds a branch's losses and its rating.
+fn add_branch(side: &mut Side, bus: &Bus, branch: &Branch, current: &Enclosure) {
+    side.cost += Paraboloid::quadratic(
+        &(bus.price_of_losses() * rectangular::matrix(&branch.impedance)),
+        current,
+        &side.region,
+    );
+    let Some(rating) = bus.own.site.line.and_then(|line| line.i_max_pu) else { return };
+    let limit = rating * (1.0 + USABLE * tolerance::CURRENT_SHARE);
+    for phase in 0..bus.wiring.phases.count() {
+        side.conditions.push(Condition::at_most(
+            &current.phasor(phase),
+            limit,
+            &side.region,
+            Obstacle::Current,
+        ));
+    }
+}
+
+/// The bus's own shunt, legs and voltage limits, with the subtrees that it has heard from, in terms of its voltages.
+fn at_and_below(bus: &Bus) -> Result<Side, Obstacle> {
+    let region = Region::around(&bus.own.estimate.voltage, RADIUS_PU);
+    let (voltage, admittance) = (region.variable(), rectangular::matrix(&bus.wiring.shunt));
+    let mut side = Side::empty(region, voltage.mapped(&admittance));
+    for (leg, consumption) in bus.legs.all.iter().zip(&bus.consumption) {
+        side.output = leg_current(leg, *consumption, &side.region).ok_or(Obstacle::VoltageLow)? + side.output;
+    }
+    for (selection, child) in &bus.children {
+        let (child, selection) =
+            (&child.primal, turned_to_fit(selection, &side.region, &child.primal.region));
+        let input = voltage.mapped(&selection);
+        side.include(child, &input)?;
+        side.output = child.output.after(&input.less(&child.region.centre)).mapped(&selection.transpose())
+            + side.output;
+    }
+    side.cost += Paraboloid::quadratic(&(bus.own.forecast.energy_price * admittance), &voltage, &side.region);
+    side.cost.value += bus.fixed_cost() + device_cost(bus);
+    side.fixed_load += bus.fixed_load();
+    let (site, slack) = (bus.own.site, USABLE * tolerance::VOLTAGE_PU);
+    for leg in &bus.limited {
+        let across =
+            voltage.mapped(&rectangular::matrix(&(leg.incidence(bus.wiring.phases.count()) / leg.nominal)));
+        side.conditions.push(Condition::at_most(
+            &across,
+            site.v_max_pu + slack,
+            &side.region,
+            Obstacle::VoltageHigh,
+        ));
+        side.conditions.push(Condition::at_least(
+            &across,
+            site.v_min_pu - slack,
+            &side.region,
+            Obstacle::VoltageLow,
+        ));
+    }
+    Ok(side)
+}
+
+/// What the devices charge for their setpoints, less the energy that they save the source.
+fn device_cost(bus: &Bus) -> f64 {
+    let (forecast, devices) = (bus.own.forecast, bus.own.site.devices.iter().zip(bus.own.setpoints));
+    devices
+        .zip(&forecast.ranges)
+        .map(|((device, &at), range)| device.cost(range.p_ref, at) - forecast.energy_price * at.p)
+        .sum()
+}
+
+/// The currents `conj(s / u)` of a leg, for voltages in `region`. Nothing if `u` may be near zero there.
+///
+/// With `u = u0 + d`, exactly `1/u = 1/u0 - d/u0² + d² / (u0² u)`. The last term is the tangent's error.
+fn leg_current(leg: &Leg, consumption: Complex, region: &Region) -> Option<Enclosure> {
+    let incidence = leg.incidence(region.radii.len());
+    let (across, reach) =
+        (leg.voltage(phasors(region.centre.as_slice()).as_slice()), (incidence.abs() * &region.radii)[0]);
+    let least = Some(across.norm() - reach).filter(|least| *least > reach)?;
+    let (current, incidence) = ((consumption / across).conj(), rectangular::matrix(&incidence));
+    let tangent = Enclosure {
+        value: Vector::from_column_slice(&[current.re, current.im]),
+        slope: Matrix::from_column_slice(2, 2, conjugated(-consumption / (across * across)).as_slice())
+            * &incidence,
+        error: Vector::repeat(1, consumption.norm() * reach * reach / (across.norm_sqr() * least)),
+    };
+    Some(tangent.mapped(&incidence.transpose()))
+}
+
+/// `selection`, followed by the turn through a common angle that best fits this bus's estimate to a child's.
+///
+/// Turning all the phasors of a subtree by one angle changes no power and no magnitude, so a child's summary holds at
+/// every angle. The buses of a long feeder can therefore vote before they have learnt their angles.
+fn turned_to_fit(selection: &Matrix, own: &Region, child: &Region) -> Matrix {
+    let picked = phasors((rectangular::matrix(selection) * &own.centre).as_slice());
+    let turn = Complex::from_polar(1.0, picked.dotc(&phasors(child.centre.as_slice())).arg());
+    rectangular::matrix(&selection.map(|entry| entry * turn))
+}

@@ -1,0 +1,85 @@
+//! An unbalanced tree whose solvers have settled, and whose votes can flow to any bus.
+
+use feederwide_certificate::unbalanced::{Frozen, Summary, bound_cost, summarise};
+use feederwide_certificate::{Certificate, Obstacle};
+use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_grid::{Assessment, Case, Problem};
+use feederwide_model::{Instant, PhaseEstimate, Port, Power, Session};
+use feederwide_solver::unbalanced::Solver;
+
+const SESSION: Session = Session(1);
+
+#[derive(Clone)]
+pub struct FrozenTree {
+    pub case: Case,
+    pub setpoints: Vec<Power>,
+    pub estimates: Vec<PhaseEstimate>,
+}
+
+/// A small feeder at noon or in the evening, on which limits tend to bind.
+pub fn random_case(seed: u64) -> Case {
+    let shape = [Shape::Feeder, Shape::Comb, Shape::Bushy, Shape::Chain][seed as usize / 2 % 4];
+    let start_hour = [12.0, 19.0][seed as usize % 2];
+    let recipe = Recipe { buses: 24, depth: 7, shape, start_hour, sessions: 1, seed, ..Recipe::default() };
+    generate(&recipe).unwrap().unbalanced(seed)
+}
+
+impl FrozenTree {
+    /// Sweeps up and down the tree until the solvers have had time to settle.
+    pub fn settled(case: Case) -> Self {
+        let (sites, network) = (case.sites(), case.network());
+        let mut solvers: Vec<_> = sites.iter().map(Solver::new).collect();
+        solvers
+            .iter_mut()
+            .zip(case.forecast(SESSION))
+            .for_each(|(solver, own)| solver.set_forecast(&own, Instant::default()));
+        for sweep in 0..120 {
+            for bus in (0..sites.len()).map(|at| if sweep % 2 == 0 { sites.len() - 1 - at } else { at }) {
+                solvers[bus].step_at_time_scale(&sites[bus], 1, Instant::from_micros(250_000 * sweep));
+                for (port, &(neighbour, far_port)) in network.links(bus).iter().enumerate() {
+                    let message = solvers[bus].message(port).unwrap();
+                    solvers[neighbour].hear(far_port, message);
+                }
+            }
+        }
+        let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
+        Self { setpoints, estimates: solvers.iter().map(Solver::estimate).collect(), case }
+    }
+
+    pub fn problem(&self) -> Problem<'_> {
+        self.case.problem(&self.case.network().trees()[0], SESSION)
+    }
+
+    /// What the setpoints do in the exact power flow.
+    pub fn truth(&self) -> Assessment {
+        self.problem().assess(&self.setpoints)
+    }
+
+    pub fn certify_at(&self, centre: usize) -> Result<Certificate, Obstacle> {
+        self.vote(centre, None, bound_cost)
+    }
+
+    /// The summary that `bus` sends on `port`.
+    pub fn summary(&self, bus: usize, port: Port) -> Result<Summary, Obstacle> {
+        self.vote(bus, Some(port), |own, heard| summarise(own, heard, port))
+    }
+
+    fn vote<T>(
+        &self,
+        bus: usize,
+        towards: Option<Port>,
+        merge: impl FnOnce(&Frozen, &[(Port, Summary)]) -> Result<T, Obstacle>,
+    ) -> Result<T, Obstacle> {
+        let network = self.case.network();
+        let outer = network.links(bus).iter().enumerate().filter(|(port, _)| Some(*port) != towards);
+        let heard =
+            outer.map(|(port, &(neighbour, far_port))| Ok((port, self.summary(neighbour, far_port)?)));
+        let own = Frozen {
+            site: &network.sites()[bus],
+            forecast: &self.case.forecast_at(SESSION, bus),
+            setpoints: &self.setpoints[network.devices_at(bus)],
+            estimate: &self.estimates[bus],
+        };
+        merge(&own, &heard.collect::<Result<Vec<_>, _>>()?)
+    }
+}

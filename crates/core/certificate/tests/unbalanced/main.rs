@@ -1,0 +1,161 @@
+//! The certificate for unbalanced feeders, against the exact power flow.
+
+mod frozen_tree;
+
+use feederwide_certificate::unbalanced::Summary;
+use feederwide_certificate::{Certificate, Obstacle};
+use feederwide_grid::generate::Dice;
+use feederwide_grid::{Assessment, Margin};
+use feederwide_model::{Complex, Phasors, Power, tolerance};
+use frozen_tree::{FrozenTree, random_case};
+use rayon::prelude::*;
+
+const TREES: u64 = 48;
+
+/// The settled trees whose setpoints keep the limits, each with dice of its own. The others are infeasible.
+fn feasible_trees() -> impl ParallelIterator<Item = (FrozenTree, Dice)> {
+    let trees =
+        (0..TREES).into_par_iter().map(|seed| (FrozenTree::settled(random_case(seed)), Dice::new(seed, 1)));
+    trees.filter(|(tree, _)| tree.truth().within_limits())
+}
+
+/// The worst excess over a network limit, in tolerances.
+fn excess(truth: &Assessment) -> f64 {
+    let voltage = truth.voltage_high.amount.max(truth.voltage_low.amount);
+    (voltage / tolerance::VOLTAGE_PU).max(truth.current.amount / tolerance::CURRENT_SHARE)
+}
+
+fn assert_limits_and_cost(tree: &FrozenTree, certificate: &Certificate) {
+    let truth = tree.truth();
+    assert!(excess(&truth) <= 0.95 + 1e-6, "{truth:?}");
+    assert!(truth.cost <= certificate.cost + 1e-9 * truth.cost.abs(), "{truth:?} {certificate:?}");
+}
+
+/// Random setpoints within the devices' ranges.
+fn any_setpoints(tree: &FrozenTree, dice: &mut Dice) -> Vec<Power> {
+    let draw = |(_, device, range): (_, &feederwide_model::Device, _)| {
+        let [p, q] = [(); 2].map(|()| device.s_max_mva * dice.between(-1.0, 1.0));
+        device.nearest(range, Power { p, q })
+    };
+    tree.problem().devices().map(draw).collect()
+}
+
+fn moved(tree: &FrozenTree, target: &[Power], share: f64) -> FrozenTree {
+    let between = |(from, to): (&Power, &Power)| Power {
+        p: from.p + share * (to.p - from.p),
+        q: from.q + share * (to.q - from.q),
+    };
+    FrozenTree { setpoints: tree.setpoints.iter().zip(target).map(between).collect(), ..tree.clone() }
+}
+
+/// Spoils every estimate by about `noise` of its size, and the voltages by a tenth of that.
+fn spoil(tree: &mut FrozenTree, noise: f64, dice: &mut Dice) {
+    for own in &mut tree.estimates {
+        let mut shake = |phasors: &mut Phasors, noise: f64| {
+            phasors.apply(|phasor| {
+                *phasor *= Complex::new(1.0 + dice.between(-noise, noise), dice.between(-noise, noise))
+            });
+        };
+        [&mut own.voltage, &mut own.parent_voltage]
+            .into_iter()
+            .for_each(|voltages| shake(voltages, 0.1 * noise));
+        let prices = [&mut own.current_price, &mut own.parent_current_price, &mut own.voltage_price];
+        prices.into_iter().chain(&mut own.outflows).for_each(|others| shake(others, noise));
+        for multiplier in own.voltage_multipliers.iter_mut().chain(&mut own.current_multipliers) {
+            *multiplier +=
+                noise * (dice.between(-1.0, 1.0) * *multiplier + dice.between(-1.0, 1.0) * own.size_mva);
+        }
+    }
+}
+
+#[test]
+fn settled_setpoints_are_proved_wherever_the_votes_meet() {
+    let proved: Vec<_> = feasible_trees()
+        .map(|(tree, _)| {
+            let certificates: Vec<_> =
+                (0..tree.estimates.len()).map(|centre| tree.certify_at(centre)).collect();
+            certificates.iter().flatten().for_each(|certificate| assert_limits_and_cost(&tree, certificate));
+            certificates
+                .iter()
+                .all(|certificate| certificate.is_ok_and(|certificate| certificate.proves_cost()))
+        })
+        .collect();
+    let count = proved.iter().filter(|is_proved| **is_proved).count();
+    assert!(proved.len() >= 30 && 10 * count >= 9 * proved.len(), "{count} of {}", proved.len());
+}
+
+/// Moves the setpoints away from the estimates until the certificate refuses, and checks it all the way there.
+#[test]
+fn whatever_is_certified_keeps_the_limits_and_costs_no_more_than_it_says() {
+    let last_excesses: Vec<f64> = feasible_trees()
+        .flat_map_iter(|(settled, mut dice)| {
+            (0..12).filter_map(move |_| {
+                let (mut tree, centre) = (settled.clone(), dice.index(0..settled.estimates.len()));
+                spoil(&mut tree, dice.magnitude(1e-5, 3e-2), &mut dice);
+                let (target, mut accepted, mut refused, mut last) =
+                    (any_setpoints(&tree, &mut dice), 0.0, 1.0, None);
+                for _ in 0..12 {
+                    let share = f64::midpoint(accepted, refused);
+                    let trial = moved(&tree, &target, share);
+                    match trial.certify_at(centre) {
+                        Ok(certificate) => {
+                            assert_limits_and_cost(&trial, &certificate);
+                            (accepted, last) = (share, Some(excess(&trial.truth())));
+                        }
+                        Err(_) => refused = share,
+                    }
+                }
+                last
+            })
+        })
+        .collect();
+    // The search must often end at a limit, or it would not notice a certificate that allows too much.
+    let at_a_limit = last_excesses.iter().filter(|excess| **excess > 0.8).count();
+    assert!(at_a_limit > 40, "{at_a_limit} of {}", last_excesses.len());
+}
+
+/// The solver's answer to slightly tighter limits keeps the true ones exactly, and is close to the optimum.
+#[test]
+fn the_bound_is_never_above_the_cost_of_a_feasible_dispatch() {
+    let shortfalls: Vec<f64> = feasible_trees()
+        .flat_map_iter(|(settled, mut dice)| {
+            let margin = Margin { voltage_pu: 2e-4, current_share: 1.5e-3 };
+            let setpoints = FrozenTree::settled(settled.case.clone().tightened(margin).unwrap()).setpoints;
+            let feasible = settled.problem().assess(&setpoints);
+            (0..if excess(&feasible) <= 0.0 { 40 } else { 0 }).filter_map(move |_| {
+                let mut tree =
+                    moved(&settled, &any_setpoints(&settled, &mut dice), dice.magnitude(1e-5, 3e-2));
+                spoil(&mut tree, dice.magnitude(1e-5, 5e-2), &mut dice);
+                let bound = tree.certify_at(dice.index(0..tree.estimates.len())).ok()?.bound;
+                assert!(bound <= feasible.cost + 1e-9 * feasible.cost.abs(), "{bound} is above {feasible:?}");
+                Some(tree.problem().cost_gap(feasible.cost, bound))
+            })
+        })
+        .collect();
+    let tight = shortfalls.iter().filter(|shortfall| **shortfall < 1e-3).count();
+    assert!(tight > 200, "{tight} of {}", shortfalls.len());
+}
+
+#[test]
+fn a_bus_that_is_far_from_its_true_voltage_cannot_vote_through() {
+    let mut tree = FrozenTree::settled(random_case(0));
+    assert!(tree.certify_at(0).is_ok());
+    tree.estimates[5].voltage *= Complex::from(1.0 - 1.05 * tolerance::RESIDUAL_PU);
+    assert!((0..tree.estimates.len()).all(|centre| tree.certify_at(centre).is_err()));
+    tree.estimates[5].voltage[0].re = f64::NAN;
+    assert_eq!(tree.certify_at(5), Err(Obstacle::Residual));
+}
+
+#[test]
+fn a_summary_is_read_only_if_it_is_whole() {
+    let tree = FrozenTree::settled(random_case(0));
+    for (bus, port) in [(0, 0), (1, 0), (tree.estimates.len() - 1, 0)] {
+        let summary = tree.summary(bus, port).unwrap();
+        let mut bytes: Vec<u8> = serde_json::from_value(serde_json::to_value(&summary).unwrap()).unwrap();
+        assert!(bytes.len() <= Summary::MAX_BYTES);
+        assert_eq!(Summary::try_from(bytes.clone()), Ok(summary));
+        assert!((0..bytes.len()).all(|length| Summary::try_from(bytes[..length].to_vec()).is_err()));
+        bytes.push(0);
+        assert!(Summary::try_from(bytes).is_err());
+    }
+}
