@@ -35,7 +35,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let (args, faults) = (&args.scenario, args.scenario.faults()?);
     let (links, method, period, seed) = (args.links, args.solver, args.period_s, args.seed);
     let options = Options { links, method, period, seed, devices, faults, machines, failover, bug: None };
-    let case = Case::read_balanced(&args.case)?;
+    let case = Case::read(&args.case)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
     let bar = ProgressBar::new((period * sessions as u32).as_secs()).with_style(style);

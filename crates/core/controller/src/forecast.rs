@@ -38,15 +38,21 @@ pub enum ForecastError {
 
 /// Checks that `forecast` fits the site and holds no impossible value.
 pub(crate) fn validate(site: &Site, forecast: &Forecast) -> Result<(), String> {
-    let Forecast { session, energy_price, loss_price, load, ref ranges, .. } = *forecast;
+    let Forecast { session, energy_price, loss_price, load, ref phase_loads, ref ranges } = *forecast;
     if session == Session(0) {
         return Err("sessions count from 1".to_owned());
     }
     if ranges.len() != site.devices.len() {
         return Err(format!("bus {} has {} devices, not {}", site.bus, site.devices.len(), ranges.len()));
     }
-    if let Some(value) = first_absurd([energy_price, loss_price, load.p, load.q]) {
+    let parts = phase_loads.iter().flat_map(|(_, part)| [part.p, part.q]);
+    if let Some(value) = first_absurd([energy_price, loss_price, load.p, load.q].into_iter().chain(parts)) {
         return Err(format!("bus {} has an impossible price or load, {value}", site.bus));
+    }
+    match &site.wiring {
+        Some(wiring) => wiring.check_loads(forecast).map_err(|fault| format!("bus {} {fault}", site.bus))?,
+        None if phase_loads.is_empty() => {}
+        None => return Err(format!("bus {} has no phases, so its load cannot have a connection", site.bus)),
     }
     for (device, range) in site.devices.iter().zip(ranges) {
         if first_absurd([range.p_ref, range.p_min, range.p_max]).is_some() || range.p_min > range.p_max {
@@ -56,6 +62,6 @@ pub(crate) fn validate(site: &Site, forecast: &Forecast) -> Result<(), String> {
     Ok(())
 }
 
-fn first_absurd<const N: usize>(values: [f64; N]) -> Option<f64> {
+fn first_absurd(values: impl IntoIterator<Item = f64>) -> Option<f64> {
     values.into_iter().find(|value| !(-LARGEST..=LARGEST).contains(value))
 }

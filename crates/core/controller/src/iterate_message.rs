@@ -1,10 +1,14 @@
 //! What neighbours tell each other about their iterates.
 
+use crate::formulation::Message;
+use crate::store;
 use feederwide_model::Session;
-use feederwide_solver::Message;
+
+/// A balanced feeder's iterates fit this.
+const TYPICAL_BYTES: usize = 80;
 
 /// The value of the iterate lane.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum IterateMessage {
     /// The sender has just booted, and cannot yet speak for what lies behind it.
     Unknown,
@@ -17,32 +21,26 @@ pub(crate) enum IterateMessage {
 }
 
 impl IterateMessage {
-    pub fn iterate(self) -> Option<(Session, Message)> {
+    pub fn iterate(&self) -> Option<(Session, &Message)> {
         match self {
-            Self::Iterate(session, message) => Some((session, message)),
+            Self::Iterate(session, message) => Some((*session, message)),
             Self::Unknown | Self::Cold | Self::Paused => None,
         }
     }
 
     /// Nothing for `Unknown`, a zero for `Cold`, two for `Paused`, and otherwise the session as a varint and then the message.
-    pub fn encode(&self, out: &mut [u8; Self::MAX_BYTES]) -> usize {
-        let mut tag = |session: Session| postcard::to_slice(&session, out).expect("a session fits").len();
+    pub fn encode(&self) -> Vec<u8> {
         match self {
-            Self::Unknown => 0,
-            Self::Cold => tag(Session(0)),
-            Self::Paused => {
-                out[..2].fill(0);
-                2
-            }
+            Self::Unknown => Vec::new(),
+            Self::Cold => vec![0],
+            Self::Paused => vec![0, 0],
             Self::Iterate(session, message) => {
-                let start = tag(*session);
-                out[start..start + Message::BYTES].copy_from_slice(&message.to_bytes());
-                start + Message::BYTES
+                let mut bytes = store::encode(session, Vec::with_capacity(TYPICAL_BYTES));
+                message.encode(&mut bytes);
+                bytes
             }
         }
     }
-
-    pub const MAX_BYTES: usize = 5 + Message::BYTES;
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         if bytes.is_empty() {
@@ -52,7 +50,7 @@ impl IterateMessage {
             (Session(0), []) => Some(Self::Cold),
             (Session(0), [0]) => Some(Self::Paused),
             (Session(0), _) => None,
-            (session, rest) => Some(Self::Iterate(session, Message::from_bytes(rest.try_into().ok()?)?)),
+            (session, rest) => Some(Self::Iterate(session, Message::decode(rest)?)),
         }
     }
 }

@@ -13,13 +13,14 @@
 //! for neighbours that are restarting too, since it still has their last values.
 
 use crate::devices::{DeviceCondition, Devices, Problem};
+use crate::formulation::{Message, Solver};
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
 use crate::staleness;
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
-use feederwide_solver::{Message, Method, Solver};
+use feederwide_solver::Method;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::time::Duration;
@@ -162,8 +163,8 @@ impl Iteration {
         for (port, peer) in self.peers.iter_mut().enumerate() {
             (peer.free_at, peer.due) = (now, None);
             // A new forecast can go back to an earlier iterate, which must not lose a message that came ahead.
-            match peer.heard {
-                Some(IterateMessage::Iterate(theirs, message)) if theirs >= forecast.session => {
+            match &peer.heard {
+                Some(IterateMessage::Iterate(theirs, message)) if *theirs >= forecast.session => {
                     self.solver.hear(port, message)
                 }
                 _ => {}
@@ -178,8 +179,8 @@ impl Iteration {
         let session = self.session();
         let IteratePeer { heard, paused_since, .. } = &mut self.peers[port];
         *paused_since = (iterate_message == IterateMessage::Paused).then(|| paused_since.unwrap_or(now));
-        match (iterate_message, *heard) {
-            (IterateMessage::Iterate(theirs, message), _) if theirs >= session => {
+        match (&iterate_message, &*heard) {
+            (IterateMessage::Iterate(theirs, message), _) if *theirs >= session => {
                 self.solver.hear(port, message);
                 self.time_scaler.time(port, age, now);
                 *heard = Some(iterate_message);
@@ -258,7 +259,7 @@ impl Iteration {
     fn awaits(&self, peer: &IteratePeer) -> bool {
         let has_recent_values =
             self.resumed.is_some_and(|saved| self.session().0.saturating_sub(saved.0) <= 1);
-        peer.heard.is_none_or(|heard| heard == IterateMessage::Unknown && !has_recent_values)
+        peer.heard.as_ref().is_none_or(|heard| *heard == IterateMessage::Unknown && !has_recent_values)
     }
 
     fn pass_on_cold(&mut self, links: &mut [Link], now: Instant) {
@@ -276,9 +277,9 @@ impl Iteration {
         if peer.is_ahead_of(session) {
             return None;
         }
-        match peer.said {
-            IterateMessage::Iterate(tag, said) if tag == session => {
-                let news = self.solver.news(port, &said);
+        match &peer.said {
+            IterateMessage::Iterate(tag, said) if *tag == session => {
+                let news = self.solver.news(port, said);
                 (news >= 1.0).then(|| (peer.said_at + Pace::of(link).iterate_interval(news, urgency), news))
             }
             _ => Some((now, f64::INFINITY)),
@@ -311,11 +312,11 @@ impl Iteration {
         &self.solver
     }
 
-    pub fn heard(&self, port: Port) -> Option<(Session, Message)> {
-        self.peers[port].heard?.iterate()
+    pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
+        self.peers[port].heard.as_ref()?.iterate()
     }
 
-    pub fn said(&self, port: Port) -> Option<(Session, Message)> {
+    pub fn said(&self, port: Port) -> Option<(Session, &Message)> {
         self.peers[port].said.iterate()
     }
 }
@@ -329,7 +330,7 @@ impl IteratePeer {
         now: Instant,
     ) {
         if !self.is_told_paused {
-            offer(iterate_message, link, latency_budget, now);
+            offer(&iterate_message, link, latency_budget, now);
         }
         (self.said, self.said_at) = (iterate_message, now);
     }
@@ -339,9 +340,9 @@ impl IteratePeer {
         if std::mem::replace(&mut self.is_told_paused, is_paused) == is_paused {
             return;
         }
-        let message = match self.said {
-            _ if is_paused => IterateMessage::Paused,
-            IterateMessage::Iterate(tag, _) if tag < session => IterateMessage::Unknown,
+        let message = match &self.said {
+            _ if is_paused => &IterateMessage::Paused,
+            IterateMessage::Iterate(tag, _) if *tag < session => &IterateMessage::Unknown,
             said => said,
         };
         let urgency = if is_paused { Urgency::BetweenSessions } else { Urgency::SessionOpen };
@@ -357,14 +358,12 @@ impl IteratePeer {
     }
 
     fn is_ahead_of(&self, session: Session) -> bool {
-        self.heard.and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session)
+        self.heard.as_ref().and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session)
     }
 }
 
-fn offer(iterate_message: IterateMessage, link: &mut Link, latency_budget: Duration, now: Instant) {
-    let mut bytes = [0; IterateMessage::MAX_BYTES];
-    let length = iterate_message.encode(&mut bytes);
-    link.offer(ITERATE_LANE, &bytes[..length], latency_budget, now);
+fn offer(iterate_message: &IterateMessage, link: &mut Link, latency_budget: Duration, now: Instant) {
+    link.offer(ITERATE_LANE, &iterate_message.encode(), latency_budget, now);
 }
 
 fn link_state(link: &Link) -> LinkState {

@@ -14,12 +14,14 @@
 //!
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how much
 //! hurry each link is in, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
-//! have in common, and `session_limit` says which session numbers are plausible.
+//! have in common, and `session_limit` says which session numbers are plausible. `formulation` chooses the solver
+//! and the certificate for a balanced or an unbalanced feeder.
 
 mod action;
 mod controller;
 mod devices;
 mod forecast;
+mod formulation;
 mod iterate_message;
 mod iteration;
 mod pace;
@@ -42,6 +44,7 @@ pub use feederwide_link::{
 };
 pub use feederwide_solver::Method;
 pub use forecast::ForecastError;
+pub use formulation::{Estimate, Message, Solver};
 pub use provisional::ProvisionalForecasts;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, HoldUp, Phase, Status};

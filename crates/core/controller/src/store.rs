@@ -29,7 +29,12 @@ pub(crate) struct Records {
 impl Records {
     pub fn new(site: &Site) -> Self {
         let devices: Vec<_> = site.devices.iter().map(|device| device.id).collect();
-        let place = encode(&(site.bus, site.line.is_some(), &site.neighbours, devices), Vec::new());
+        let mut place = encode(&(site.bus, site.line.is_some(), &site.neighbours, devices), Vec::new());
+        if let Some(wiring) = &site.wiring {
+            let at_parent = wiring.branch.iter().map(|branch| &branch.parent_phases);
+            let at_children = wiring.children.iter().map(|tie| &tie.phases);
+            place = encode(&(&wiring.phases, Vec::from_iter(at_parent.chain(at_children))), place);
+        }
         Self { key: blake3::derive_key("feederwide 1 saved record", &place) }
     }
 

@@ -4,6 +4,7 @@ mod intake;
 mod missing_forecast;
 mod saved;
 
+use crate::formulation::{Message, Solver};
 use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
@@ -14,7 +15,6 @@ use crate::voting::{Basis, Record, Voting};
 use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
 use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
-use feederwide_solver::{Message, Solver};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -378,12 +378,12 @@ impl Controller {
     }
 
     /// The last iterate that this incarnation took from the neighbour on `port`, with its session.
-    pub fn heard(&self, port: Port) -> Option<(Session, Message)> {
+    pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
         self.iteration.heard(port)
     }
 
     /// The last iterate that this incarnation gave to the link on `port`, with its session.
-    pub fn said(&self, port: Port) -> Option<(Session, Message)> {
+    pub fn said(&self, port: Port) -> Option<(Session, &Message)> {
         self.iteration.said(port)
     }
 }

@@ -5,6 +5,7 @@ mod report;
 
 pub(crate) use objection::Objection;
 
+use crate::formulation::{Summary, Vote};
 use crate::iteration::Iteration;
 use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
@@ -13,7 +14,7 @@ use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Request, Timing, VoteRef};
-use feederwide_certificate::{Frozen, LATE, Summary, conclude, says_more_when_late, summarise};
+use feederwide_certificate::LATE;
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
 use serde::{Deserialize, Serialize};
@@ -190,7 +191,7 @@ impl Voting {
         // A late summary says more, so it is worth a vote even if the solver has settled.
         if self.late_at().is_some_and(|at| at <= now) {
             self.late_session = self.agreement.session();
-            if says_more_when_late(iteration.solver().estimate()) {
+            if iteration.solver().estimate().says_more_when_late() {
                 self.agreement.on_setpoints_changed();
             }
         }
@@ -298,19 +299,19 @@ fn assess(
     if request.heard.iter().any(|(_, (theirs, _))| *theirs != digest) {
         return Assessment::NotReady;
     }
-    let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, *summary)).collect();
     let solver = iteration.solver();
     let injections = problem.injections(solver.setpoints());
-    let own = Frozen {
+    let own = Vote {
         site: &problem.site,
         forecast: &problem.forecast,
         setpoints: &injections,
         estimate: solver.estimate(),
         age: request.age,
+        heard: request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect(),
     };
     let verdict = match request.towards {
-        Some(port) => summarise(&own, &heard, port).map(|summary| Some((digest, summary))),
-        None => conclude(&own, &heard).map(|certificate| {
+        Some(port) => own.summarise(port).map(|summary| Some((digest, summary))),
+        None => own.conclude().map(|certificate| {
             *gap_share = Some(certificate.gap_share);
             None
         }),

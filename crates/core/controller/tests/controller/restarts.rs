@@ -1,7 +1,7 @@
 //! The fourth promise: a restarted bus resumes from what it saved, and injects nothing stale or reset.
 
 use crate::feeder::{BUSES, Feeder, boot, port};
-use feederwide_controller::{EventKind, ITERATE_SLOT};
+use feederwide_controller::{Estimate, EventKind, ITERATE_SLOT};
 use feederwide_model::Session;
 
 #[test]
@@ -31,11 +31,14 @@ fn adjacent_buses_that_lost_their_disks_say_nothing_reset() {
     feeder.watch(5.0, |feeder| assert_eq!(feeder.buses[2].controller.said(port(2, 1)), None));
 
     feeder.buses[5].muted = false;
-    let load_seen = |feeder: &Feeder| feeder.buses[1].controller.iterate().1.estimate().inflow.p;
+    let load_seen = |feeder: &Feeder| match feeder.buses[1].controller.iterate().1.estimate() {
+        Estimate::Balanced(estimate) => estimate.inflow.p,
+        Estimate::Unbalanced(_) => unreachable!("this feeder is balanced"),
+    };
     let before = load_seen(&feeder);
     feeder.watch(10.0, |feeder| assert!((load_seen(feeder) / before - 1.0).abs() < 0.1));
     let (_, said) = feeder.buses[2].controller.said(port(2, 1)).unwrap();
-    assert!(settled.news(port(2, 1), &said) < 30.0);
+    assert!(settled.news(port(2, 1), said) < 30.0);
 }
 
 #[test]
@@ -46,7 +49,11 @@ fn a_bus_with_an_old_disk_is_not_heard_until_it_has_the_current_forecast() {
         feeder.offer(session, 0..BUSES);
         feeder.run(70.0);
     }
-    let heard = |feeder: &Feeder| [2, 4].map(|bus| feeder.buses[bus].controller.heard(port(bus, 3)));
+    let heard = |feeder: &Feeder| {
+        [2, 4].map(|bus| {
+            feeder.buses[bus].controller.heard(port(bus, 3)).map(|(session, heard)| (session, heard.clone()))
+        })
+    };
     let before = heard(&feeder);
     feeder.buses[3].disk = old_disk;
     feeder.restart(3);

@@ -1,8 +1,8 @@
 //! The fourth promise, as far as one host can see it. [`crate::watch`] joins up both ends of each link.
 
 use crate::log::Observation;
-use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Slot};
-use feederwide_model::{Estimate, Port, Session};
+use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Message, Slot, Solver};
+use feederwide_model::{Port, Session};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,7 +13,7 @@ pub(crate) type IterateDigest = (Session, u64);
 
 /// What a bus's controller held when it saved each iterate, by a digest of the saved bytes. A standby reads an entry
 /// only after the copy has reached it, so sharing this between threads cannot change a run.
-pub(super) type SavedIterates = Arc<Mutex<BTreeMap<u64, (Session, Estimate)>>>;
+pub(super) type SavedIterates = Arc<Mutex<BTreeMap<u64, IterateDigest>>>;
 
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
@@ -38,7 +38,7 @@ impl Witness {
         let on_disk = disk.iter().find(|(slot, _)| *slot == ITERATE_SLOT);
         let expected = on_disk.and_then(|(_, bytes)| self.saved.lock().get(&digest(bytes)).copied());
         let (session, solver) = controller.iterate();
-        if expected.map_or(session != Session(0), |expected| expected != (session, solver.estimate())) {
+        if expected.map_or(session != Session(0), |expected| expected != (session, estimate_digest(solver))) {
             let saved = expected.map_or(Session(0), |(session, _)| session);
             self.accuse(session, format!("did not resume from its saved iterate of session {saved}"));
         }
@@ -58,7 +58,7 @@ impl Witness {
 
     /// A controller must not take in an iterate from an older session than its own.
     pub fn given_datagram(&mut self, controller: &Controller, port: Port) {
-        let heard = controller.heard(port).map(|(session, message)| (session, digest(&message.to_bytes())));
+        let heard = controller.heard(port).map(|(session, message)| (session, message_digest(message)));
         if let Some(iterate_digest) = heard.filter(|_| heard != self.heard[port]) {
             if iterate_digest.0 < controller.iterate().0 {
                 self.accuse(
@@ -80,7 +80,7 @@ impl Witness {
         for action in actions {
             match action {
                 Action::Save { slot: ITERATE_SLOT, record, .. } => {
-                    self.saved.lock().insert(digest(record), (session, solver.estimate()));
+                    self.saved.lock().insert(digest(record), (session, estimate_digest(solver)));
                     self.saved_session = session;
                 }
                 Action::Report(vote)
@@ -95,7 +95,7 @@ impl Witness {
             }
         }
         for port in 0..self.said.len() {
-            let said = controller.said(port).map(|(session, message)| (session, digest(&message.to_bytes())));
+            let said = controller.said(port).map(|(session, message)| (session, message_digest(message)));
             if let Some(iterate_digest) = said.filter(|_| said != self.said[port]) {
                 if iterate_digest.0 != self.session {
                     self.accuse(self.session, format!("sent an iterate of session {}", iterate_digest.0));
@@ -109,6 +109,16 @@ impl Witness {
     fn accuse(&mut self, session: Session, deed: String) {
         self.observations.push(Observation::Wrong(session, deed));
     }
+}
+
+fn estimate_digest(solver: &Solver) -> u64 {
+    digest(format!("{:?}", solver.estimate()).as_bytes())
+}
+
+fn message_digest(message: &Message) -> u64 {
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    digest(&bytes)
 }
 
 fn digest(bytes: &[u8]) -> u64 {
