@@ -2,7 +2,8 @@
 
 ## The choice
 A bus steps whenever it has news, from the newest message of each neighbour. It stops stepping while some neighbour has
-acknowledged none of its iterates for 10 s (`STALENESS`), so it never runs far ahead of what a neighbour works from.
+acknowledged none of its iterates for 10 s, so it never runs far ahead of what a neighbour works from. It also stops while
+any neighbour's iterate is more than 20 s out of date. That was [added later](#bounding-the-age-of-what-a-step-uses).
 
 ## What convergence rests on
 - **`plain`** is ADMM in its message-passing form: a Peaceman-Rachford reflection on each line, averaged by one half.
@@ -38,3 +39,34 @@ real one costs a diameter a round. One of `plain`'s two cold sessions did not fi
 a frozen neighbour. But a frozen message is an affine response and not a fixed value, so each side simply converges
 against it, and carries on when the link returns. `curvature` even proves its sessions across the silent link, as the
 votes are not stalled here. The bound stays: it is what the theory asks for, and it measurably costs nothing.
+
+## Bounding the age of what a step uses
+An audit muted one bus, and found that the bus two hops away stepped through session 13 on a value from session 2. The muted
+bus's neighbour had stopped stepping, as it should. But it still acknowledged everything, so the next bus saw nothing wrong. We
+had bounded how far a bus runs *ahead*, and taken that for a bound on how far *behind* its inputs are.
+
+A bus sends an iterate only when it has changed, so an old message is usually still the newest. The options were weighed by
+argument, and only the last was built.
+
+| option | its drawback |
+| --- | --- |
+| Repeat every iterate every few seconds, and time it out | An idle link would carry several times as much. |
+| Refuse an iterate from an older session after 20 s | After an outage both ends of a link hold an old one, and each waits for the other for ever. |
+| Stop the whole tree as soon as one input is too old | Starting again takes a crossing of the tree, up to 27 s on the reference case. One missing forecast would cost the next session too. |
+| **A bus that has stopped says so, and its last iterate ages from then** | The stop spreads by one hop every 20 s, so a bus *n* hops away can rest on information that is 20 *n* seconds old. |
+
+The last is the usual meaning of bounded delay: it bounds the age of each neighbour's value, and not of all that went into
+it. Heartbeats already show that a quiet neighbour has nothing new, so it costs nothing at rest. The bound is 20 s because
+heartbeats are 8 s apart and one may be lost. That is also twice what a standby needs to take over from a dead machine.
+
+A bus never tells a neighbour of a stop that this neighbour alone causes. So when the cause is gone, the stop unwinds from there.
+
+| `field` links, seed 1 | before (`20cf5e1`) | after |
+| --- | --- | --- |
+| the reference case at noon, mean of 11 warm sessions | 32.5 s | 32.6 s |
+| what a link of it carries at rest | 42 bytes a second | 42 |
+| 1,500 buses 300 deep, mean of three sessions. One bus is down for the first 10 s of each | 29.6 s | 29.8 s |
+| the same bus is down from 60 s before each session until 10 s into it | 29.5 s | 29.9 s |
+| from 299 s before until 10 s into it | 48.5 s | 48.8 s |
+
+The first two rows were measured just before `b2421c5`, and the others at `71c992d`, so they include other changes of the same day.

@@ -61,3 +61,19 @@ The files do not grow with the sessions. Over 200,000 commits to 64 slots the ma
 A test that takes the room away from a running node found that the store coped and the process died all the same. The
 logging library reports a failed write by printing to standard error, which was the very file that had failed, and that
 panics. The report is now switched off.
+
+## A test of power loss
+
+With `PRAGMA synchronous = OFF` every test still passed. They all kill processes, and the kernel keeps what a killed process
+wrote. The simulator does lose unsynced writes, but its disk is a model and not this store.
+
+| way to lose writes | |
+| --- | --- |
+| a device-mapper target, or a FUSE file system | needs privileges that a test run may not have |
+| a preloaded library that intercepts `fsync` | needs a second compiled artefact, and a child process |
+| **a layer under SQLite (a VFS), inside the test** | needs some 50 lines of `unsafe`, in the test alone |
+
+The layer keeps a copy of each file as it was at its last sync. After every receipt the test opens those copies, and demands
+the confirmed records. It also opens what a power loss just *before* each sync could leave, with each unsynced sector kept or
+lost at random. It fails with `synchronous = OFF`, and also with `NORMAL`, which is the setting that one might be tempted by.
+It does not model the loss of a directory entry, or a disk that lies about syncing.

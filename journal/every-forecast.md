@@ -1,0 +1,62 @@
+# A record of every forecast, and an outcome for it
+
+## The problem
+An outside audit ran 400 buses with random faults (seed 31362), and found no row at all for session 6. The whole tree had been
+down when that forecast was issued. The buses came back 47 s later and were given it. None could know whether a former
+incarnation had voted, so none said anything. `verify` called that a broken promise. The sweep had an excuse for it: any
+session without rows passed if every bus had been down or had missed its forecast.
+
+Saying more is not trivial, because every report must be true. A bus without a vote has two things that it could say:
+
+- `failed` is true only if no former incarnation voted. A disk cannot show that, since it may be old.
+- `in_doubt` is always true, but the record allows it without a vote only if *every* bus has restarted since the forecast was
+  issued. Otherwise somebody knows the outcome, and the bus should find it out.
+
+A bus that has put a forecast on record must say one of them within 60 s. So the question is when a bus may do that.
+
+## What was built
+A bus puts a forecast on record as soon as it is sure of a true answer. The table is in `agreement/src/open_sessions.rs`.
+The new part is knowing that the whole tree has restarted, and it took three tries. Each was judged by the sweep, with its
+excuse removed.
+
+| how a bus knows that every bus has restarted since the forecast | what the sweep found |
+| --- | --- |
+| recovery replies carry the longest uptime on their side (`48489f6`) | About one seed in 10,000 had no rows. The tree had booted some tens of milliseconds after the issue, and the first estimate of a link's delay is worse than that |
+| the same, with 2 s of margin towards "restarted" (`c37b385`) | 95 of 40,000 seeds failed, nearly all for doubt without a vote. A bus had booted just *before* the issue |
+| each bus compares the forecast's age with its own boot, which is exact, and the least such session flows through the tree. Uptimes, with 2 s of margin *both* ways, speak only for buses that lack the forecast | 6 of 60,000 seeds, of which five were the close call below and the sixth needed the fix for clocks that disagree |
+
+Uptimes also answer the opposite question. If some bus has been up since before the forecast and never got it, then it never
+voted, and the session is `failed` and not in doubt.
+
+## What is left
+If some bus never gets the forecast *and* some bus booted within 2 s of its issue, neither kind of evidence decides. The
+buses then stay silent. So does a bus that goes down again before it has caught up. The simulator works these two cases out
+from the faults, and calls such a session `withheld`, as it does one whose forecast reached no bus. That is narrower than the
+old excuse, which would have passed seed 31362 however the controllers behaved.
+
+Putting every forecast on record the moment it arrives would close both gaps, but it would open a worse one. A bus that comes
+back alone, with its neighbours down for more than a minute, would owe an answer and have no true one.
+
+## Wrong guesses
+- *A forecast that was issued after the boot proves that no former incarnation voted.* That is false while a second copy of the
+  node is running, and it trusts a wall clock. A neighbour that saw the vote for itself now outweighs the forecast. A bus that
+  is catching up has not compared its clock with the tree's yet, so it relies on the reply of one neighbour that stayed up.
+- *Once a bus has caught up, its watermark alone can decide.* The model check refuted that in 14 steps. A neighbour that has
+  restarted too relays a vote from further out. That raises the watermark, although this bus never voted, and the bus then
+  owed an answer that it would not give.
+
+## The check against the outside checker
+Two runs of 200 seeds each drew networks of 2 to 30 buses, eight sessions, a period, a link profile and random faults. Each
+record went through `verify` and through an independent checker of the same rules, at `b2421c5`. Neither found anything in
+any of the 400. They held 87 sessions with doubt but no vote, and 45 withheld sessions. Seed 31362 now has 400 `forecast` and
+400 `in_doubt` rows for session 6.
+
+## The gate that is checked is the gate that ships
+The model check let the agreement decide which forecast a bus solves, while the shipped controller threw that answer away and
+decided for itself. The two happened to agree. The controller now acts on the agreement's answer, and its own rule is gone.
+
+## A test that passed by luck
+These changes made messages two bytes longer, and `short_crashes_cost_only_time` failed. It demanded that a session be applied
+everywhere after buses crash with a torn disk. A torn disk can lose the very vote that gets committed, which the guarantees
+allow. The build from before these changes was late in 14 of 25 seeds too, and seed 1 was simply one of the others. The test
+now runs three seeds, allows that one outcome only where a vote can be lost, and adds crashes that come before any vote.
