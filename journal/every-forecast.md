@@ -23,13 +23,13 @@ excuse removed.
 | --- | --- |
 | recovery replies carry the longest uptime on their side (`48489f6`) | About one seed in 10,000 had no rows. The tree had booted some tens of milliseconds after the issue, and the first estimate of a link's delay is worse than that |
 | the same, with 2 s of margin towards "restarted" (`c37b385`) | 95 of 40,000 seeds failed, nearly all for doubt without a vote. A bus had booted just *before* the issue |
-| each bus compares the forecast's age with its own boot, which is exact, and the least such session flows through the tree. Uptimes, with 2 s of margin *both* ways, speak only for buses that lack the forecast | 6 of 60,000 seeds, of which five were the close call below and the sixth needed the fix for clocks that disagree |
+| each bus compares the forecast's age with its own boot, which is exact, and the least such session flows through the tree. Uptimes, with 2 s of margin *both* ways, speak only for buses that lack the forecast | 6 of 60,000 seeds, of which five were the close call below and one was doubt without a vote |
 
 Uptimes also answer the opposite question. If some bus has been up since before the forecast and never got it, then it never
 voted, and the session is `failed` and not in doubt.
 
 ## What is left
-If some bus never gets the forecast *and* some bus booted within 2 s of its issue, neither kind of evidence decides. The
+If some bus never gets the forecast, or has a wrong clock, *and* some bus booted within 2 s of its issue, neither kind of evidence decides. The
 buses then stay silent. So does a bus that goes down again before it has caught up. The simulator works these two cases out
 from the faults, and calls such a session `withheld`, as it does one whose forecast reached no bus. That is narrower than the
 old excuse, which would have passed seed 31362 however the controllers behaved.
@@ -38,12 +38,15 @@ Putting every forecast on record the moment it arrives would close both gaps, bu
 back alone, with its neighbours down for more than a minute, would owe an answer and have no true one.
 
 ## Wrong guesses
-- *A forecast that was issued after the boot proves that no former incarnation voted.* That is false while a second copy of the
-  node is running, and it trusts a wall clock. A neighbour that saw the vote for itself now outweighs the forecast. A bus that
-  is catching up has not compared its clock with the tree's yet, so it relies on the reply of one neighbour that stayed up.
-- *Once a bus has caught up, its watermark alone can decide.* The model check refuted that in 14 steps. A neighbour that has
-  restarted too relays a vote from further out. That raises the watermark, although this bus never voted, and the bus then
-  owed an answer that it would not give.
+- *A forecast that was issued after the boot proves that no former incarnation voted.* The first version relied on that, so
+  that even a bus which had heard from nobody could answer. It is false while a second copy of the node is running, so the next
+  version let a neighbour that had seen a vote for itself outweigh the forecast (`58d59dc`). Then one seed in 30,000 reported a
+  committed session as failed. The bus's wall clock was behind and its monotonic clock had jumped, so an old forecast looked
+  new, and the neighbour had restarted too. A vote is now ruled out only by the recovery replies, and never by a clock.
+  The price is that a bus which has heard from nobody puts nothing on record until it has.
+- *What a bus has once proved, it can prove again.* The model check refuted that in 14 steps. A neighbour that restarts relays a
+  vote from further out, which raises the watermark although this bus never voted. The bus had already put the forecast on
+  record, and now had no answer. A proof is therefore kept once it has been made.
 
 ## The check against the outside checker
 Two runs of 200 seeds each drew networks of 2 to 30 buses, eight sessions, a period, a link profile and random faults. Each

@@ -7,8 +7,8 @@
 //!
 //! | the bus knows that | the forecast goes on record | at the deadline, without a vote or a commit |
 //! | --- | --- | --- |
-//! | the forecast was issued after its boot | at once | `failed`: no former incarnation can have voted |
-//! | a survivor has not voted, nor had a vote from this bus | at once, even while it is catching up | `failed` |
+//! | it had caught up before the forecast was issued | at once | `failed` |
+//! | a survivor has not voted, nor had a vote from this bus | at once, even while it is catching up | `failed`: no vote of a former incarnation can count |
 //! | every bus has restarted since the forecast was issued | when it has caught up | `in_doubt`: nobody can know |
 //! | none of these | when it votes, or hears that the session failed | nothing, until it hears |
 
@@ -78,10 +78,10 @@ impl<O: Copy> Entry<O> {
     }
 
     fn rules_out_a_former_vote(&self, past: Past) -> bool {
-        // A neighbour that has restarted too cannot say whether this bus had voted, but a new forecast can.
-        let began_after_boot = self.is_fresh && self.start >= past.booted_at;
-        self.is_covered(past)
-            && self.session > if began_after_boot { past.seen_voting } else { past.answers.voted }
+        // Until it has caught up, only a survivor's word counts: the forecast's age rests on wall clocks.
+        let is_covered =
+            if past.watermark.is_some() { self.is_covered(past) } else { past.covers(self.session, None) };
+        is_covered && self.session > past.answers.voted
     }
 
     /// Why the session can never be committed, if that is so once its deadline has passed.
@@ -183,8 +183,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
-            let was_proved = entry.has_no_former_vote && entry.session > past.seen_voting;
-            entry.has_no_former_vote = was_proved || entry.rules_out_a_former_vote(past);
+            entry.has_no_former_vote |= entry.rules_out_a_former_vote(past);
             if past.watermark.is_none() && !entry.has_no_former_vote {
                 return true;
             }

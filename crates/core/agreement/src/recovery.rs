@@ -34,11 +34,6 @@ pub struct RecoveryReply {
 }
 
 impl RecoveryReply {
-    /// The newest session of `voted` that the sender saw for itself, in its present incarnation.
-    pub(crate) fn at_first_hand(self) -> Option<Session> {
-        self.watermark.filter(|&watermark| watermark < self.voted).map(|_| self.voted)
-    }
-
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
     pub(crate) fn relayed(saved_vote: Session, other: impl Iterator<Item = Self> + Clone) -> Self {
         let from_survivor =
@@ -119,14 +114,10 @@ impl Watermark {
 /// forecast from before the boot stays off the record.
 #[derive(Clone, Copy)]
 pub(crate) struct Past {
-    pub booted_at: Start,
     /// `None` while the bus is catching up.
     pub watermark: Option<Watermark>,
     /// What the answers so far add up to. It is that of the watermark once there is one.
     pub answers: RecoveryReply,
-    /// The newest session of which the disk, or a neighbour that stayed up, says so at first hand. It can have begun
-    /// after the boot if a second copy of this bus was running.
-    pub seen_voting: Session,
     /// The newest session of which every bus says that it began before its boot.
     pub tree_restarted_since: Session,
     /// If a second copy of this bus is known of: until when this one is sure to have been the only one that could vote.

@@ -52,15 +52,25 @@ impl Deliveries {
     /// Whether the faults kept the forecast from these `buses`, a whole tree.
     ///
     /// That includes the one case in which `docs/guarantees.md` lets buses leave a forecast off the record: they get it
-    /// only after a restart, some bus never gets it, and some bus booted so near its issue that nobody can tell which
+    /// only after a restart, some bus never gets it or has a wrong clock, and some bus booted so near its issue that nobody can tell which
     /// came first.
     pub fn is_withheld(&self, mut buses: Range<usize>, session: Session) -> bool {
         let issued = self.issued(session);
-        let mut restarts = self.buses[buses.clone()].iter().flat_map(|bus| &bus.restarts);
-        let is_close_call = restarts.any(|&at| (at - issued).max(issued - at) < CLOSE_CALL)
-            && buses.clone().any(|bus| self.never_reached(bus, session));
+        let booted_near = |bus: usize| {
+            self.buses[bus].restarts.iter().any(|&at| (at - issued).max(issued - at) < CLOSE_CALL)
+        };
+        let is_close_call = buses.clone().any(booted_near)
+            && buses.clone().any(|bus| self.never_reached(bus, session) || self.has_clock_fault(bus));
         let was_down = |bus: usize| self.buses[bus].outages.iter().any(|outage| outage.contains(&issued));
-        buses.all(|bus| self.never_reached(bus, session) || (is_close_call && was_down(bus)))
+        buses.all(|bus| {
+            self.never_reached(bus, session) || (is_close_call && (was_down(bus) || booted_near(bus)))
+        })
+    }
+
+    fn has_clock_fault(&self, bus: usize) -> bool {
+        let is_of_a_clock =
+            |strike: &Strike| matches!(strike.effect, Effect::ClockStep { .. } | Effect::WallClock { .. });
+        self.strikes[bus].iter().any(is_of_a_clock)
     }
 
     fn issued(&self, session: Session) -> Instant {

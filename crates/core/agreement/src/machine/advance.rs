@@ -229,9 +229,7 @@ impl<P: Payload> Agreement<P> {
         let answers_so_far = || RecoveryReply::relayed(self.votes.session(), replies);
         let others = self.peers.iter().map(|peer| peer.restarted_since);
         Past {
-            booted_at: self.booted_at,
             watermark: self.watermark,
-            seen_voting: self.seen_voting,
             sole_until: self.sole_until,
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(Session(0))),
             tree_restarted_since: others.fold(self.restarted_since, Session::min),

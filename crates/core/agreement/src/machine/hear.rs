@@ -7,8 +7,8 @@ use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
 use crate::{
-    Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, RecoveryReply, Subtree, Timing,
-    Vote, VoteId, VoteRef,
+    Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, Subtree, Timing, Vote, VoteId,
+    VoteRef,
 };
 use feederwide_model::{Instant, Port, Session};
 use std::cmp::Ordering;
@@ -47,7 +47,12 @@ impl<P: Payload> Agreement<P> {
         let is_fresh = may_be_new && issued >= self.booted_at;
         self.dirty = true;
         self.open_sessions.date(session, issued, is_fresh);
-        self.note_issue(session, issued.min(self.heard_at), is_fresh);
+        // Where the host's clock and the tree's disagree in a close call, nothing is known of which came first.
+        let is_older =
+            issued < self.booted_at.earlier_by(if may_be_new { UPTIME_ERROR } else { Duration::ZERO });
+        if is_fresh || is_older {
+            self.note_issue(session, issued.min(self.heard_at), is_fresh);
+        }
     }
 
     /// The controller solves `session` on a provisional forecast, and may vote in it.
@@ -61,10 +66,9 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
-        // Where the clocks disagree about which came first, the forecast counts as the older only in a close call.
-        if !is_fresh && issued.earlier_by(UPTIME_ERROR) <= self.booted_at {
+        if !is_fresh {
             self.restarted_since = self.restarted_since.max(session);
-        } else if is_fresh && session == self.session {
+        } else if session == self.session {
             self.inherit_start(issued);
         }
     }
@@ -127,8 +131,6 @@ impl<P: Payload> Agreement<P> {
         peer.restarted_since = peer.restarted_since.max(message.restarted_since);
         peer.blocker = message.blocker;
         if catching_up && message.subtree.is_some() {
-            let seen_voting = message.recovery_reply.and_then(RecoveryReply::at_first_hand);
-            self.seen_voting = self.seen_voting.max(seen_voting.unwrap_or_default());
             let oldest_boot = timing.uptime_ms.map(|uptime_ms| Start::told(uptime_ms, sent_at));
             peer.hear_recovery_reply(message.recovery_reply, oldest_boot);
         }

@@ -31,8 +31,6 @@ pub struct Agreement<P: Payload> {
     booted_at: Start,
     /// The newest session that is known to have begun before this boot.
     restarted_since: Session,
-    /// The newest session in which its disk or a neighbour saw a former incarnation take part.
-    seen_voting: Session,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`set_sole_until`](Self::set_sole_until).
@@ -98,7 +96,6 @@ impl<P: Payload> Agreement<P> {
             topology: Topology::default(),
             booted_at: Start::at(now),
             restarted_since: boot.forecast.unwrap_or_default(),
-            seen_voting: votes.iter().map(|vote| vote.session).max().unwrap_or_default(),
             watermark: None,
             sole_until: None,
             session: Session(0),

@@ -18,7 +18,7 @@ pub enum Promise {
     Aligned,
     /// 3: a failed session is never committed, nor a commit made after the deadline.
     FailedForGood,
-    /// 3: every bus that stays up after a forecast was issued puts it on record, and answers for it by the deadline.
+    /// 3: every bus that is caught up when a forecast is issued puts it on record, and answers for it by the deadline.
     Answered,
     /// 4: nothing from an older session enters a newer one, and no bus goes back to an older one.
     NothingStale,
@@ -37,6 +37,8 @@ pub struct Story {
     /// The candidate that some bus has acted on.
     pub committed: Option<VoteId>,
     pub announced: [Option<Instant>; BUSES],
+    /// The buses that had not caught up when it began.
+    pub catching_up: u8,
     pub answered: u8,
     pub failed: u8,
 }

@@ -62,7 +62,10 @@ fn statuses_are_true(world: &World) -> bool {
 /// Holds whatever the links do. A bus has until 60 s after its own forecast.
 fn is_answered(world: &World) -> bool {
     world.history.stories().all(|(session, story)| {
-        let is_on_record = |bus: usize| story.announced[bus].is_some() || !must_answer(world, bus, session);
+        let was_ready = |bus: usize| story.catching_up & 1 << bus == 0;
+        let is_on_record = |bus: usize| {
+            story.announced[bus].is_some() || !(was_ready(bus) && must_answer(world, bus, session))
+        };
         (0..world.buses.len()).all(is_on_record) && owing(world, session, story) & !story.answered == 0
     })
 }

@@ -230,7 +230,12 @@ impl World {
 
     fn begin(&mut self, session: Session) {
         let mut history = History::clone(&self.history);
-        history.story(session).began.get_or_insert(self.now());
+        let story = history.story(session);
+        if story.began.is_none() {
+            let catching_up = (0..self.buses.len()).filter(|&bus| !self.buses[bus].agreement.is_caught_up());
+            story.catching_up = catching_up.map(|bus| 1 << bus).sum();
+        }
+        story.began.get_or_insert(self.now());
         self.history = Shared::new(history);
     }
 

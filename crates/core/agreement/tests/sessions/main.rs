@@ -332,16 +332,19 @@ fn recorded(tree: &Tree, session: u32) -> Vec<Vec<&'static str>> {
 }
 
 #[test]
-fn a_bus_that_cannot_catch_up_still_answers_for_a_new_forecast() {
+fn a_bus_that_cannot_catch_up_answers_for_a_forecast_if_one_neighbour_has_stayed_up() {
     let mut tree = Tree::chain(5);
-    [0, 1].into_iter().for_each(|bus| tree.crash(bus));
-    tree.restart(0);
-    tree.run_until(1.0);
-    tree.forecast_all_but(1, 1);
-    assert_eq!(recorded(&tree, 1)[0], ["forecast"]);
+    tree.forecast_all(1);
+    tree.run_until(10.0);
+    [0, 1, 2].into_iter().for_each(|bus| tree.crash(bus));
+    [0, 2].into_iter().for_each(|bus| tree.restart(bus));
+    tree.run_until(11.0);
+    tree.forecast_all_but(1, 2);
+    assert_eq!(recorded(&tree, 2)[2], ["forecast"]);
     tree.run_until(100.0);
-    assert_eq!(tree.status(0).phase, Phase::CatchingUp);
-    assert_eq!(failed_at(&tree, 1, Reason::Silent(BusId(1)))[0], Some(61.0));
+    assert_eq!(tree.status(2).phase, Phase::CatchingUp);
+    assert_eq!(failed_at(&tree, 2, Reason::Silent(BusId(1)))[2], Some(71.0));
+    assert!(recorded(&tree, 2)[0].is_empty(), "bus 0 has heard from nobody, and so can say nothing");
 }
 
 #[test]
@@ -398,4 +401,20 @@ fn a_neighbour_that_saw_a_vote_outweighs_a_forecast_that_looks_new() {
     tree.cut(0, 1);
     tree.run_until(100.0);
     assert!(!recorded(&tree, 1)[0].contains(&"failed"));
+}
+
+/// Its wall clock is behind and its monotonic clock has jumped, so that an old forecast looks newer than its boot.
+#[test]
+fn a_vote_on_a_restarted_neighbours_disk_outweighs_a_forecast_that_looks_new() {
+    let mut tree = Tree::chain(3);
+    tree.forecast_all(1);
+    tree.run_until(10.0);
+    [0, 1].into_iter().for_each(|bus| tree.crash(bus));
+    tree.wipe(2);
+    tree.buses[2].obstacle = Some("hot");
+    (0..3).for_each(|bus| tree.restart(bus));
+    _ = tree.forecast(2, 1);
+    tree.buses[2].has_full_disk = true;
+    tree.run_until(100.0);
+    assert!(applied_at(&tree, 1).is_some() && !recorded(&tree, 1)[2].contains(&"failed"));
 }

@@ -28,6 +28,8 @@ pub struct Bus {
     neighbours: Vec<usize>,
     disk: BTreeMap<u16, Record<usize, (), &'static str>>,
     pub forecast: Option<Session>,
+    /// Whether its saves never complete.
+    pub has_full_disk: bool,
     wake_at: Option<Instant>,
     pub obstacle: Option<&'static str>,
     /// With the seconds since the centre was found.
@@ -226,6 +228,7 @@ impl Tree {
         for output in outputs {
             match output {
                 Output::Tell(port) => self.send(index, self.buses[index].neighbours[port]),
+                Output::Save { .. } if self.buses[index].has_full_disk => {}
                 Output::Save { receipt, slot, record } => {
                     self.buses[index].disk.insert(slot, record);
                     receipts.push(receipt);
