@@ -15,8 +15,6 @@
 //! Every constant is a pure number, applied to a `scale` that the buses sum up among themselves.
 //! `docs/solver.md` has the derivation, and `journal/solver.md` the experiments.
 
-#[macro_use]
-mod knob;
 mod damping;
 mod device;
 mod limits;

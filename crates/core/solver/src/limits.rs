@@ -59,49 +59,28 @@ pub struct LimitPenalty {
     pub width: f64,
     gain: f64,
     shift: f64,
-    margin_gain: f64,
-    backoff: f64,
-    margin_width: f64,
 }
 
 impl LimitPenalty {
     fn new(limit: f64, width: f64, gain: f64, state: f64) -> Self {
         let growth = if state > MOST_SHIFT { ((state - MOST_SHIFT) / STATE_PER_FOLD).exp() } else { 1.0 };
-        Self { limit, width, gain: gain * growth, shift: BASE_SHIFT + state.min(MOST_SHIFT), margin_gain: 0.0, backoff: 0.0, margin_width: width }
-    }
-
-    fn with_margin(self, width: f64, budget: f64) -> Self {
-        Self { margin_gain: budget / width, margin_width: width.copysign(self.width), ..self }
-    }
-
-    fn backed_off(self, backoff: f64) -> Self {
-        Self { backoff, ..self }
-    }
-
-    fn margin_share(&self, x: f64) -> f64 {
-        let depth = (x - self.limit) / self.margin_width;
-        if depth < -8.0 || self.margin_gain == 0.0 { 0.0 } else { (1.0 / (1.0 + (-depth).exp()) - 3.35e-4).max(0.0) }
+        Self { limit, width, gain: gain * growth, shift: BASE_SHIFT + state.min(MOST_SHIFT) }
     }
 
     /// The multiplier at `x`, negative for a lower limit.
     pub fn multiplier(&self, x: f64) -> f64 {
-        self.hard_multiplier(x) + self.margin_gain.copysign(self.width) * self.margin_share(x)
-    }
-
-    fn hard_multiplier(&self, x: f64) -> f64 {
         let softplus = |depth: f64| depth.max(0.0) + (-depth.abs()).exp().ln_1p();
         self.depth(x).map_or(0.0, |depth| self.gain.copysign(self.width) * softplus(depth))
     }
 
     /// The derivative of [`multiplier`](Self::multiplier).
     pub fn multiplier_slope(&self, x: f64) -> f64 {
-        let share = self.margin_share(x);
-        self.margin_gain / self.margin_width.abs() * share * (1.0 - share) + self.depth(x).map_or(0.0, |depth| self.gain / self.width.abs() / (1.0 + (-depth).exp()))
+        self.depth(x).map_or(0.0, |depth| self.gain / self.width.abs() / (1.0 + (-depth).exp()))
     }
 
     /// What this limit adds to the duality gap at `x`. It is negative beyond the limit.
     fn complementarity_gap(&self, x: f64) -> f64 {
-        -self.hard_multiplier(x) * self.excess(x) * self.width
+        self.multiplier(x) * (self.limit - x)
     }
 
     /// How fast `state` should change at `x`, and where it should stop.
@@ -129,7 +108,7 @@ impl LimitPenalty {
 
     /// How many widths `x` lies beyond the limit.
     fn excess(&self, x: f64) -> f64 {
-        (x - self.limit) / self.width + self.backoff / self.width.abs()
+        (x - self.limit) / self.width
     }
 }
 
@@ -145,8 +124,6 @@ pub struct LimitPenalties {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Limits {
     states: [f64; 3],
-    backoffs: [f64; 3],
-    pub margins: [f64; 3],
 }
 
 impl Limits {
@@ -158,7 +135,6 @@ impl Limits {
         impedance: f64,
         price: f64,
         oscillation: f64,
-        (own, below): (f64, f64),
     ) -> LimitPenalties {
         let [high, low, current] = self.states;
         let wider = 1.0 + WIDENING * oscillation;
@@ -166,10 +142,10 @@ impl Limits {
         let voltage_gain = BASE_GAIN * price / (2.0 * impedance.max(1e-5));
         let rating = line.i_max_pu.map(|rating| rating.max(1e-9));
         LimitPenalties {
-            high: LimitPenalty::new(site.v_max_pu.powi(2), wider * VOLTAGE_WIDTH, voltage_gain, high).backed_off(self.backoffs[0] + self.margins[0]).with_margin(k!("sv", 0.004), k!("mv", 0.0) * own + k!("mvb", 0.0) * below),
-            low: LimitPenalty::new(site.v_min_pu.powi(2), -wider * VOLTAGE_WIDTH, voltage_gain, low).backed_off(self.backoffs[1] + self.margins[1]).with_margin(k!("sv", 0.004), k!("mv", 0.0) * own + k!("mvb", 0.0) * below),
+            high: LimitPenalty::new(site.v_max_pu.powi(2), wider * VOLTAGE_WIDTH, voltage_gain, high),
+            low: LimitPenalty::new(site.v_min_pu.powi(2), -wider * VOLTAGE_WIDTH, voltage_gain, low),
             current: rating.map(|rating| {
-                LimitPenalty::new(rating, wider * CURRENT_WIDTH * rating, BASE_GAIN * price, current).backed_off(self.backoffs[2] + self.margins[2]).with_margin(k!("si", 0.03) * rating, k!("mi", 0.0) * own + k!("mib", 0.0) * below)
+                LimitPenalty::new(rating, wider * CURRENT_WIDTH * rating, BASE_GAIN * price, current)
             }),
         }
     }
@@ -199,26 +175,6 @@ impl Limits {
                 moving |= !arrives;
             }
             assert!((-MOST_RELAXATION..=MOST_STATE).contains(state), "a multiplier state stays in its range");
-        }
-        moving
-    }
-
-    pub fn back_off(&mut self, penalties: &LimitPenalties, dv: f64, di: f64, elapsed_s: f64) -> bool {
-        let rating = penalties.current.map_or(0.0, |p| p.limit);
-        let band = penalties.high.limit - penalties.low.limit;
-        let dv = if k!("absv", 0.0) > 0.0 { [dv.abs(); 2] } else { [dv, -dv] };
-        let di = if k!("absi", 0.0) > 0.0 { di.abs() } else { di };
-        let wanted = [
-            (k!("bv", 0.0) * (dv[0] - k!("dv", 0.0005))).min(k!("cv", 0.01)).min(0.2 * band),
-            (k!("bv", 0.0) * (dv[1] - k!("dv", 0.0005))).min(k!("cv", 0.01)).min(0.2 * band),
-            (k!("bi", 0.0) * (di - k!("di", 0.001) * rating)).min(k!("ci", 0.05) * rating),
-        ];
-        let mut moving = false;
-        for ((backoff, wanted), penalty) in self.backoffs.iter_mut().zip(wanted).zip([Some(penalties.high), Some(penalties.low), penalties.current]) {
-            let wanted = wanted.max(0.0);
-            let tau = if wanted > *backoff { k!("up", 0.2) } else { k!("down", 1.0) };
-            *backoff += (wanted - *backoff) * (elapsed_s / tau).min(1.0);
-            moving |= penalty.is_some_and(|p| (wanted - *backoff).abs() > 0.1 * p.width.abs());
         }
         moving
     }

@@ -45,7 +45,6 @@ pub struct Reply {
     pub input: Triple,
     pub scale_data: ScaleData,
     pub size: f64,
-    pub present: [f64; 3],
 }
 
 /// What all of one step's replies have in common.
@@ -79,9 +78,7 @@ impl LineEnd {
             let attenuated =
                 Triple::x() * change * TreeScaling::from(received.scale_data()).price_attenuation;
             let supply = received.response() - Response::constant(attenuated);
-            let present = received.present;
-*received = Message::new(&supply, &self.input, received.scale_data(), received.infeasible());
-received.present = present;
+            *received = Message::new(&supply, &self.input, received.scale_data(), received.infeasible());
         }
     }
 
@@ -96,7 +93,6 @@ received.present = present;
         };
         let infeasible = context.infeasible_reports > usize::from(self.reports_infeasible());
         self.outgoing = Some(Message::new(&response, &reply.input, reply.scale_data, infeasible));
- if let Some(outgoing) = &mut self.outgoing { outgoing.present = reply.present.map(|x| x as f32); }
     }
 
     /// Whether the neighbour says that some limit on its side cannot be met.
@@ -144,13 +140,7 @@ received.present = present;
         let rescaled =
             rescaling(self.neighbour, [outgoing.scale_data(), last_sent.scale_data()], self.size, prices);
         let steering = bent.max().max(rescaled).max(flipped) / LEAST_STEERING;
-        let drift = f64::from((outgoing.present[0] - last_sent.present[0]).abs() + (outgoing.present[1] - last_sent.present[1]).abs());
-        let drift = drift / if self.neighbour == Neighbour::Parent { k!("lp", 3.0) * LEAST_SHARE * self.size } else { k!("lv", 10.0) * LEAST_V };
-        let (a, b) = (outgoing.present.map(f64::from), last_sent.present.map(f64::from));
-        let rent = if self.neighbour == Neighbour::Parent { (a[2] - b[2]).abs() / (a[2] + 0.1 * prices.resolution * self.size) } else { ((a[2] - b[2]).abs() / (a[2] + 0.05)).max((a[1] - b[1]).abs() / (a[1] + 1e-12)) };
-        let drift = if self.neighbour == Neighbour::Parent { drift } else { 0.0 };
-        let steering = steering.max(if k!("ev", 0.0) + k!("ei", 0.0) > 0.0 { rent / 0.1 } else { 0.0 });
-        moved.max(steering.min(2.0)).max(if k!("bi", 0.0) + k!("bv", 0.0) > 0.0 { drift } else { 0.0 })
+        moved.max(steering.min(2.0))
     }
 }
 

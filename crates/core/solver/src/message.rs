@@ -5,7 +5,7 @@ use crate::scale::ScaleData;
 use nalgebra::Matrix3;
 use serde::{Deserialize, Serialize};
 
-const NUMBERS: usize = 16;
+const NUMBERS: usize = 13;
 
 /// No honest number comes near this, and products of several stay finite.
 const LARGEST: f32 = 1e18;
@@ -17,7 +17,6 @@ pub struct Message {
     /// The upper triangle, row by row.
     slope: [f32; 6],
     scale_data: [f32; 4],
-    pub(crate) present: [f32; 3],
     /// Some limit behind the sender cannot be met.
     infeasible: bool,
 }
@@ -30,7 +29,7 @@ impl Message {
     pub(crate) fn new(response: &Response, near: &Triple, scale_data: ScaleData, infeasible: bool) -> Self {
         let narrow = |value: f64| if value.is_nan() { 0.0 } else { (value as f32).clamp(-LARGEST, LARGEST) };
         let slope = [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (2, 2)].map(|at| narrow(response.slope[at]));
-        let sloped = Self { offset: [0.0; 3], slope, scale_data: scale_data.map(narrow), present: [0.0; 3], infeasible };
+        let sloped = Self { offset: [0.0; 3], slope, scale_data: scale_data.map(narrow), infeasible };
         let offset = response.at(near) - sloped.response().at(near);
         Self { offset: [offset.x, offset.y, offset.z].map(narrow), ..sloped }
     }
@@ -54,7 +53,7 @@ impl Message {
     /// The wire form.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
-        let numbers = self.offset.iter().chain(&self.slope).chain(&self.scale_data).chain(&self.present);
+        let numbers = self.offset.iter().chain(&self.slope).chain(&self.scale_data);
         for (place, number) in bytes.as_chunks_mut().0.iter_mut().zip(numbers) {
             *place = number.to_le_bytes();
         }
@@ -70,7 +69,6 @@ impl Message {
             offset: std::array::from_fn(|index| numbers[index]),
             slope: std::array::from_fn(|index| numbers[3 + index]),
             scale_data: std::array::from_fn(|index| numbers[9 + index]),
- present: [numbers[13], numbers[14], numbers[15]],
             infeasible: bytes[Self::BYTES - 1] != 0,
         })
     }

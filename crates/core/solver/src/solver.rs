@@ -45,12 +45,6 @@ pub struct Solver {
     scaling: TreeScaling,
     prices: PriceScale,
     residual: f64,
-    present: Triple,
-    rent: f64,
-    chasing: bool,
-    tolerance: f64,
-    factor: f64,
-    own_factor: f64,
     /// The iterate from before this session, to go back to if the session proves infeasible.
     #[serde(skip)]
     fallback: Option<Box<Solver>>,
@@ -107,7 +101,6 @@ impl Solver {
             scaling: TreeScaling::default(),
             prices: PriceScale::default(),
             residual: 0.0,
- present: Triple::zeros(), rent: 0.0, chasing: false, tolerance: 0.0, factor: 1.0, own_factor: 1.0,
             fallback: None,
             last_step: Instant::default(),
             next_step: None,
@@ -175,7 +168,7 @@ impl Solver {
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
         let moving = self.update_multipliers(&step, &solved) | self.update_damping(&step);
         (self.last_step, self.next_step) =
-            (now, (moving || self.chasing || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
+            (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
         self.forecast = Some(forecast);
     }
 
@@ -211,12 +204,6 @@ impl Solver {
     /// The source's supply is fixed, whatever is drawn.
     fn solve_source(&mut self, step: &Step) -> Solved {
         let supply = step.flat_supply();
-        self.present.z = supply.z;
-        self.tolerance = self.prices.resolution * self.totals.size();
-        let rent: f64 = self.ends.iter().filter_map(|end| end.received).map(|m| f64::from(m.present[2])).sum();
-        let wanted = (k!("share", 0.4) * self.tolerance / (rent + 1e-30)).min(1.0);
-        self.factor += (wanted - self.factor) * (step.elapsed_s / k!("gt", 3.0)).min(1.0);
-        self.chasing = (wanted - self.factor).abs() > 0.05 * (wanted + 0.05);
         let injection = device::total_best_response(&step.devices, &supply.xy()).injection;
         let demand = step.below.at(&supply) - injection.push(0.0);
         self.point = Point { demand, injection, ..Point::flat(supply) };
@@ -241,7 +228,6 @@ impl Solver {
                 self.scaling.impedance,
                 penalty_price,
                 self.damping.oscillation(),
-                (self.prices.resolution * Totals::of_bus(step.site, step.forecast, &self.setpoints).size(), self.prices.resolution * self.totals.size()),
             ),
             above: self.ends[0]
                 .received
@@ -253,30 +239,12 @@ impl Solver {
         if !self.point.is_sane() {
             self.point = Point::flat(flat);
         }
-        let own = Vector2::new(step.forecast.load.p, step.forecast.load.q) - self.point.injection;
-        let flow = self.ends[step.site.child_ports()].iter().filter_map(|end| end.received).fold(own, |sum, m| sum + Vector2::new(m.present[0], m.present[1]).cast());
-        let z = Vector2::new(line.r_pu, line.x_pu);
-        let l = flow.cap_magnitude(2.0 * problem.size).norm_squared() / self.point.supply.z.max(0.25);
-        let v = self.ends[0].received.map_or(flat.z, |m| m.present[0].into()) - 2.0 * z.dot(&flow) - z.norm_squared() * l;
-        self.present = flow.push(v);
-        if let Some(m) = self.ends[0].received { (self.tolerance, self.factor) = (m.present[1].into(), m.present[2].into()); }
-        let band = problem.penalties.high.limit - problem.penalties.low.limit;
-        let (ev, rating) = (k!("ev", 0.0).min(k!("eb", 0.05) * band), line.i_max_pu.unwrap_or(0.0));
-        let ei = k!("ei", 0.0) * rating * (self.prices.resolution * self.totals.size() / (k!("es", 0.02) * self.tolerance + 1e-30)).min(1.0);
-        self.rent = self.ends[step.site.child_ports()].iter().filter_map(|end| end.received).map(|m| f64::from(m.present[2])).sum::<f64>()
-            + self.point.voltage_multiplier.abs() * ev + self.point.current_multiplier * 2.0 * rating * ei;
-        let wanted = self.factor.min(k!("local", 0.4) * (self.tolerance + 1e-30) / (self.rent + 1e-30));
-        self.own_factor += (wanted - self.own_factor) * (step.elapsed_s / k!("lt", 1.0)).min(1.0);
-        self.chasing = self.point.voltage_multiplier.abs() * ev + self.point.current_multiplier * ei > 0.0 && (wanted - self.own_factor).abs() > 0.05 * (wanted + 0.05);
-        if !self.chasing && self.point.voltage_multiplier == 0.0 && self.point.current_multiplier == 0.0 { self.own_factor = wanted; }
-        self.limits.margins = [ev, ev, ei].map(|unit| unit * self.own_factor);
         let expansion = problem.expand(&self.point, self.damping.spread(&self.premium(step), self.prices));
         let reply = Reply {
             response: expansion.demand_at_parent,
             input: self.point.parent_supply,
             scale_data: self.totals.into(),
             size: problem.size,
- present: (flow + z * l).push(self.rent).into(),
         };
         let context = self.reply_context(step.site);
         self.ends[0].set_outgoing(reply, context);
@@ -301,7 +269,6 @@ impl Solver {
             }
             let reply = Reply {
                 response: solved.supply.loaded_with(&others) - step.energy_price(),
-                present: [self.present.z, self.tolerance, self.factor],
                 input: child.at(&self.point.supply),
                 scale_data: scaling.into(),
                 size: if end.received.is_some() { end.totals() } else { self.totals }.size(),
@@ -322,7 +289,6 @@ impl Solver {
         let allowance = share * self.prices.resolution * self.totals.size();
         solved.penalties.is_some_and(|penalties| {
             self.limits.update(&penalties, supply.z, current, allowance, rate * step.elapsed_s)
-                | self.limits.back_off(&penalties, self.present.z - supply.z, (self.present.xy().norm() - self.point.demand.xy().norm()) / supply.z.max(0.25).sqrt(), step.elapsed_s)
         })
     }
 
@@ -375,11 +341,6 @@ impl Solver {
             size_mva: self.totals.size(),
             price_resolution: self.prices.resolution,
         }
-    }
-
-    /// For plots.
-    pub fn debug(&self) -> [f64; 2] {
-        [self.damping.oscillation(), self.prices.typical]
     }
 
     /// How far the last step moved this bus: its voltage in per unit, or its flow as a share of its size.

@@ -141,7 +141,7 @@ impl<const D: usize> Iterate<D> {
                 &line,
                 self.scaling.impedance,
                 self.prices.typical,
-                self.damping.oscillation(), (0.0, 0.0),
+                self.damping.oscillation(),
             )
         })
     }

@@ -90,42 +90,6 @@ impl<'a> Exchange<'a> {
         }
     }
 
-    /// Sets the last forecast again, with the next one's price (1), total sun (2) or total load (4).
-    pub fn oracle(&mut self, session: Session, parts: u32) {
-        let all = |session| self.tree.buses.clone().map(|bus| self.case.forecast_at(session, bus)).collect::<Vec<_>>();
-        let (mut old, new) = (all(Session(session.0 - 1)), all(session));
-        let sites = &self.case.sites()[self.tree.buses.clone()];
-        let solar = |device: &feederwide_model::Device| device.kind == feederwide_model::DeviceKind::Solar;
-        let sun = |all: &[feederwide_model::Forecast]| 1e-9 + all.iter().zip(sites).flat_map(|(f, s)| f.ranges.iter().zip(&s.devices)).filter(|x| solar(x.1)).map(|x| x.0.p_max).sum::<f64>();
-        let load = |all: &[feederwide_model::Forecast]| 1e-9 + all.iter().map(|f| f.load.p.abs()).sum::<f64>();
-        let (sun, load, now) = (sun(&new) / sun(&old), load(&new) / load(&old), self.now());
-        for ((forecast, site), solver) in old.iter_mut().zip(sites).zip(&mut self.solvers) {
-            if parts & 1 > 0 { forecast.energy_price = new[0].energy_price; }
-            if parts & 2 > 0 { forecast.ranges.iter_mut().zip(&site.devices).filter(|x| solar(x.1)).for_each(|(r, _)| { r.p_max *= sun; r.p_ref *= sun; }); }
-            if parts & 4 > 0 { forecast.load.p *= load; forecast.load.q *= load; }
-            solver.set_forecast(forecast, now);
-        }
-    }
-
-    pub fn drop_in_flight(&mut self) {
-        self.in_flight.iter_mut().for_each(Vec::clear);
-    }
-
-    pub fn prelude(&mut self) {
-        let now = self.now();
-        for (site, solver) in self.case.sites()[self.tree.buses.clone()].iter().zip(&mut self.solvers) {
-            let range = |d: &feederwide_model::Device| {
-                let p = if d.kind == feederwide_model::DeviceKind::Solar { feederwide_solver::k!("ns", 0.0) * d.s_max_mva } else { 0.0 };
-                feederwide_model::DeviceRange { p_ref: p, p_min: 0.0, p_max: p }
-            };
-            let mut forecast = self.case.forecast_at(Session(1), self.tree.buses.start);
-            (forecast.energy_price, forecast.loss_price) = (feederwide_solver::k!("np", 0.0), feederwide_solver::k!("np", 0.0));
-            forecast.load = Power::default();
-            forecast.ranges = site.devices.iter().map(range).collect();
-            solver.set_forecast(&forecast, now);
-        }
-    }
-
     /// Lets one hop pass. Returns whether any message is still on its way.
     pub fn advance(&mut self) -> bool {
         self.hop += 1;

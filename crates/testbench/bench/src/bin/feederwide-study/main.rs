@@ -93,7 +93,7 @@ fn study_case(folder: &Path, arguments: &Arguments) -> Result<(String, Vec<Score
     let name = folder.file_name().context("a case folder needs a name")?.to_string_lossy();
     let (mut line, mut scores) = (name.to_string(), Vec::new());
     for tree in case.network().trees() {
-        line += &format!(" [{}b {}d {}D]", tree.buses.len(), tree.depth, tree.diameter);
+        line += &format!(" [{}b {}d]", tree.buses.len(), tree.depth);
         let mut exchange = Exchange::new(&case, tree, arguments.solver, arguments.timing);
         for session in case.sessions().take(arguments.sessions) {
             let note = arguments
@@ -144,16 +144,6 @@ fn study_session(
     let (problem, radius) = (case.problem(tree, session), tree.diameter.div_ceil(2));
     let mut votes = Votes::new(case, tree, session);
     let (mut right, mut proved, mut quiet_hops, mut state) = (None, None, 0, String::new());
-    if session > Session(1) && feederwide_solver::k!("oracle", 0.0) > 0.0 {
-        exchange.oracle(session, feederwide_solver::k!("oracle", 0.0) as u32);
-        for _ in 0..arguments.hops { quiet_hops = if exchange.advance() { 0 } else { quiet_hops + 1 }; if quiet_hops > 20 { break; } }
-        quiet_hops = 0;
-    }
-    if session == Session(1) && feederwide_solver::k!("pre", 0.0) > 0.0 {
-        exchange.prelude();
-        for _ in 0..(feederwide_solver::k!("pre", 0.0) * tree.diameter as f64) as usize { exchange.advance(); }
-        exchange.drop_in_flight();
-    }
     let messages_before = exchange.messages;
     exchange.set_forecast(session);
     for hop in 1..=arguments.hops {
@@ -161,22 +151,7 @@ fn study_session(
         if proved.is_none() && votes.advance(hop, &exchange.solvers).is_some() {
             proved = Some(hop.saturating_sub(radius));
         }
-        if hop.is_multiple_of(5) && let Ok(dir) = std::env::var("DUMP") {
-            use std::io::Write;
-            let mut out = Vec::new();
-            let flow = problem.power_flow(&exchange.setpoints());
-            for (i, solver) in exchange.solvers.iter().enumerate() {
-                let (e, bus) = (solver.estimate(), tree.buses.start + i);
-                let site = &case.sites()[bus];
-                let (v, l) = flow.as_ref().map_or((1.0, 0.0), |f| (f.v[i], f.l[i]));
-                let rating = site.line.and_then(|l| l.i_max_pu).unwrap_or(1e9);
-                let row = [case.parent(bus).map_or(-1.0, |p| (p - tree.buses.start) as f64), e.price_p, e.price_q, e.v.sqrt(), v.sqrt(), l.sqrt() / rating,
-                    (e.inflow.p.hypot(e.inflow.q)) / e.v.sqrt() / rating, solver.debug()[0], site.v_min_pu, site.v_max_pu, e.voltage_multiplier, e.current_multiplier, e.inflow.p / e.size_mva, e.inflow.q / e.size_mva];
-                row.iter().for_each(|x| out.extend((*x as f32).to_le_bytes()));
-            }
-            std::fs::OpenOptions::new().append(true).create(true).open(format!("{dir}/{}-{session}", tree.buses.len())).unwrap().write_all(&out).unwrap();
-        }
-        if hop.is_multiple_of(arguments.trace.unwrap_or(50)) {
+        if hop.is_multiple_of(if hop < 500 { 10 } else { 50 }) {
             let found = problem.assess(&exchange.setpoints());
             let gap = optimum.map_or(f64::NAN, |optimum| problem.cost_gap(found.cost, optimum));
             right = right.or(Some(hop)).filter(|_| found.within_limits() && gap <= tolerance::COST_SHARE);
@@ -196,7 +171,7 @@ fn study_session(
             }
         }
         let has_heard_late_votes = HOP * hop.saturating_sub(radius + 10) as u32 > LATE;
-        if quiet_hops > (if proved.is_some() { 60 } else { radius + 60 }) && (proved.is_some() || has_heard_late_votes) {
+        if quiet_hops > radius + 60 && (proved.is_some() || has_heard_late_votes) {
             break;
         }
     }
