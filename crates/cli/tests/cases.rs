@@ -35,6 +35,35 @@ fn check_shows_the_shape_and_what_the_links_allow() {
     assert_eq!((&trees[0]["floor_s"], &trees[0]["within_reach"]), (&0.5.into(), &"yes".into()));
 }
 
+/// The three-bus example with a pure reactance at its source, and a voltage limit that costs much.
+fn with_unrated_reactance() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let (example, case) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/three-bus"), folder.path().join("case"));
+    fs::create_dir(&case).unwrap();
+    for name in ["buses.csv", "devices.csv", "sessions.csv", "forecast.csv"] {
+        fs::copy(example.join(name), case.join(name)).unwrap();
+    }
+    edit(&case.join("buses.csv"), |text| text.replace("0.01,0.02", "0,0.0001").replace("1.05", "1.04"));
+    folder
+}
+
+#[test]
+fn an_unrated_reactance_is_warned_of_then_blamed_then_cured_by_a_rating() {
+    let folder = with_unrated_reactance();
+    let folder = folder.path();
+    assert!(run(folder, "check case", 0).contains("the line that feeds bus 1 (x = 1.0e-4 pu)"));
+    run(folder, "sim case --out out", 0);
+    let events = || fs::read_to_string(folder.join("out/events.csv")).unwrap();
+    assert!(events().contains("fictitious losses in the unrated line that feeds bus 1"), "{}", events());
+
+    run(folder, "tighten case rated --rate-reactances", 0);
+    assert!(!run(folder, "check rated", 0).contains("warning"));
+    run(folder, "sim rated --out out", 0);
+    assert!(events().contains(",apply,"), "{}", events());
+    run(folder, "verify rated out", 0);
+}
+
 #[test]
 fn bad_input_exits_with_2_and_names_the_fault() {
     let folder = with_small_case();

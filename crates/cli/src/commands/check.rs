@@ -4,7 +4,7 @@ use crate::exit::Exit;
 use crate::output::{self, Format};
 use feederwide_bench::prediction::{Hops, Prediction, Verdict};
 use feederwide_channel::Profile;
-use feederwide_grid::{Case, Tree};
+use feederwide_grid::{Case, Tree, UnratedReactance};
 use feederwide_model::BusId;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -49,6 +49,10 @@ typical_s          an estimate of the median warm session (`feederwide sim` meas
 deadline_needed_s  an estimate of the deadline that these links allow 99% of warm sessions to meet
 within_reach       whether that is within 60 s: yes, marginal, no, or impossible for any method";
 
+const REACTANCE_ADVICE: &str = "\
+The relaxation can waste reactive power in such a line for nothing, so sessions in which an upper voltage limit binds
+may fail as inexact. Set its `i_max_pu`, or let `feederwide tighten CASE OUT --rate-reactances` set all of them.";
+
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
     let (case, hops) = (Case::read_balanced(&args.case)?, args.links.map(Hops::of));
     let prediction = |tree| hops.as_ref().map(|hops| hops.predict(case.network(), tree));
@@ -57,7 +61,26 @@ pub fn run(args: &Args) -> anyhow::Result<Exit> {
     if hops.is_some() && args.format == Format::Table {
         writeln!(io::stdout(), "{LEGEND}")?;
     }
+    warn_of(case.unrated_reactances());
     Ok(Exit::Success)
+}
+
+fn warn_of(mut lines: Vec<UnratedReactance>) {
+    const NAMED: usize = 5;
+    if lines.is_empty() {
+        return;
+    }
+    eprintln!("\nwarning: lines that have no rating and next to no resistance: {}", lines.len());
+    lines.sort_by(|a, b| b.x_pu.total_cmp(&a.x_pu));
+    for UnratedReactance { bus, x_pu, safe_rating_pu } in lines.iter().take(NAMED) {
+        eprintln!(
+            "  the line that feeds bus {bus} (x = {x_pu:.1e} pu), whose current cannot exceed {safe_rating_pu:.4} pu"
+        );
+    }
+    if lines.len() > NAMED {
+        eprintln!("  and {} with less reactance", lines.len() - NAMED);
+    }
+    eprintln!("{REACTANCE_ADVICE}");
 }
 
 fn describe(case: &Case, tree: &Tree, prediction: Option<Prediction>) -> Row {

@@ -19,6 +19,10 @@ pub struct Args {
     /// Take this off every current limit.
     #[arg(long, group = "margin", value_name = "PERCENT", value_parser = percent)]
     current_percent: Option<f64>,
+    /// Give each unrated line with next to no resistance a rating that its current cannot reach. That keeps the
+    /// relaxation from wasting reactive power in it.
+    #[arg(long, group = "margin")]
+    rate_reactances: bool,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
@@ -27,6 +31,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         current_share: args.current_percent.unwrap_or(0.0) / 100.0,
     };
     let case = Case::read_balanced(&args.case)?.tightened(margin).map_err(bad_input)?;
+    let case = if args.rate_reactances { case.with_rated_reactances() } else { case };
     case.write(&args.out).with_context(|| format!("writing {}", args.out.display()))?;
     Ok(Exit::Success)
 }

@@ -30,7 +30,7 @@ mod problem;
 pub mod statistics;
 
 pub use assess::{Assessment, Excess};
-pub use case::{Case, Conditions, Margin, MarginTooWide};
+pub use case::{Case, Conditions, Margin, MarginTooWide, UnratedReactance};
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};

@@ -96,10 +96,20 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
             "shunts and line charging became fixed loads, at the voltages of the file's own state".to_owned(),
         );
     }
+    let case = Case::new(network, conditions);
+    if let [first, others @ ..] = &case.unrated_reactances()[..] {
+        notes.push(format!(
+            "unrated lines with next to no resistance got a rating that their current cannot reach: {} in all, such \
+             as {:.4} pu for the one that feeds bus {}",
+            others.len() + 1,
+            first.safe_rating_pu,
+            first.bus
+        ));
+    }
     let every_node = radial.buses.keys().map(|id| (id, id)).chain(&radial.fused);
     let voltages_pu =
         every_node.filter_map(|(&node, &bus)| Some((BusId(node), voltages[bare.bus_index(BusId(bus))?]?)));
-    Ok(Imported { voltages_pu: voltages_pu.collect(), case: Case::new(network, conditions), notes })
+    Ok(Imported { voltages_pu: voltages_pu.collect(), case: case.with_rated_reactances(), notes })
 }
 
 /// Numbers that are sound one by one can still overflow or vanish when they are multiplied, and no case may hold the result.

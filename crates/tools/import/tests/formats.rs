@@ -2,7 +2,7 @@
 
 use feederwide_grid::InputError;
 use feederwide_import::{Imported, Options, Schedule, import};
-use feederwide_model::{BusId, DeviceKind, Session};
+use feederwide_model::{BusId, Device, DeviceKind, Power, Session};
 use serde_json::Value;
 
 const LANE: (&str, &str) = ("lane.m", include_str!("data/lane.m"));
@@ -39,6 +39,23 @@ fn matpower_conversion_code_is_carried_out() {
     let far = case.forecast_at(Session(1), 2);
     assert!(is_near(far.load.p, 0.5) && is_near(far.load.q, 0.375) && far.ranges[0].p_max == 0.2);
     assert!(notes.iter().any(|note| note.contains("left out, such as bus 9")), "{notes:?}");
+}
+
+#[test]
+fn an_unrated_reactance_gets_a_rating_that_no_setpoints_can_reach() {
+    let options = Options { added_devices: 1.0, ..Options::default() };
+    let Imported { case, notes, .. } =
+        import_with(LANE, "5   1   4   8   0   3", "5   1   0   8   0   0", &options).unwrap();
+    assert!(notes.iter().any(|note| note.contains("1 in all") && note.contains("feeds bus 5")), "{notes:?}");
+    assert_eq!(case.sites()[2].line.unwrap().i_max_pu, None);
+
+    // Every device draws all that it can, at about the loads' power factor.
+    let problem = case.problem(&case.network().trees()[0], Session(1));
+    let drawing =
+        |(_, device, _): (_, &Device, _)| Power { p: -0.9 * device.s_max_mva, q: -0.43 * device.s_max_mva };
+    let current =
+        problem.power_flow(&problem.devices().map(drawing).collect::<Vec<_>>()).unwrap().l[1].sqrt();
+    assert!((current..2.5 * current).contains(&case.sites()[1].line.unwrap().i_max_pu.unwrap()), "{current}");
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 mod phases;
 mod provisional;
+mod reactances;
 mod read;
 mod unbalance;
 mod vary;
 mod write;
 
+pub use reactances::UnratedReactance;
 pub use vary::{Margin, MarginTooWide};
 
 use crate::{Network, Problem, Tree};

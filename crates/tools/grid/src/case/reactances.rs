@@ -1,0 +1,79 @@
+//! Unrated lines with next to no resistance, such as switches, regulators and the source's own reactance.
+//!
+//! The relaxation can waste any amount of reactive power in such a line for next to nothing, and so lower the voltages
+//! as no real line could. It is then inexact whenever an upper voltage limit binds. A rating stops that, even one that
+//! is too high for any real current to reach.
+
+use super::Case;
+use crate::Network;
+use feederwide_model::{BusId, Line, Site, tolerance};
+
+/// A line counts as a reactance if its resistance is at most this share of that.
+const MAX_RESISTANCE_SHARE: f64 = 0.1;
+
+/// A rating allows for loads this many times the greatest in the case.
+const LOAD_HEADROOM: f64 = 2.0;
+
+/// The voltage that a bus is taken to stay above, if its own limit is lower.
+const MIN_VOLTAGE_PU: f64 = 0.5;
+
+/// The rating of a line that feeds nothing.
+const MIN_RATING_PU: f64 = 1e-3;
+
+/// An unrated line with next to no resistance.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UnratedReactance {
+    /// The bus that it feeds.
+    pub bus: BusId,
+    /// Its reactance.
+    pub x_pu: f64,
+    /// A rating that its current cannot exceed while the voltages are within their limits, whatever the devices do,
+    /// and even if every load is twice its greatest in the case.
+    pub safe_rating_pu: f64,
+}
+
+fn is_unrated_reactance(line: &Line) -> bool {
+    line.i_max_pu.is_none() && line.x_pu > 0.0 && line.r_pu <= MAX_RESISTANCE_SHARE * line.x_pu
+}
+
+impl Case {
+    /// Those of a balanced case, with parents before their children.
+    pub fn unrated_reactances(&self) -> Vec<UnratedReactance> {
+        let lines = self.sites().iter().zip(self.greatest_currents()).filter_map(|(site, current)| {
+            let line = site.line.filter(is_unrated_reactance)?;
+            Some(UnratedReactance {
+                bus: site.bus,
+                x_pu: line.x_pu,
+                safe_rating_pu: current.max(MIN_RATING_PU),
+            })
+        });
+        lines.collect()
+    }
+
+    /// The same case, in which each of them has its safe rating.
+    pub fn with_rated_reactances(self) -> Self {
+        let mut specs = self.network.specs();
+        for UnratedReactance { bus, safe_rating_pu, .. } in self.unrated_reactances() {
+            let index = self.network.bus_index(bus).expect("it is a bus of this case");
+            specs[index].feed.as_mut().expect("it has a line").1.i_max_pu = Some(safe_rating_pu);
+        }
+        Self { network: Network::new(specs).expect("ratings do not change a network's shape"), ..self }
+    }
+
+    /// A line's current is the sum of those drawn beyond it, and each of those is a power divided by a voltage.
+    fn greatest_currents(&self) -> Vec<f64> {
+        let drawn = |(index, site): (usize, &Site)| {
+            let loads = self.conditions.iter().map(|conditions| conditions.loads[index]);
+            let load = loads.map(|load| load.p.hypot(load.q)).fold(0.0, f64::max);
+            let devices: f64 = site.devices.iter().map(|device| device.s_max_mva).sum();
+            (LOAD_HEADROOM * load + devices) / (site.v_min_pu - tolerance::VOLTAGE_PU).max(MIN_VOLTAGE_PU)
+        };
+        let mut currents: Vec<f64> = self.sites().iter().enumerate().map(drawn).collect();
+        for bus in (0..currents.len()).rev() {
+            if let Some(parent) = self.parent(bus) {
+                currents[parent] += currents[bus];
+            }
+        }
+        currents
+    }
+}
