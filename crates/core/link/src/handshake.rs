@@ -225,6 +225,7 @@ impl Handshake {
         }
         self.rival = Some(Rival { epoch, is_silent: now >= self.rival_alive_until });
         self.stand_down(now);
+        self.own.due = self.own.due.min(Some(now + ASK_AFTER_RIVAL));
     }
 
     /// Ends this incarnation's part in the link. From now on it only asks and answers.

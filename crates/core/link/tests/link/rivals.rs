@@ -89,3 +89,13 @@ fn an_echo_confirms_the_time_at_which_its_probe_was_sent_however_late_it_is_read
     pair.deliver(1, &echo);
     assert_eq!(pair.ends[1].link.confirmed_at(), Some(asked_at));
 }
+
+#[test]
+fn an_end_that_stood_down_for_another_link_s_sake_follows_up_on_its_own_rival_at_once() {
+    let mut pair = Pair::settled(Profile::Lan);
+    pair.ends[0].link = replace(&mut pair);
+    let now = pair.clock(0);
+    pair.ends[0].link.stand_down(now);
+    pair.run(millis(12_000));
+    assert_eq!(pair.ends[0].link.rival(), Some(Rival { epoch: Epoch(5), is_silent: true }));
+}
