@@ -27,8 +27,10 @@ gives the one fact that the rest builds on: *an answer from any neighbour shows 
 
 A copy that was displaced may take over again only when the neighbours say that its rival is silent. Two details of that:
 
-- "Silent" means *does not answer probes*, not *sends nothing*. A copy that has lost its address keeps sending heartbeats
-  for ever, and would keep the reachable copy displaced.
+- A copy that has lost its address keeps sending heartbeats for ever, so the neighbours probe it, and at first 8 s without
+  an answer were enough. But between sessions that copy was holding the devices on good setpoints, and the other, which had
+  not voted for them, released them to local control. Leaving it until the next forecast mended that, but would have lost a
+  session that was open already. Now a neighbour counts unanswered probes as silence only while it has a session open.
 - We first meant a link end that hears nothing to stop its data and go back to hellos. On a link that is cut one way, that
   would have stopped outcomes which get through today. So it sends hellos *as well*.
 
@@ -72,6 +74,27 @@ A write is in doubt unless it reads back, or is refused with an exception other 
 target did not answer". It then counts as under way for `write_delay_s`. Only a *release* waits for that: whatever lands
 before the release is confirmed is harmless, and by then nothing older is left. The default of 10 s is a guess, with no
 physical gateway behind it. It must stay short enough that a release still fits into the 60 s.
+
+## The reports
+A bus that never voted may call a session failed, but not if its other copy voted. So a copy that knows of another holds
+`failed` back. Our first rule was to wait for a probe that was sent after the deadline. It lost reports whenever the address
+was with the other copy at that moment and a newer session had been committed: 168 in one run of 73 sessions. A neighbour's
+word that the session is over is as good as a probe, because a later copy must hear the same from that neighbour, and it
+usually comes long before the deadline. What is still held back then is reported as `in_doubt`.
+
+The clone also showed that "the forecast was issued after my boot, so my predecessor cannot have voted" is false while the
+predecessor runs. Buses at the edge of a host learn that from a neighbour that stayed up, but those inside do not: 11 of 14
+called an applied session failed. No bus reasons so any more.
+
+The agreement's [model check](model-check.md) now lets the former incarnation run on, with each of its links until that
+has a handshake, and with the devices until its successor confirms a release. Without either rule it finds a broken promise.
+The five searches have 0.04 to 3.9 million states, on pairs and chains of three.
+It does not model the lease's times, the renewals, or a neighbour that restarts meanwhile.
+
+## What we left open
+A link end keeps the epoch that it has accepted in memory only. If it restarts, it can accept a former copy that never
+heard of its successor. Saving the epoch would narrow that to a lost disk, but not close it: only a majority can, which
+standbys have. [The guarantees](../docs/guarantees.md#two-copies-of-a-node) list this and the other cases that remain.
 
 ## Why not Noise
 We were asked to put a reviewed handshake in place of ours. We measured `Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s` from

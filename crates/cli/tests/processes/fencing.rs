@@ -177,6 +177,21 @@ fn a_former_node_does_not_undo_its_replacement_s_release_in_the_rest_of_its_leas
 }
 
 #[test]
+fn a_copy_that_has_lost_the_address_but_runs_on_is_displaced_by_the_next_forecast_and_not_before() {
+    let mut rig = Rig::new("revert_s = 12\nwrite_delay_s = 2");
+    let (original, _node) = rig.replace();
+    rig.run_session(1);
+    rig.route.lock().unwrap().clone_from(&original.address);
+    wait_until("it knows", || original.get("/v1/buses/1")["phase"] == "displaced");
+    // Seven renewals of two functions outlast the 14 s that it takes to find the other deaf.
+    let renewals = rig.inverters.look()[0].renewals + 14;
+    rig.watch_until("the other has renewed", |rig| rig.inverters.look()[0].renewals >= renewals);
+    assert_eq!(rig.sessions(), [Some(1); 2]);
+    rig.hosts[1] = original;
+    rig.run_session(2);
+}
+
+#[test]
 fn a_node_rejoins_by_itself_after_a_second_copy_has_had_its_address() {
     let mut rig = Rig::new("revert_s = 600");
     rig.run_session(1);

@@ -184,7 +184,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
             entry.has_no_former_vote |= entry.rules_out_a_former_vote(past);
-            if past.watermark.is_none() && !entry.has_no_former_vote {
+            if past.watermark.is_none() && !entry.has_no_former_vote && past.sole.is_none() {
                 return true;
             }
             let session = entry.session;
@@ -197,21 +197,22 @@ impl<O: Copy + Ord> OpenSessions<O> {
             if is_unknowable && !entry.voted && !std::mem::replace(&mut entry.has_forecast, true) {
                 entry.unannounced = true;
             }
-            let (failure, may_doubt) = (entry.failure(past), entry.voted || is_unknowable);
+            let (failure, may_doubt) =
+                (entry.failure(past), entry.voted || is_unknowable || past.sole.is_some());
             if (may_doubt || failure.is_some()) && std::mem::take(&mut entry.unannounced) {
                 events.push(Event::Forecast(session));
             }
             if !is_due {
                 return true;
             }
-            if let Some(reason) = failure.filter(|_| past.was_sole_at(entry.start.after(DEADLINE))) {
+            if let Some(reason) = failure.filter(|_| past.was_sole_in(session, entry.start.after(DEADLINE))) {
                 events.push(Event::Failed(Failure { session, reason }));
                 return false;
             }
             if may_doubt && !std::mem::replace(&mut entry.doubted, true) {
                 events.push(Event::InDoubt { session, reason: blocker });
             }
-            session >= committed
+            session >= committed || failure.is_some()
         });
         events
     }

@@ -120,14 +120,25 @@ pub(crate) struct Past {
     pub answers: RecoveryReply,
     /// The newest session of which every bus says that it began before its boot.
     pub tree_restarted_since: Session,
-    /// If a second copy of this bus is known of: until when this one is sure to have been the only one that could vote.
-    pub sole_until: Option<Instant>,
+    /// `None` unless a second copy of this bus is known of.
+    pub sole: Option<Sole>,
+}
+
+/// How far a bus that runs twice is sure that no higher copy has voted. One that is yet to catch up will hear all that
+/// the neighbours know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Sole {
+    /// None had caught up by this time.
+    pub until: Instant,
+    /// A neighbour that still accepted this copy knew that the sessions up to this one were over.
+    pub up_to: Session,
 }
 
 impl Past {
-    /// Whether no second copy of this bus can have voted, unknown to this one, in a session with this `deadline`.
-    pub fn was_sole_at(self, deadline: Instant) -> bool {
-        self.sole_until.is_none_or(|sole_until| self.watermark.is_some() && deadline <= sole_until)
+    /// Whether no second copy of this bus can have voted, unknown to this one, in `session` before its `deadline`.
+    pub fn was_sole_in(self, session: Session, deadline: Instant) -> bool {
+        self.sole
+            .is_none_or(|sole| self.watermark.is_some() && (session <= sole.up_to || deadline <= sole.until))
     }
 
     /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.

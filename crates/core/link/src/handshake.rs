@@ -57,7 +57,7 @@ pub struct Identity {
 pub struct Rival {
     /// The epoch that a new incarnation must exceed to be accepted.
     pub epoch: Epoch,
-    /// Whether it has stopped answering the neighbour.
+    /// Whether the neighbour has not heard it for long, or needs it and gets no answer.
     pub is_silent: bool,
 }
 

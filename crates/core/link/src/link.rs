@@ -24,7 +24,7 @@ const _: () = assert!(SILENCE.as_secs() > 2 * HEARTBEAT.as_secs(), "one lost hea
 /// An end that has waited this long for any reply sends hellos as well as data, to find out why.
 const INQUIRE_AFTER: Duration = Duration::from_secs(3);
 
-/// An incarnation that echoes no probe for this long is reported as silent to those that it has displaced.
+/// An incarnation that echoes no probe for this long is reported as silent to those that it has displaced, if it is needed.
 const UNRESPONSIVE: Duration = Duration::from_secs(8);
 
 /// An end that is this late for its own timer was not running, or its clock has jumped.
@@ -55,6 +55,7 @@ pub struct Link {
     probes: Probes,
     /// Whether the neighbour has said that it hears another live incarnation of this bus.
     is_contested: bool,
+    is_needed: bool,
     handshake: Handshake,
     keys: LinkKeys,
 }
@@ -122,6 +123,7 @@ impl Link {
             outboxes: Default::default(),
             probes: Probes::default(),
             is_contested: false,
+            is_needed: true,
             handshake: Handshake::new(address, identity, now),
             keys,
         }
@@ -152,6 +154,12 @@ impl Link {
     pub fn probe(&mut self, now: Instant) {
         self.probes.ask(now);
         self.schedule();
+    }
+
+    /// Says whether anything is waiting for the neighbour. If not, one that is heard but does not answer is left in
+    /// place: it holds its devices on their setpoints, which a copy that took over would have to drop.
+    pub fn set_needed(&mut self, is_needed: bool) {
+        self.is_needed = is_needed;
     }
 
     /// Stops sending and taking data for good. The end goes on only to exchange news of rivals.
@@ -289,8 +297,11 @@ impl Link {
     }
 
     fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
-        let is_silent = self.heard_at().is_some_and(|heard_at| now - heard_at >= SILENCE)
-            || self.probes.asked_at.is_some_and(|asked_at| now - asked_at >= UNRESPONSIVE);
+        let is_unresponsive = self.probes.asked_at.is_some_and(|asked_at| now - asked_at >= UNRESPONSIVE);
+        let is_silent = match self.heard_at() {
+            Some(heard_at) => now - heard_at >= SILENCE || (is_unresponsive && self.is_needed),
+            None => is_unresponsive,
+        };
         let (hello, host) = self.handshake.next_hello(is_silent, now);
         let mut datagram = hello.encode(self.address);
         self.hello_keys().seal(&mut datagram);

@@ -1,7 +1,7 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
-use crate::recovery::{Past, Watermark};
+use crate::recovery::{Past, Sole, Watermark};
 use crate::{
     Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, RecoveryReply,
     Request, Vote,
@@ -230,10 +230,19 @@ impl<P: Payload> Agreement<P> {
         let others = self.peers.iter().map(|peer| peer.restarted_since);
         Past {
             watermark: self.watermark,
-            sole_until: self.sole_until,
+            sole: self.sole,
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(Session(0))),
             tree_restarted_since: others.fold(self.restarted_since, Session::min),
         }
+    }
+
+    /// Takes the place of [`poll`](Self::poll) once a second copy has displaced this one. It only reports its sessions as
+    /// in doubt at their deadlines, and returns the next. It does nothing unless [`set_sole_until`](Self::set_sole_until)
+    /// has been called.
+    pub fn poll_displaced(&mut self, now: Instant, out: &mut Vec<Output<P>>) -> Option<Instant> {
+        *self.sole.as_mut()? = Sole::default();
+        self.report(now, out);
+        self.open_sessions.next_deadline(now)
     }
 
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {

@@ -123,6 +123,9 @@ impl<P: Payload> Agreement<P> {
         self.dirty = true;
         self.hear_of(message.session, sent_at);
         self.hear_outcomes(&message.outcomes, message.chosen);
+        if let Some(sole) = &mut self.sole {
+            sole.up_to = sole.up_to.max(message.outcomes.closed).max(message.outcomes.committed());
+        }
         self.hear_subtree(port, message.subtree);
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
         peer.note_incarnation(message.caught_up, self.session);
@@ -162,9 +165,11 @@ impl<P: Payload> Agreement<P> {
     /// Says that a second copy of this bus may be running, but that no higher one had caught up by `time`.
     ///
     /// "I never voted" proves nothing about the other copy. So from the first call on, the bus reports and shows a
-    /// session as failed only once it has caught up, and has been given a time past that session's deadline.
+    /// session as failed only once it has caught up, and either a neighbour has said that the session is over, or this
+    /// has been called with a time past its deadline. Until then it is in doubt, whether it has voted or not.
     pub fn set_sole_until(&mut self, time: Instant) {
-        self.dirty |= self.sole_until.replace(time) != Some(time);
+        self.sole.get_or_insert_default().until = time;
+        self.dirty = true;
     }
 
     /// The link layer has new measurements.

@@ -8,7 +8,7 @@ mod tell;
 
 use crate::open_sessions::{OpenSessions, Received};
 use crate::peer::Peer;
-use crate::recovery::Watermark;
+use crate::recovery::{Sole, Watermark};
 use crate::switch::Switch;
 use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
@@ -34,7 +34,7 @@ pub struct Agreement<P: Payload> {
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`set_sole_until`](Self::set_sole_until).
-    sole_until: Option<Instant>,
+    sole: Option<Sole>,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: Session,
@@ -97,7 +97,7 @@ impl<P: Payload> Agreement<P> {
             booted_at: Start::at(now),
             restarted_since: boot.forecast.unwrap_or_default(),
             watermark: None,
-            sole_until: None,
+            sole: None,
             session: Session(0),
             heard_at: Start::at(now),
             own_start: None,

@@ -44,7 +44,7 @@ impl<P: Payload> Agreement<P> {
 
     fn phase(&self) -> Phase {
         let session = self.session;
-        let is_withheld = self.sole_until.is_some() && self.open_sessions.contains(session);
+        let is_withheld = self.sole.is_some() && self.open_sessions.contains(session);
         if !self.is_caught_up() {
             Phase::CatchingUp
         } else if session == Session(0) {

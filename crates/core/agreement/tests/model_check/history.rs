@@ -91,7 +91,10 @@ impl History {
                 story.answered |= 1 << bus;
                 let has_voted = story.converged.iter().any(|&(voter, _)| voter == bus);
                 let all_restarted = self.restarted.count_ones() as usize == scenario.buses();
-                self.demand(has_voted || all_restarted, Promise::Answered);
+                self.demand(
+                    has_voted || all_restarted || (scenario.second_copy && self.restarted & 1 << bus != 0),
+                    Promise::Answered,
+                );
             }
         }
     }

@@ -64,21 +64,18 @@ fn is_answered(world: &World) -> bool {
     world.history.stories().all(|(session, story)| {
         let was_ready = |bus: usize| story.catching_up & 1 << bus == 0;
         let is_on_record = |bus: usize| {
-            story.announced[bus].is_some() || !(was_ready(bus) && must_answer(world, bus, session))
+            story.announced[bus].is_some()
+                || !(was_ready(bus) && world.buses[bus].has_fresh_forecast(session))
         };
         (0..world.buses.len()).all(is_on_record) && owing(world, session, story) & !story.answered == 0
     })
 }
 
-/// A bus that runs twice may have to hold its answer back, since the other copy may have voted.
-fn must_answer(world: &World, bus: usize, session: Session) -> bool {
-    world.buses[bus].has_fresh_forecast(session) && !world.runs_twice(bus)
-}
-
 /// The buses that have been up since this session began, and whose deadline for it has passed.
 fn owing(world: &World, session: Session, story: &Story) -> u8 {
     let is_due = |bus: usize| story.announced[bus].is_some_and(|at| world.now() - at >= DEADLINE);
-    let buses = (0..world.buses.len()).filter(|&bus| is_due(bus) && must_answer(world, bus, session));
+    let buses =
+        (0..world.buses.len()).filter(|&bus| is_due(bus) && world.buses[bus].has_fresh_forecast(session));
     buses.map(|bus| 1 << bus).sum()
 }
 

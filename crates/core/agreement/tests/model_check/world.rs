@@ -239,11 +239,6 @@ impl World {
         self.history = Shared::new(history);
     }
 
-    /// Whether two incarnations of `bus` are running.
-    pub fn runs_twice(&self, bus: usize) -> bool {
-        self.former.as_ref().is_some_and(|former| former.index == bus)
-    }
-
     /// Whether it is the former incarnation of `bus` that `neighbour` talks to.
     fn is_former(&self, bus: usize, neighbour: usize) -> bool {
         self.former

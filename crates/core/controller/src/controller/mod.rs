@@ -189,7 +189,8 @@ impl Controller {
     }
 
     /// For a host that knows of a second copy: no higher incarnation of this bus had caught up by `time`. From the first
-    /// call on, a session is reported as failed only once this has been called with a time past its deadline.
+    /// call on, a session is reported as failed only once a neighbour has said that it is over, or this has been
+    /// called with a time past its deadline. Otherwise it is reported as in doubt, even after standing down.
     pub fn set_sole_until(&mut self, time: Instant) {
         self.voting.agreement.set_sole_until(time);
     }
@@ -263,7 +264,11 @@ impl Controller {
         self.rewrite(out);
         self.save_provisional(out);
         if self.has_stood_down {
-            return [self.checkpoint_if_due(now, out), self.transmit(now, out)].into_iter().flatten().min();
+            let doubts_due = self.voting.report_doubts(&self.site, now, out);
+            return [doubts_due, self.checkpoint_if_due(now, out), self.transmit(now, out)]
+                .into_iter()
+                .flatten()
+                .min();
         }
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         let wakes = [
@@ -327,6 +332,7 @@ impl Controller {
     fn transmit(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.tell(&mut self.links, now);
         for (port, link) in self.links.iter_mut().enumerate() {
+            link.set_needed(!self.voting.agreement.is_session_over());
             while let Some(Transmission { datagram, copies, gap, host }) = link.poll(now) {
                 out.push(Action::Transmit { port, host, datagram, copies, gap });
             }

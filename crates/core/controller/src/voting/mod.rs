@@ -220,6 +220,17 @@ impl Voting {
         wake.into_iter().chain(self.late_at()).min()
     }
 
+    /// What is left of [`advance`](Self::advance) for an incarnation that has stood down.
+    pub fn report_doubts(&mut self, site: &Site, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        let mut outputs = Vec::new();
+        let wake = self.agreement.poll_displaced(now, &mut outputs);
+        for output in outputs {
+            let Output::Report(event) = output else { unreachable!("a displaced bus only reports") };
+            out.push(Action::Report(report::event(event, site, None)));
+        }
+        wake
+    }
+
     /// When the session becomes [`LATE`], unless it is over or has done so.
     fn late_at(&self) -> Option<Instant> {
         let is_awaited = self.late_session != self.agreement.session() && !self.agreement.is_session_over();

@@ -1,6 +1,6 @@
 //! Two incarnations of one bus.
 
-use crate::feeder::{BUSES, Feeder};
+use crate::feeder::{BUSES, Feeder, forecast};
 use feederwide_controller::{EventKind, Phase};
 use feederwide_model::Session;
 
@@ -25,17 +25,70 @@ fn a_displaced_controller_reports_nothing_but_saves_its_forecasts() {
 #[test]
 fn a_copy_that_knows_of_another_shows_no_failure_until_it_is_confirmed_past_the_deadline() {
     let mut feeder = Feeder::after(1);
-    feeder.offer(2, 0..BUSES - 1);
-    feeder.run(55.0);
     feeder.buses[2].controller.set_sole_until(feeder.now);
-    feeder.run(15.0);
+    [1, 3].into_iter().for_each(|neighbour| feeder.buses[neighbour].muted = true);
+    feeder.offer(2, 0..BUSES);
+    feeder.run(70.0);
     let has_failed = |feeder: &Feeder, bus: usize| {
         let is_shown = feeder.buses[bus].controller.status(feeder.now).phase == Phase::Failed;
         (is_shown, feeder.reported(bus, EventKind::Failed, 2).is_some())
     };
-    assert_eq!([1, 2].map(|bus| has_failed(&feeder, bus)), [(true, true), (false, false)]);
+    assert_eq!([0, 2].map(|bus| has_failed(&feeder, bus)), [(true, true), (false, false)]);
+    assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some());
 
     feeder.buses[2].controller.set_sole_until(feeder.now);
     feeder.run(0.1);
     assert_eq!(has_failed(&feeder, 2), (true, true));
+}
+
+#[test]
+fn it_reports_on_time_what_its_neighbours_know_to_be_over_even_behind_a_newer_commit() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses.iter_mut().for_each(|bus| bus.controller.set_sole_until(feeder.now));
+    feeder.offer(2, 0..BUSES - 1);
+    feeder.run(2.0);
+    feeder.offer(3, 0..BUSES);
+    feeder.run(58.1);
+    assert!(feeder.is_applying(3));
+    assert!((0..BUSES - 1).all(|bus| feeder.reported(bus, EventKind::Failed, 2).is_some()));
+}
+
+#[test]
+fn one_that_is_displaced_by_a_known_copy_reports_doubt_at_the_deadline() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[2].controller.set_sole_until(feeder.now);
+    feeder.buses[2].controller.stand_down(feeder.now);
+    feeder.buses[2].events.clear();
+    feeder.offer(2, 0..BUSES);
+    feeder.run(60.1);
+    let kinds: Vec<_> = feeder.buses[2].events.iter().map(|event| event.kind).collect();
+    assert_eq!(kinds, [EventKind::Forecast, EventKind::InDoubt]);
+}
+
+/// Buses 1 to 3 share a host, so bus 2 has no neighbour that saw its former copy vote.
+#[test]
+fn a_new_copy_does_not_call_a_session_failed_that_the_former_applied_after_its_boot() {
+    let mut feeder = Feeder::after(1);
+    let formers =
+        [1, 2, 3].map(|bus| (bus, feeder.buses[bus].controller.clone(), feeder.buses[bus].disk.clone()));
+    let mut copies = formers.map(|(bus, former, disk)| {
+        feeder.restart(bus);
+        (bus, std::mem::replace(&mut feeder.buses[bus].controller, former), disk)
+    });
+    feeder.run(5.0);
+    for session in [2, 3] {
+        let issued = feeder.issue(Session(session));
+        for (_, copy, _) in &mut copies {
+            copy.on_forecast(feeder.now, forecast(session), issued).unwrap();
+        }
+        feeder.offer(session, 0..BUSES);
+        feeder.run(5.0);
+        assert!(feeder.is_applying(session));
+    }
+    for (bus, mut copy, disk) in copies {
+        copy.set_sole_until(feeder.now);
+        (feeder.buses[bus].controller, feeder.buses[bus].disk) = (copy, disk);
+    }
+    feeder.run(70.0);
+    assert!((0..BUSES).all(|bus| feeder.reported(bus, EventKind::Failed, 2).is_none()));
 }

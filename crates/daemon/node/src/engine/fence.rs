@@ -124,7 +124,11 @@ impl Fence {
         let (epoch, rival) = (self.lineage.epoch.0, rival.epoch.0);
         tracing::warn!(epoch, rival, "a neighbour has accepted another copy of this node; standing down");
         devices.stop();
-        (0..self.component_of.len()).for_each(|place| hosted.mark_dirty(place).stand_down(clock::now()));
+        for place in 0..self.component_of.len() {
+            let controller = hosted.mark_dirty(place);
+            controller.set_sole_until(Instant::default());
+            controller.stand_down(clock::now());
+        }
         self.next_probes = None;
     }
 
