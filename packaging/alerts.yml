@@ -34,6 +34,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "A device on {{ $labels.instance }} would not keep its fallback cap." }
 
+      - alert: ProvisionalForecastsInUse
+        expr: sum by (job) (feederwide_provisional_buses) > 0
+        for: 11m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $value }} buses get no forecasts, and their limits are proved only for provisional ones." }
+
       - alert: DevicesLeftOut
         expr: sum by (job) (feederwide_left_out_devices) > 0
         for: 30m

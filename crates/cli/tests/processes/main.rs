@@ -7,5 +7,6 @@ mod fencing;
 mod hosts;
 mod inverters;
 mod operating;
+mod provisional;
 mod run;
 mod support;

@@ -195,8 +195,12 @@ impl Host {
     }
 
     pub fn post(&self, query: &str, content_type: &str, body: &str) -> (u16, String) {
+        self.post_to(&format!("/v1/forecasts{query}"), content_type, body)
+    }
+
+    pub fn post_to(&self, path: &str, content_type: &str, body: &str) -> (u16, String) {
         let (url, header) =
-            (format!("http://{}/v1/forecasts{query}", self.address), format!("Content-Type: {content_type}"));
+            (format!("http://{}{path}", self.address), format!("Content-Type: {content_type}"));
         curl(&[&url, "--oauth2-bearer", &self.token, "--header", &header, "--data-binary", body])
     }
 

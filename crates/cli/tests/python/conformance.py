@@ -50,8 +50,8 @@ def expect(status, method, path, url=None, body=None, headers=None):
     return text
 
 
-def post(status, body, kind="application/json", credential=token):
-    expect(status, "post", "/v1/forecasts", body=body,
+def post(status, body, kind="application/json", credential=token, path="/v1/forecasts"):
+    expect(status, "post", path, body=body,
            headers={"Content-Type": kind, "Authorization": f"Bearer {credential}"})
 
 
@@ -68,6 +68,12 @@ post("409", json.dumps({**json.loads(forecast), "energy_price": 1234}))
 post("413", " " * 50_000)
 post("415", forecast, kind="text/plain")
 post("422", "{}")
+rows = json.loads(forecast)["rows"]
+provisional = "/v1/provisional-forecasts"
+check_json(json.dumps({"session": 2, "rows": rows}), spec["paths"][provisional]["post"]["requestBody"]["content"]["application/json"])
+post("200", json.dumps({"session": 2, "rows": rows}), path=provisional)
+post("200", json.dumps({**json.loads(forecast), "session": 2}))
+post("409", json.dumps({"session": 1, "rows": rows}), path=provisional)
 for status, bus in [("200", 1), ("400", "one"), ("404", 999)]:
     expect(status, "get", "/v1/buses/{bus}", f"/v1/buses/{bus}")
 for path in ["/v1/status", "/v1/buses", "/v1/openapi.yaml"]:

@@ -1,10 +1,11 @@
 //! A client of the nodes' HTTP API, as plain as curl.
 
 use anyhow::{Result, bail};
-use feederwide_node::{Bundle, NodeStatus, Submission, crypto_provider};
+use feederwide_node::{Bundle, NodeStatus, ProvisionalSubmission, Submission, crypto_provider};
 use reqwest::header::CONNECTION;
 use reqwest::{Method, RequestBuilder, StatusCode, redirect};
 use rustls::RootCertStore;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -88,11 +89,20 @@ impl Client {
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
     /// no error; one that the node finds wrong is.
     pub async fn deliver(&self, forecast: &Submission, until: Instant) -> Result<()> {
+        self.keep_posting("/v1/forecasts", forecast, until).await
+    }
+
+    /// Likewise for a provisional forecast.
+    pub async fn deliver_provisional(&self, forecast: &ProvisionalSubmission, until: Instant) -> Result<()> {
+        self.keep_posting("/v1/provisional-forecasts", forecast, until).await
+    }
+
+    async fn keep_posting(&self, path: &str, forecast: &impl Serialize, until: Instant) -> Result<()> {
         loop {
-            match self.post(forecast).await {
+            match self.post(path, forecast).await {
                 Ok((StatusCode::OK | StatusCode::CONFLICT, _)) => return Ok(()),
                 Ok((status, answer)) if status.is_client_error() => {
-                    bail!("{} refused session {}: {status}: {answer}", self.address, forecast.session)
+                    bail!("{} refused a post to {path}: {status}: {answer}", self.address)
                 }
                 _ if Instant::now() >= until => return Ok(()),
                 _ => sleep(RETRY_AFTER).await,
@@ -100,14 +110,9 @@ impl Client {
         }
     }
 
-    async fn post(&self, forecast: &Submission) -> Result<(StatusCode, String)> {
+    async fn post(&self, path: &str, forecast: &impl Serialize) -> Result<(StatusCode, String)> {
         let _seat = SEATS.acquire().await?;
-        let answer = self
-            .request(Method::POST, "/v1/forecasts")
-            .bearer_auth(&self.token)
-            .json(forecast)
-            .send()
-            .await?;
+        let answer = self.request(Method::POST, path).bearer_auth(&self.token).json(forecast).send().await?;
         Ok((answer.status(), answer.text().await?))
     }
 

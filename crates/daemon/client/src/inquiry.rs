@@ -48,7 +48,8 @@ impl Inquiry {
 impl Snapshot {
     /// The first thing on this node that wants an operator's attention, causes before their effects.
     pub fn trouble(&self) -> Option<String> {
-        let of_buses = [second_copy, device_trouble, link_trouble, void_proof, session_trouble];
+        let of_buses =
+            [second_copy, device_trouble, link_trouble, void_proof, session_trouble, missing_forecast];
         self.failover_trouble()
             .or_else(|| of_buses.iter().find_map(|trouble| self.buses.iter().find_map(trouble)))
     }
@@ -95,6 +96,11 @@ fn session_trouble(bus: &BusStatus) -> Option<String> {
         }
         _ => None,
     }
+}
+
+fn missing_forecast(bus: &BusStatus) -> Option<String> {
+    let session = bus.applied.as_ref().filter(|applied| applied.is_provisional)?.session;
+    Some(format!("bus {} had no forecast for session {session}, and used its provisional one", bus.bus))
 }
 
 fn certificates(trusted: &Path) -> Result<rustls::RootCertStore> {

@@ -29,6 +29,10 @@ pub struct NodeStatus {
     pub session: Session,
     /// The newest session of which all of them have one.
     pub oldest_session: Session,
+    /// The least, over its buses, of the newest session for which each holds a provisional forecast.
+    pub provisional_session: Session,
+    /// At how many buses the setpoints in force rest on a provisional forecast.
+    pub provisional_buses: usize,
     /// How many of its buses are in each phase.
     pub phases: BTreeMap<Phase, usize>,
     /// How many of its real devices are in each state.
@@ -60,8 +64,12 @@ pub struct BusStatus {
     pub bus: BusId,
     /// The newest session that it has heard of.
     pub session: Session,
-    /// The session of its newest forecast.
+    /// The session of its newest real forecast.
     pub forecast: Session,
+    /// The newest session for which it holds a provisional forecast.
+    pub provisional_forecast: Session,
+    /// Whether it is solving on a provisional forecast, because the real one has not come.
+    pub is_provisional: bool,
     /// How far that session has come.
     pub phase: Phase,
     /// Whether it is the centre of its tree, once it knows.
@@ -94,6 +102,8 @@ pub struct AppliedSetpoints {
     pub session: Session,
     /// The time since this incarnation of the controller began to apply them.
     pub age_s: f64,
+    /// Whether they were solved and proved for a provisional forecast.
+    pub is_provisional: bool,
     /// One for each device that takes part.
     pub setpoints: Vec<Setpoint>,
     /// The other devices. The session was solved and proved with each of them at its fallback.
@@ -129,6 +139,7 @@ impl BusStatus {
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,
             age_s: applied.age_s,
+            is_provisional: applied.is_provisional,
             setpoints: zip(devices, &applied.setpoints)
                 .filter_map(|(&device, &power)| {
                     power.map(|Power { p, q }| Setpoint {
@@ -152,6 +163,8 @@ impl BusStatus {
             bus: status.bus,
             session: status.session,
             forecast: status.forecast,
+            provisional_forecast: status.provisional_forecast,
+            is_provisional: status.is_provisional,
             phase: status.phase,
             is_centre: status.is_centre,
             residual: status.residual,

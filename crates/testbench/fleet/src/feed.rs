@@ -4,10 +4,13 @@ use crate::bank;
 use crate::fitting::is_own_plant;
 use anyhow::{Context, Result, ensure};
 use feederwide_client::Client;
+use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_node::{Bundle, Submission};
-use feederwide_provision::FORECASTS_FILE;
+use feederwide_node::{Bundle, NodeStatus, ProvisionalSubmission, Submission};
+use feederwide_provision::{FORECASTS_FILE, PROVISIONAL_FILE};
 use feederwide_testnode::BenchConfig;
+use serde::de::DeserializeOwned;
+use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,7 +26,14 @@ pub struct Timetable {
     pub period: Duration,
 }
 
-/// Posts the bundle's forecasts to its node as they fall due, and simulates its devices if it has a plant of its own.
+impl Timetable {
+    fn due(&self, session: Session) -> SystemTime {
+        self.start + self.period * session.0.saturating_sub(1)
+    }
+}
+
+/// Posts the bundle's forecasts to its node as they fall due, and its provisional ones a period before. It also
+/// simulates the node's devices, if it has a plant of its own.
 ///
 /// It may be started, or started again, at any time: sessions that are over are skipped. It ends two deadlines
 /// after the last forecast, to leave time for late outcomes.
@@ -32,36 +42,73 @@ pub fn feed(bundle: &Bundle, bench: &BenchConfig, timetable: Timetable, say: &dy
         bundle.config.http.tls.is_none(),
         "the feeder speaks plain HTTP on loopback, and this node has TLS"
     );
-    let forecasts = read_forecasts(bundle)?;
+    let forecasts = read_lines(&bundle.dir.join(FORECASTS_FILE))?;
+    let provisional = Some(bundle.dir.join(PROVISIONAL_FILE)).filter(|path| path.exists());
+    let provisional = provisional.map(|path| read_lines(&path)).transpose()?.unwrap_or_default();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let own_plant = bench.plant.map(|plant| plant.address).filter(|&at| is_own_plant(bundle, at));
         if let (Some(address), Some(dir)) = (own_plant, &bench.record_dir) {
             bank::start(address, &bundle.resolve(dir), &format!("{}-plant", bundle.config.name))?;
         }
-        let (client, mut due) = (Client::of(bundle), timetable.start);
-        for forecast in forecasts {
-            due = timetable.start + timetable.period * forecast.session.0.saturating_sub(1);
-            let closes = due + timetable.period.min(DEADLINE);
-            if SystemTime::now() < closes {
-                sleep_until(instant(due)).await;
-                say(&format!("session {} is due", forecast.session));
-                let issued_unix_s = Some(due.duration_since(UNIX_EPOCH)?.as_secs_f64());
-                keep_delivered(&client, &Submission { issued_unix_s, ..forecast }, instant(closes)).await?;
-            }
-        }
-        sleep_until(instant(due + 2 * DEADLINE)).await;
-        Ok(())
+        let client = Client::of(bundle);
+        let real = feed_real(&client, forecasts, timetable, say);
+        tokio::try_join!(real, feed_provisional(&client, provisional, timetable)).map(drop)
     })
 }
 
+async fn feed_real(
+    client: &Client,
+    forecasts: Vec<Submission>,
+    timetable: Timetable,
+    say: &dyn Fn(&str),
+) -> Result<()> {
+    let mut due = timetable.start;
+    for forecast in forecasts {
+        due = timetable.due(forecast.session);
+        let closes = due + timetable.period.min(DEADLINE);
+        if SystemTime::now() < closes {
+            sleep_until(instant(due)).await;
+            say(&format!("session {} is due", forecast.session));
+            let issued_unix_s = Some(due.duration_since(UNIX_EPOCH)?.as_secs_f64());
+            let (forecast, closes) = (Submission { issued_unix_s, ..forecast }, instant(closes));
+            let is_lost = |status: &NodeStatus| status.oldest_session < forecast.session;
+            keep_delivered(client, || client.deliver(&forecast, closes), is_lost, closes).await?;
+        }
+    }
+    sleep_until(instant(due + 2 * DEADLINE)).await;
+    Ok(())
+}
+
+async fn feed_provisional(
+    client: &Client,
+    forecasts: Vec<ProvisionalSubmission>,
+    timetable: Timetable,
+) -> Result<()> {
+    for forecast in forecasts {
+        let due = timetable.due(forecast.session);
+        if SystemTime::now() < due {
+            sleep_until(instant(due - timetable.period)).await;
+            let is_lost = |status: &NodeStatus| status.provisional_session < forecast.session;
+            let closes = instant(due);
+            keep_delivered(client, || client.deliver_provisional(&forecast, closes), is_lost, closes).await?;
+        }
+    }
+    Ok(())
+}
+
 /// A node that comes back with an old or empty disk needs the forecast again.
-async fn keep_delivered(client: &Client, forecast: &Submission, closes: Instant) -> Result<()> {
-    client.deliver(forecast, closes).await?;
+async fn keep_delivered<Delivery: Future<Output = Result<()>>>(
+    client: &Client,
+    deliver: impl Fn() -> Delivery,
+    is_lost: impl Fn(&NodeStatus) -> bool,
+    closes: Instant,
+) -> Result<()> {
+    deliver().await?;
     while Instant::now() + CHECK_EVERY < closes {
         sleep(CHECK_EVERY).await;
         let status = tokio::time::timeout_at(closes, client.status()).await;
-        if matches!(status, Ok(Ok(status)) if status.oldest_session < forecast.session) {
-            client.deliver(forecast, closes).await?;
+        if matches!(status, Ok(Ok(status)) if is_lost(&status)) {
+            deliver().await?;
         }
     }
     Ok(())
@@ -72,10 +119,9 @@ fn instant(time: SystemTime) -> Instant {
     Instant::now() + time.duration_since(SystemTime::now()).unwrap_or_default()
 }
 
-fn read_forecasts(bundle: &Bundle) -> Result<Vec<Submission>> {
-    let path = bundle.dir.join(FORECASTS_FILE);
+fn read_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
     let read = || -> Result<_> {
-        let text = std::fs::read_to_string(&path)?;
+        let text = std::fs::read_to_string(path)?;
         Ok(serde_json::Deserializer::from_str(&text).into_iter().collect::<Result<_, _>>()?)
     };
     read().with_context(|| format!("reading {}", path.display()))

@@ -17,8 +17,8 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_node::{
-    BUNDLE_VERSION, Bundle, DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part, Row,
-    Submission,
+    BUNDLE_VERSION, Bundle, DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part,
+    ProvisionalSubmission, Row, Submission,
 };
 use rayon::prelude::*;
 use std::fs;
@@ -26,6 +26,9 @@ use std::path::Path;
 
 /// In a bundle: the host's own share of the case's forecasts, one JSON body a line.
 pub const FORECASTS_FILE: &str = "forecasts.jsonl";
+
+/// In a bundle: its provisional forecasts likewise, if it has any.
+pub const PROVISIONAL_FILE: &str = "provisional.jsonl";
 
 /// In a bundle: the node's durable state.
 pub const DATA_DIR: &str = "data";
@@ -72,11 +75,11 @@ impl<'a> Division<'a> {
     pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         let bundles = self.write_bundles(dir, settings)?;
         bundles.par_iter().zip(&self.runnable_on).try_for_each(|(bundle, buses)| {
-            let lines =
-                self.case.sessions().map(|session| serde_json::to_string(&self.submission(session, buses)));
-            let text = lines.map(|line| Ok(line? + "\n")).collect::<Result<String>>()?;
-            let path = bundle.dir.join(FORECASTS_FILE);
-            fs::write(&path, text).with_context(|| format!("writing {}", path.display()))
+            let real = self.case.sessions().map(|session| self.submission(session, buses));
+            write_lines(&bundle.dir.join(FORECASTS_FILE), real)?;
+            let provisional =
+                self.case.sessions().filter_map(|session| self.provisional_submission(session, buses));
+            write_lines(&bundle.dir.join(PROVISIONAL_FILE), provisional)
         })?;
         Ok(bundles)
     }
@@ -116,6 +119,18 @@ impl<'a> Division<'a> {
             buses: Some(buses.iter().map(|&bus| sites[bus].bus).collect()),
             rows,
         }
+    }
+
+    /// The provisional forecast of `session` for those of these buses that have one, unless none has.
+    pub fn provisional_submission(&self, session: Session, buses: &[usize]) -> Option<ProvisionalSubmission> {
+        let (mut covered, mut rows) = (Vec::new(), Vec::new());
+        for &bus in buses {
+            let Some(forecast) = self.case.provisional_at(session, bus) else { continue };
+            let site = &self.case.sites()[bus];
+            covered.push(site.bus);
+            rows.extend(Row::all_of(site, &forecast));
+        }
+        (!covered.is_empty()).then_some(ProvisionalSubmission { session, buses: Some(covered), rows })
     }
 
     /// The case.
@@ -159,6 +174,15 @@ impl<'a> Division<'a> {
         };
         Keyring(self.runnable_on[host].iter().map(|&bus| (sites[bus].bus, keys_at(bus))).collect())
     }
+}
+
+/// Writes one JSON body a line, and no file if there are none.
+fn write_lines(path: &Path, bodies: impl Iterator<Item = impl serde::Serialize>) -> Result<()> {
+    let text = bodies.map(|body| Ok(serde_json::to_string(&body)? + "\n")).collect::<Result<String>>()?;
+    if text.is_empty() {
+        return Ok(());
+    }
+    fs::write(path, text).with_context(|| format!("writing {}", path.display()))
 }
 
 impl Settings {

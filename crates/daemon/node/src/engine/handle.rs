@@ -1,8 +1,9 @@
 //! How other tasks talk to the event loop.
 
+use crate::forecast::ForecastKind;
 use crate::{BusStatus, NodeStatus};
 use feederwide_controller::ForecastError;
-use feederwide_model::{BusId, Forecast, UnixTime};
+use feederwide_model::{BusId, Forecast};
 use tokio::sync::{mpsc, oneshot};
 
 /// Further callers wait.
@@ -12,7 +13,7 @@ const QUEUED_REQUESTS_MAX: usize = 16;
 pub(crate) type Refusals = Vec<(BusId, ForecastError)>;
 
 pub(super) enum Request {
-    Forecast(Vec<(BusId, Forecast)>, UnixTime, oneshot::Sender<Refusals>),
+    Forecast(Vec<(BusId, Forecast)>, ForecastKind, oneshot::Sender<Refusals>),
     Status(oneshot::Sender<NodeStatus>),
     Buses(Option<BusId>, oneshot::Sender<Vec<BusStatus>>),
     Reload,
@@ -29,8 +30,8 @@ impl Handle {
     }
 
     /// Hands forecasts to buses of this node, and returns once those that took them have them on disk.
-    pub async fn forecast(&self, forecasts: Vec<(BusId, Forecast)>, issued: UnixTime) -> Option<Refusals> {
-        self.ask(|answer| Request::Forecast(forecasts, issued, answer)).await
+    pub async fn forecast(&self, forecasts: Vec<(BusId, Forecast)>, kind: ForecastKind) -> Option<Refusals> {
+        self.ask(|answer| Request::Forecast(forecasts, kind, answer)).await
     }
 
     pub async fn status(&self) -> Option<NodeStatus> {

@@ -1,8 +1,10 @@
-//! With standbys: the newest forecast of each bus that the node can run, for a controller that starts here later.
+//! With standbys: the newest forecasts of each bus that the node can run, for a controller that starts here later.
 
+use crate::forecast::ForecastKind;
 use crate::store::{Saved, Store};
-use feederwide_controller::Slot;
+use feederwide_controller::{ProvisionalForecasts, Slot};
 use feederwide_model::{BusId, Forecast, Session, UnixTime};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Where it is saved among the bus's records. No controller uses this slot.
@@ -13,7 +15,38 @@ const SLOT: Slot = Slot(u32::MAX);
 const LATE_SESSIONS: u32 = 128;
 
 #[derive(Default)]
-pub(super) struct HeldForecasts(BTreeMap<BusId, (Forecast, UnixTime)>);
+pub(super) struct HeldForecasts(BTreeMap<BusId, Held>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Held {
+    real: Option<(Forecast, UnixTime)>,
+    provisional: ProvisionalForecasts,
+}
+
+impl Held {
+    fn session(&self) -> Session {
+        self.real.as_ref().map_or(Session(0), |(forecast, _)| forecast.session)
+    }
+
+    /// Returns whether anything has changed.
+    fn take(&mut self, forecast: Forecast, kind: ForecastKind) -> bool {
+        let session = self.session();
+        match kind {
+            ForecastKind::Real(issued) => {
+                let is_new =
+                    session.0.checked_sub(forecast.session.0).is_none_or(|behind| behind > LATE_SESSIONS);
+                if is_new {
+                    self.real = Some((forecast, issued));
+                }
+                is_new
+            }
+            ForecastKind::Provisional => {
+                self.provisional.retain(|held| held >= session);
+                self.provisional.hold(forecast)
+            }
+        }
+    }
+}
 
 impl HeldForecasts {
     /// Takes them out of what a store holds. One that is damaged counts as absent.
@@ -28,31 +61,33 @@ impl HeldForecasts {
         Self(held)
     }
 
-    /// Keeps and saves a forecast, unless one for the same session or a later one is held.
+    /// Keeps and saves a forecast, unless it is a real one and one for the same session or a later one is held.
     pub fn hold<R: Send + 'static>(
         &mut self,
         bus: BusId,
         forecast: Forecast,
-        issued: UnixTime,
+        kind: ForecastKind,
         store: &mut Store<R>,
     ) {
-        let behind = self.session_of(bus).0.checked_sub(forecast.session.0);
-        if behind.is_some_and(|behind| behind <= LATE_SESSIONS) {
-            return;
+        let held = self.0.entry(bus).or_default();
+        if held.take(forecast, kind) {
+            let mut record = postcard::to_allocvec(held).expect("plain data always serialises");
+            record.extend(checksum(bus, &record));
+            store.write(bus, SLOT, record);
         }
-        let mut record = postcard::to_allocvec(&(&forecast, issued)).expect("plain data always serialises");
-        record.extend(checksum(bus, &record));
-        store.write(bus, SLOT, record);
-        self.0.insert(bus, (forecast, issued));
     }
 
-    pub fn get(&self, bus: BusId) -> Option<&(Forecast, UnixTime)> {
-        self.0.get(&bus)
+    /// All that are held for a bus.
+    pub fn of(&self, bus: BusId) -> impl Iterator<Item = (&Forecast, ForecastKind)> {
+        self.0.get(&bus).into_iter().flat_map(|held| {
+            let real = held.real.iter().map(|(forecast, issued)| (forecast, ForecastKind::Real(*issued)));
+            real.chain(held.provisional.iter().map(|forecast| (forecast, ForecastKind::Provisional)))
+        })
     }
 
-    /// The session of a bus's forecast, or 0.
-    pub fn session_of(&self, bus: BusId) -> Session {
-        self.get(bus).map_or(Session(0), |(forecast, _)| forecast.session)
+    /// The sessions of a bus's real forecast and of its newest provisional one, or 0.
+    pub fn sessions_of(&self, bus: BusId) -> (Session, Session) {
+        self.0.get(&bus).map(|held| (held.session(), held.provisional.newest())).unwrap_or_default()
     }
 }
 

@@ -1,9 +1,10 @@
 //! The controllers of one shard, and which of them are due to be polled.
 
 use crate::devices::DeviceStatuses;
+use crate::forecast::ForecastKind;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
 use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, ForecastError};
-use feederwide_model::{BusId, DeviceId, Epoch, Forecast, Instant, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, Epoch, Forecast, Instant, Site};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 pub(super) struct HostedBus {
@@ -90,12 +91,15 @@ impl Hosted {
         &mut self,
         place: usize,
         forecast: Forecast,
-        issued: UnixTime,
+        kind: ForecastKind,
     ) -> Result<(), ForecastError> {
         let (now, clock_id) = (clock::now(), self.clock_id);
         let controller = self.mark_dirty(place);
         controller.set_wall_clock(now, clock_id, clock::wall());
-        controller.on_forecast(now, forecast, issued)
+        match kind {
+            ForecastKind::Real(issued) => controller.on_forecast(now, forecast, issued),
+            ForecastKind::Provisional => controller.on_provisional_forecast(now, forecast),
+        }
     }
 
     /// Marks dirty those whose timers have run out.

@@ -15,12 +15,13 @@ pub(crate) use handle::Handle;
 use crate::clock::{self, Alarm};
 use crate::devices::{self, Command, Driver, Notice};
 use crate::extensions::{Extensions, Observer};
+use crate::forecast::ForecastKind;
 use crate::store::Store;
 use crate::wire::{End, Wire};
 use crate::{Bundle, BundleError, Keyring, NodeError};
 use event_log::EventLog;
 use feederwide_controller::{Action, Ticket};
-use feederwide_model::{BusId, Epoch, Forecast, Instant, Session, Train, UnixTime};
+use feederwide_model::{BusId, Epoch, Forecast, Instant, Session, Train};
 use fence::{Fence, Lineage};
 use handle::{Refusals, Request};
 use shard::Shard;
@@ -38,6 +39,7 @@ enum Receipt {
 
 /// Forecasts whose client is yet to be answered.
 struct Posting {
+    kind: ForecastKind,
     answer: oneshot::Sender<Refusals>,
     refusals: Refusals,
     /// The controllers that took one and may not have saved it yet.
@@ -225,8 +227,12 @@ impl Engine {
 
     /// A controller that has stopped meanwhile is not waited for: its forecast was also saved as a held one.
     fn answer_once_saved(&mut self, mut posting: Posting) {
+        let kind = posting.kind;
         let is_unsaved = |&(at, session): &(Location, Session)| {
-            self.shards.controller(at).is_some_and(|controller| controller.saved_session() < session)
+            self.shards.controller(at).is_some_and(|controller| match kind {
+                ForecastKind::Real(_) => controller.saved_session() < session,
+                ForecastKind::Provisional => !controller.has_saved_provisional(),
+            })
         };
         posting.unsaved.retain(is_unsaved);
         if posting.unsaved.is_empty() {
@@ -243,8 +249,8 @@ impl Engine {
 
     fn answer(&mut self, request: Request) {
         match request {
-            Request::Forecast(forecasts, issued, answer) => {
-                let posting = self.take_forecasts(forecasts, issued, answer);
+            Request::Forecast(forecasts, kind, answer) => {
+                let posting = self.take_forecasts(forecasts, kind, answer);
                 self.poll_dirty();
                 self.store.ask_receipt(Receipt::Client(posting));
             }
@@ -260,21 +266,21 @@ impl Engine {
     fn take_forecasts(
         &mut self,
         forecasts: Vec<(BusId, Forecast)>,
-        issued: UnixTime,
+        kind: ForecastKind,
         answer: oneshot::Sender<Refusals>,
     ) -> Posting {
-        let mut posting = Posting { answer, refusals: Refusals::new(), unsaved: Vec::new() };
+        let mut posting = Posting { kind, answer, refusals: Refusals::new(), unsaved: Vec::new() };
         for (bus, forecast) in forecasts {
             let at = self.shards.locate(bus).expect("the API takes forecasts only for the node's buses");
             if let Some(shard) = &mut self.shards.all[at.shard].running {
-                if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), issued) {
+                if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), kind) {
                     posting.refusals.push((bus, refusal));
                     continue;
                 }
                 posting.unsaved.push((at, forecast.session));
             }
             if let Some(standby) = &mut self.standby {
-                standby.forecasts.hold(bus, forecast, issued, &mut self.store);
+                standby.forecasts.hold(bus, forecast, kind, &mut self.store);
             }
         }
         posting

@@ -152,9 +152,9 @@ impl Engine {
         let records: Vec<_> = buses.iter().map(|bus| saved.get(bus).cloned().unwrap_or_default()).collect();
         let mut shard = Shard::leased(&self.bundle, &candidacy.sites, saved, lease, &*self.driver)?;
         for (place, &bus) in buses.iter().enumerate() {
-            if let Some((forecast, issued)) = standby.forecasts.get(bus) {
+            for (forecast, kind) in standby.forecasts.of(bus) {
                 // The controller refuses one that is outdated, and nobody is waiting for that answer.
-                let _ = shard.hosted.give_forecast(place, forecast.clone(), *issued);
+                let _ = shard.hosted.give_forecast(place, forecast.clone(), kind);
             }
         }
         tracing::info!(

@@ -38,8 +38,18 @@ impl Engine {
                 .running()
                 .filter_map(Shard::fence)
                 .any(Fence::has_seen_second_copy),
-            session: self.forecast_sessions(&buses).max().unwrap_or_default(),
-            oldest_session: self.forecast_sessions(&buses).min().unwrap_or_default(),
+            session: self.forecast_sessions(&buses).map(|(real, _)| real).max().unwrap_or_default(),
+            oldest_session: self.forecast_sessions(&buses).map(|(real, _)| real).min().unwrap_or_default(),
+            provisional_session: self
+                .forecast_sessions(&buses)
+                .map(|(_, provisional)| provisional)
+                .min()
+                .unwrap_or_default(),
+            provisional_buses: buses
+                .iter()
+                .flat_map(|bus| &bus.applied)
+                .filter(|applied| applied.is_provisional)
+                .count(),
             phases,
             devices,
             left_out_devices: buses
@@ -61,10 +71,11 @@ impl Engine {
         }
     }
 
-    /// The session of each bus's newest forecast, whether its controller is among the `running` or not.
-    fn forecast_sessions(&self, running: &[BusStatus]) -> impl Iterator<Item = Session> {
+    /// The sessions of each bus's newest real and provisional forecasts, whether its controller is among the `running`
+    /// or not.
+    fn forecast_sessions(&self, running: &[BusStatus]) -> impl Iterator<Item = (Session, Session)> {
         let idle = self.shards.all.iter().filter(|own| own.running.is_none()).flat_map(|own| &own.sites);
-        let held = idle.filter_map(|site| Some(self.standby.as_ref()?.forecasts.session_of(site.bus)));
-        running.iter().map(|bus| bus.forecast).chain(held)
+        let held = idle.filter_map(|site| Some(self.standby.as_ref()?.forecasts.sessions_of(site.bus)));
+        running.iter().map(|bus| (bus.forecast, bus.provisional_forecast)).chain(held)
     }
 }

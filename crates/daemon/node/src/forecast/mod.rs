@@ -1,14 +1,18 @@
 //! A forecast as a client sends it, and its division among the node's buses.
 
 mod csv;
+mod provisional;
 #[cfg(test)]
 mod tests;
 
 pub use csv::Heading;
+pub(crate) use provisional::ProvisionalHeading;
+pub use provisional::ProvisionalSubmission;
 
 use feederwide_model::{
     BusId, Charge, DeviceId, DeviceRange, Forecast, KW_PER_MW, Power, Session, Site, UnixTime,
 };
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -19,6 +23,15 @@ const LATEST_UNIX_S: f64 = 1e11;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct BadForecast(String);
+
+/// Which of the two kinds a forecast is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ForecastKind {
+    /// It starts its session, and was issued at this time.
+    Real(UnixTime),
+    /// It stands in if the real one does not come.
+    Provisional,
+}
 
 /// One session's forecast for one node: the JSON body of `POST /v1/forecasts`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,11 +139,7 @@ impl Row {
 impl Submission {
     /// Reads a JSON body.
     pub fn from_json(body: &[u8]) -> Result<Self, BadForecast> {
-        let mut json = serde_json::Deserializer::from_slice(body);
-        let submission =
-            serde_path_to_error::deserialize(&mut json).map_err(|bad| BadForecast(bad.to_string()))?;
-        json.end().map_err(|bad| BadForecast(bad.to_string()))?;
-        Ok(submission)
+        parse_json(body)
     }
 
     /// Each chosen bus's share. One bad row refuses them all.
@@ -211,6 +220,13 @@ impl<'a> Draft<'a> {
             phase_loads: Default::default(),
         })
     }
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, BadForecast> {
+    let mut json = serde_json::Deserializer::from_slice(body);
+    let parsed = serde_path_to_error::deserialize(&mut json).map_err(|bad| BadForecast(bad.to_string()))?;
+    json.end().map_err(|bad| BadForecast(bad.to_string()))?;
+    Ok(parsed)
 }
 
 /// Rows count from 1, after any header.

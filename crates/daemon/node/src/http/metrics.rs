@@ -57,6 +57,12 @@ impl Page {
 
     fn sessions(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
         self.gauge("session", "The newest session of which any bus has a forecast", [node.session.0.into()]);
+        let provisional = node.provisional_buses as f64;
+        self.gauge(
+            "provisional_buses",
+            "Buses whose setpoints rest on a provisional forecast",
+            [provisional],
+        );
         let in_phase =
             each("phase", |phase: Phase| node.phases.get(&phase).map_or(0.0, |&count| count as f64));
         self.gauges("buses", "Buses by the phase of their newest session", in_phase);

@@ -8,7 +8,9 @@ pub use server::crypto_provider;
 pub(crate) use server::{serve, tls_acceptor};
 
 use crate::engine::Handle;
-use crate::forecast::{BadForecast, Heading, Row, Submission};
+use crate::forecast::{
+    BadForecast, ForecastKind, Heading, ProvisionalHeading, ProvisionalSubmission, Row, Submission,
+};
 use crate::{Bundle, BusStatus, FailoverPlan, NodeStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
@@ -63,6 +65,7 @@ pub(crate) fn routes(bundle: &Bundle, engine: Handle) -> Router {
         .route("/v1/buses", get(all_buses))
         .route("/v1/buses/{bus}", get(one_bus))
         .route("/v1/forecasts", post(take_forecast))
+        .route("/v1/provisional-forecasts", post(take_provisional_forecast))
         .route(
             "/v1/openapi.yaml",
             get(([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"))),
@@ -120,24 +123,52 @@ async fn take_forecast(
     headers: HeaderMap,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<Value>, Problem> {
+    let submission = read_body(&headers, body, Submission::from_json, heading)?;
+    hand_over(&api, ForecastKind::Real(submission.issued()?), submission).await
+}
+
+async fn take_provisional_forecast(
+    State(api): State<Arc<Api>>,
+    heading: Result<Query<ProvisionalHeading>, QueryRejection>,
+    headers: HeaderMap,
+    body: Result<Bytes, BytesRejection>,
+) -> Result<Json<Value>, Problem> {
+    let from_json = |body: &[u8]| ProvisionalSubmission::from_json(body).map(Submission::from);
+    hand_over(&api, ForecastKind::Provisional, read_body(&headers, body, from_json, heading)?).await
+}
+
+/// The `heading` is needed only with CSV.
+fn read_body(
+    headers: &HeaderMap,
+    body: Result<Bytes, BytesRejection>,
+    from_json: impl FnOnce(&[u8]) -> Result<Submission, BadForecast>,
+    heading: Result<Query<impl Into<Heading>>, QueryRejection>,
+) -> Result<Submission, Problem> {
     let body = body.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    let mut submission = match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
-        Some("application/json") => Submission::from_json(&body)?,
+    match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
+        Some("application/json") => Ok(from_json(&body)?),
         Some("text/csv") => {
             let Query(heading) = heading.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-            Submission::from_csv(&heading, &body)?
+            Ok(Submission::from_csv(&heading.into(), &body)?)
         }
         _ => {
             let problem = "Content-Type must be text/csv or application/json";
-            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, problem));
+            Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, problem))
         }
-    };
+    }
+}
+
+/// Gives each bus its share, and answers once that is saved.
+async fn hand_over(
+    api: &Api,
+    kind: ForecastKind,
+    mut submission: Submission,
+) -> Result<Json<Value>, Problem> {
     submission.buses.get_or_insert_with(|| api.default_buses(&submission.rows));
     let forecasts = submission.forecasts(&api.sites)?;
     let buses = forecasts.len();
-    let refusals =
-        api.engine.forecast(forecasts, submission.issued()?).await.ok_or_else(Problem::stopping)?;
+    let refusals = api.engine.forecast(forecasts, kind).await.ok_or_else(Problem::stopping)?;
     let Some((bus, refusal)) = refusals.first() else {
         return Ok(Json(json!({ "session": submission.session, "buses": buses })));
     };

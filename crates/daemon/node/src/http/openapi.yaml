@@ -28,14 +28,7 @@ paths:
       responses:
         "200":
           description: The forecast is on disk. The same forecast again is accepted, and changes nothing.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [session, buses]
-                properties:
-                  session: { type: integer }
-                  buses: { type: integer, description: How many took it. }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Taken" } } }
         "400": { $ref: "#/components/responses/Problem", description: The query string is wrong. }
         "401": { $ref: "#/components/responses/Problem", description: The token is missing or wrong. }
         "409": { $ref: "#/components/responses/Problem", description: "A bus has a newer session, or another forecast for this one." }
@@ -43,6 +36,26 @@ paths:
         "415": { $ref: "#/components/responses/Problem", description: The content type is neither of the two. }
         "422": { $ref: "#/components/responses/Problem", description: "A row or the time of issue is wrong or missing, or the session is implausibly high." }
         default: { $ref: "#/components/responses/Problem", description: "503 while the node is stopping." }
+  /v1/provisional-forecasts:
+    post:
+      operationId: postProvisionalForecast
+      summary: Take a forecast that stands in if a session's real one does not come
+      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and session is required.
+      security: [{ token: [] }]
+      parameters:
+        - { in: query, name: session, schema: { type: integer, minimum: 1 } }
+        - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/ProvisionalForecast" } }
+          text/csv: { schema: { type: string, description: "Rows of provisional.csv, with a header." } }
+      responses:
+        "200":
+          description: It is on disk, in place of any earlier one for that session.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Taken" } } }
+        "409": { $ref: "#/components/responses/Problem", description: A bus is in a newer session. }
+        default: { $ref: "#/components/responses/Problem", description: "400, 401, 413, 415, 422 and 503, as for a real forecast." }
   /v1/status:
     get:
       operationId: getStatus
@@ -103,6 +116,20 @@ components:
         issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+    ProvisionalForecast:
+      type: object
+      additionalProperties: false
+      required: [session, rows]
+      properties:
+        session: { type: integer, minimum: 1 }
+        buses: { type: array, items: { type: integer }, description: As for a real forecast. }
+        rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+    Taken:
+      type: object
+      required: [session, buses]
+      properties:
+        session: { type: integer }
+        buses: { type: integer, description: How many took it. }
     Row:
       description: A bus's fixed load, which needs q_kvar, or a device's range, which needs p_min_kw and p_max_kw.
       type: object
@@ -119,7 +146,7 @@ components:
         soc: { type: number, minimum: 0, maximum: 1, description: Its state of charge when the forecast was issued. }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, phases, devices, left_out_devices, proof_void_buses, links_down, clock_error_s, events, reason, failover, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, links_down, clock_error_s, events, reason, failover, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
@@ -129,6 +156,8 @@ components:
         has_seen_second_copy: { type: boolean, description: A second copy of this node has been running at the same time as this process. }
         session: { type: integer, description: The newest session of which any bus has a forecast. }
         oldest_session: { type: integer, description: The newest session of which every bus has one. }
+        provisional_session: { type: integer, description: "The least, over its buses, of the newest session for which each holds a provisional forecast." }
+        provisional_buses: { type: integer, description: How many apply setpoints that rest on a provisional forecast. }
         phases: { type: object, propertyNames: { $ref: "#/components/schemas/Phase" }, additionalProperties: { type: integer } }
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
@@ -173,11 +202,13 @@ components:
             busy_s: { type: number }
     Bus:
       type: object
-      required: [bus, session, forecast, phase, is_centre, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices, links]
+      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices, links]
       properties:
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
-        forecast: { type: integer, description: The session of its newest forecast. }
+        forecast: { type: integer, description: The session of its newest real forecast. }
+        provisional_forecast: { type: integer, description: The newest session for which it holds a provisional forecast. }
+        is_provisional: { type: boolean, description: "It is solving on a provisional forecast, because the real one has not come." }
         phase: { $ref: "#/components/schemas/Phase" }
         is_centre: { type: [boolean, "null"] }
         residual: { type: [number, "null"], description: How far its iterate is from its neighbours'. }
@@ -187,6 +218,7 @@ components:
           properties:
             session: { type: integer }
             age_s: { type: number }
+            is_provisional: { type: boolean, description: They were solved and proved for a provisional forecast. }
             setpoints: { type: array, items: { $ref: "#/components/schemas/Setpoint" } }
             left_out:
               description: The devices without a setpoint. The session was solved and proved with each at its fallback.

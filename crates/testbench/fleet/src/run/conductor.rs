@@ -14,6 +14,7 @@ use feederwide_node::{Submission, unix_micros};
 use feederwide_provision::Division;
 use feederwide_testnode::logbook::Happening;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -123,6 +124,9 @@ impl Conductor<'_> {
                 self.meters.read(session);
                 self.current = Some((session, Instant::now() + DEADLINE));
                 (0..self.node_count()).for_each(|node| self.deliver_current(node));
+                // The first session has no period before it, so its provisional forecast comes at the last moment.
+                let first = if session == Session(1) { 1 } else { session.0 + 1 };
+                (0..self.node_count()).for_each(|node| self.deliver_provisional(node, first..=session.0 + 1));
             }
             Step::ForecastAt(session, bus) => {
                 for node in self.division.candidates_of(bus) {
@@ -137,6 +141,8 @@ impl Conductor<'_> {
             Step::Begin(strike) | Step::End(strike) => {
                 if let Some(revived) = self.nodes.inflict(strike, matches!(step, Step::Begin(_)))? {
                     self.deliver_current(revived);
+                    let current = self.current.map_or(0, |(session, _)| session.0);
+                    self.deliver_provisional(revived, current..=current + 1);
                 }
             }
         }
@@ -148,6 +154,16 @@ impl Conductor<'_> {
             let buses = self.division.runnable_on()[node].iter().copied();
             let buses: Vec<_> = buses.filter(|&bus| !self.agenda.is_withheld(session, bus)).collect();
             self.deliver(node, session, &buses, until);
+        }
+    }
+
+    fn deliver_provisional(&mut self, node: usize, sessions: RangeInclusive<u32>) {
+        let buses = &self.division.runnable_on()[node];
+        for forecast in
+            sessions.filter_map(|session| self.division.provisional_submission(Session(session), buses))
+        {
+            let (client, until) = (self.nodes.processes()[node].client.clone(), Instant::now() + DEADLINE);
+            self.deliveries.spawn(async move { client.deliver_provisional(&forecast, until).await });
         }
     }
 

@@ -21,7 +21,7 @@ use anyhow::{Context, Result};
 use conductor::Conductor;
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
-use feederwide_faults::{Layout, Strike, list_unreachable};
+use feederwide_faults::{Layout, Strike, list_unforecast, list_unreachable};
 use feederwide_grid::Case;
 use feederwide_plant::StageTotal;
 use feederwide_provision::{Division, Host, Settings};
@@ -120,6 +120,7 @@ impl<'a> Run<'a> {
         let dir = out.join(NODES_DIR);
         prepare(&dir).with_context(|| format!("preparing {}", dir.display()))?;
         list_unreachable(strikes, self.division.case().sites(), out)?;
+        list_unforecast(strikes, self.division.case().sites(), out)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(BENCH_THREADS).enable_all().build()?;
         let performance = runtime.block_on(self.conduct(strikes, &dir, say));
