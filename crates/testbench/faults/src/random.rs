@@ -68,7 +68,16 @@ impl Draw<'_> {
             self.who()
         };
         let effect = self.effect(&who, for_s);
-        let fault = Fault { session: Some(session), on, after_s, spread_s, for_s: Some(for_s), who, effect };
+        let fault = Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s,
+            spread_s,
+            for_s: Some(for_s),
+            who,
+            effect,
+        };
         if effect == (Effect::Replay {}) {
             let kill = Effect::Kill { disk: self.damage() };
             let (after_s, for_s) = (after_s + for_s / 2.0, Some(for_s / 8.0));
@@ -99,6 +108,7 @@ impl Draw<'_> {
         let after_s = self.log_uniform(1e-3 * stormy_s, stormy_s);
         let ahead_s = self.log_uniform(5.0, 1e5) * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
         self.faults.push(Fault {
+            every: None,
             session: Some(Session(1)),
             on: Trigger::Start,
             after_s,
@@ -124,7 +134,16 @@ impl Draw<'_> {
         let spread_s = self.pick(&[0.0, 1.0, self.layout.period.as_secs_f64()]).min(left_s / 2.0);
         let for_s = Some(self.log_uniform(1.0, 1000.0).min(0.99 * left_s - spread_s));
         let (who, effect) = (self.who(), Effect::Unreachable {});
-        self.faults.push(Fault { session: Some(session), on, after_s: 0.0, spread_s, for_s, who, effect });
+        self.faults.push(Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s: 0.0,
+            spread_s,
+            for_s,
+            who,
+            effect,
+        });
     }
 
     fn who(&mut self) -> Who {

@@ -4,6 +4,7 @@ use crate::Effect;
 use feederwide_controller::EventKind;
 use feederwide_model::{BusId, DeviceId, Session};
 use serde::{Deserialize, Serialize};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, fs, io};
@@ -27,6 +28,9 @@ pub struct Fault {
     /// The session of the trigger. Without one, the fault is drawn anew for every session.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
+    /// With `session`, the fault is drawn anew each time that this many more sessions have passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub every: Option<NonZeroUsize>,
     /// What sets it off.
     #[serde(default)]
     pub on: Trigger,

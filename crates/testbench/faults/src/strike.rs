@@ -75,7 +75,9 @@ impl Script {
         let mut random = Pcg64Mcg::seed_from_u64(!seed);
         let mut strikes = Vec::new();
         let each_session = self.faults.iter().enumerate().flat_map(|(index, fault)| {
-            let sessions = fault.session.map_or(1..=layout.sessions, |only| only.0..=only.0);
+            let last = fault.session.filter(|_| fault.every.is_none()).map_or(layout.sessions, |only| only.0);
+            let first = fault.session.map_or(1, |first| first.0);
+            let sessions = (first..=last.max(first)).step_by(fault.every.map_or(1, usize::from));
             sessions.map(move |session| (index, fault, Session(session)))
         });
         for (index, fault, session) in each_session {

@@ -4,6 +4,7 @@ mod awkward;
 mod batteries;
 mod calm;
 mod devices;
+mod failover;
 mod kept;
 mod planted_bugs;
 mod provisional;

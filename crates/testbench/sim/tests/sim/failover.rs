@@ -1,0 +1,126 @@
+//! Machines that fail, and the standbys that take over.
+
+use crate::{checked, sunny, verdicts, with_script};
+use feederwide_controller::Action;
+use feederwide_record::{Kind, Record};
+use feederwide_sim::Verdict::{Applied, Failed};
+use feederwide_sim::{Bug, Options, Summary, run, small_failover_scenario, sweep, trial};
+
+const MACHINES: usize = 20;
+
+fn with_standbys(script: &str) -> Options {
+    Options { machines: Some(MACHINES), failover: true, ..with_script(script) }
+}
+
+fn kill_for_good(machines: impl IntoIterator<Item = usize>) -> String {
+    let fault = |machine| {
+        format!("[[fault]]\nsession = 2\nwho = {{ machine = {machine} }}\ndo = {{ kind = 'kill' }}\n")
+    };
+    machines.into_iter().map(fault).collect()
+}
+
+/// Each takeover as its shard's home and its new host.
+fn takeovers(summary: &Summary) -> Vec<(u32, u32)> {
+    summary.takeovers.iter().map(|takeover| (takeover.home.0, takeover.host.0)).collect()
+}
+
+#[test]
+fn a_dead_machine_stops_its_tree_only_without_standbys() {
+    let (case, options) = (sunny(100, 20, 3), with_standbys(&kill_for_good([7])));
+    assert_eq!(verdicts(&checked(&case, &options)), [Applied; 3]);
+    let (_, alone) = run(&case, &Options { failover: false, ..options }, Record::default()).unwrap();
+    assert_eq!(verdicts(&alone.sessions), [Applied, Failed, Failed]);
+}
+
+#[test]
+fn a_machine_that_fails_in_any_way_is_replaced_within_the_session_and_gets_its_buses_back() {
+    let case = sunny(100, 20, 3);
+    let ways =
+        ["'kill', disk = 'empty'", "'pause'", "'cut'", "'cut', direction = 'in'", "'cut', direction = 'out'"];
+    for way in ways {
+        let fault = format!(
+            "session = 2\nafter_s = 0.5\nfor_s = 100\nwho = {{ machine = 7 }}\ndo = {{ kind = {way} }}"
+        );
+        let options = with_standbys(&format!("[[fault]]\n{fault}"));
+        assert_eq!(verdicts(&checked(&case, &options)), [Applied; 3], "{way}");
+        let (_, summary) = run(&case, &options, Record::default()).unwrap();
+        assert_eq!(takeovers(&summary), [(7, 9), (7, 7)], "{way}");
+    }
+}
+
+/// The vote that is committed may have been cast an instant before the death.
+#[test]
+fn a_machine_that_dies_just_after_voting_leaves_its_votes_with_its_standby() {
+    let case = sunny(100, 20, 2);
+    let script = "[[fault]]\nsession = 2\non = 'release'\nwho = { machine = 7 }\ndo = { kind = 'kill' }";
+    assert_eq!(verdicts(&checked(&case, &with_standbys(script))), [Applied; 2]);
+
+    // Saves that the simulator cannot copy stand for copies that never arrive.
+    fn garble_votes(_: &feederwide_model::Site, actions: &mut Vec<Action>) {
+        for action in actions {
+            if let Action::Save { record, slot, .. } = action
+                && *slot < feederwide_controller::ITERATE_SLOT
+            {
+                record.clear();
+            }
+        }
+    }
+    let without_copies = Options { bug: Some(Bug::Actions(garble_votes)), ..with_standbys(script) };
+    let (_, summary) = run(&case, &without_copies, Record::default()).unwrap();
+    assert_ne!(verdicts(&summary.sessions), [Applied; 2]);
+}
+
+#[test]
+fn six_adjacent_machines_may_die_together() {
+    assert_eq!(verdicts(&checked(&sunny(100, 20, 3), &with_standbys(&kill_for_good(5..11)))), [Applied; 3]);
+}
+
+#[test]
+fn a_shard_without_a_majority_stops_and_its_tree_fails_safely() {
+    // These are the witnesses of machine 8, which is itself alive.
+    let trial = trial(&sunny(100, 20, 3), &with_standbys(&kill_for_good([2, 6, 12, 14]))).unwrap();
+    assert!(trial.findings.iter().all(|finding| matches!(finding, feederwide_sim::Finding::NoRecovery(..))));
+    assert_eq!(trial.sessions[2].outcome, Failed);
+}
+
+#[test]
+fn loss_and_delay_alone_never_cost_a_lease() {
+    for links in ["field", "uniform", "bursty", "radio"] {
+        let options = Options {
+            links: links.parse().unwrap(),
+            machines: Some(MACHINES),
+            failover: true,
+            ..Options::default()
+        };
+        let (record, summary) = run(&sunny(40, 8, 6), &options, Record::default()).unwrap();
+        assert_eq!(takeovers(&summary), [], "{links}");
+        assert!(record.events.iter().all(|row| row.kind != Kind::Crash), "{links}");
+    }
+}
+
+#[test]
+fn one_seed_gives_one_record_whatever_the_threads() {
+    let (case, options) =
+        (sunny(300, 20, 2), Options { machines: Some(40), ..with_standbys(&kill_for_good([7, 20])) });
+    let on = |threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        pool.install(|| run(&case, &options, Record::default()).unwrap())
+    };
+    assert!(on(1) == on(4));
+}
+
+#[test]
+fn a_short_sweep_with_standbys_finds_nothing() {
+    let totals = sweep(0..200, 4, |seed| {
+        let (case, options) = small_failover_scenario(seed);
+        let trial = trial(&case, &options)?;
+        assert_eq!(
+            trial.findings,
+            [],
+            "replay: feederwide sweep --failover --from {seed} --seeds 1 --keep failures"
+        );
+        Ok(trial)
+    });
+    let totals = totals.unwrap();
+    assert!(totals.applied > 600 && totals.takeovers > 200, "{totals:?}");
+}
