@@ -22,7 +22,7 @@ const PRICES: usize = 2 * MOST_PHASES;
 
 /// The legs' slopes leave out terms that grow with the prices. A proximal term that grows with them too keeps the devices
 /// from overshooting for lack of those terms.
-const PROXIMAL_SHARE_OF_PREMIUM: f64 = 0.3;
+const PROXIMAL_SHARE_OF_PREMIUM: f64 = 0.15;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Iterate<const D: usize> {

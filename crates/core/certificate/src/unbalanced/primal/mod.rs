@@ -24,7 +24,7 @@ use feederwide_model::{Branch, Complex, Leg, tolerance};
 use paraboloid::Paraboloid;
 
 /// How far a bus's true voltages may lie from its estimates, after turning both by a common angle.
-const RADIUS_PU: f64 = 0.75 * tolerance::RESIDUAL_PU;
+const RADIUS_PU: f64 = 0.45 * tolerance::RESIDUAL_PU;
 
 /// How far a child's true current may lie from the estimate, as a share of the size of this bus's subtree.
 const CURRENT_RADIUS: f64 = 0.25;
