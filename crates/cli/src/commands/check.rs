@@ -54,7 +54,7 @@ The relaxation can waste reactive power in such a line for nothing, so sessions 
 may fail as inexact. Set its `i_max_pu`, or let `feederwide tighten CASE OUT --rate-reactances` set all of them.";
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
-    let (case, hops) = (Case::read_balanced(&args.case)?, args.links.map(Hops::of));
+    let (case, hops) = (Case::read(&args.case)?, args.links.map(Hops::of));
     let prediction = |tree| hops.as_ref().map(|hops| hops.predict(case.network(), tree));
     let rows = case.network().trees().iter().map(|tree| describe(&case, tree, prediction(tree)));
     output::print(&rows.collect::<Vec<_>>(), args.format)?;

@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read_balanced(&args.case)?;
+    let case = Case::read(&args.case)?;
     let logbooks = Logbooks::read(&args.logbooks).map_err(bad_input)?;
     logbooks.check_complete(&case).map_err(bad_input)?;
     print_excursions(&logbooks.merge(&case, &args.out)?)?;

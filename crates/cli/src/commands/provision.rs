@@ -51,7 +51,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read_balanced(&args.case)?;
+    let case = Case::read(&args.case)?;
     let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let plant = args.plant_place().map_err(bad_input)?;

@@ -42,7 +42,7 @@ struct Row {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read_balanced(&args.case)?;
+    let case = Case::read(&args.case)?;
     let replay = Replay::read(&case, &args.record)?;
     let row = |&error_percent: &f64| {
         let (excursions, batteries) =

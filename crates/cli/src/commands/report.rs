@@ -15,7 +15,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let (case, folder) = (Case::read_balanced(&args.case)?, args.case.canonicalize()?);
+    let (case, folder) = (Case::read(&args.case)?, args.case.canonicalize()?);
     write_page(&case, &args.record, &folder.file_name().unwrap_or_default().to_string_lossy())?;
     Ok(Exit::Success)
 }

@@ -26,7 +26,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let Scenario { links, solver, period_s: period, seed, failover, ref out, .. } = args.scenario;
-    let (faults, case) = (args.scenario.faults()?, Case::read_balanced(&args.scenario.case)?);
+    let (faults, case) = (args.scenario.faults()?, Case::read(&args.scenario.case)?);
     let cores = std::thread::available_parallelism()?.get();
     let processes = args.processes.map_or(cores.min(case.sites().len()), |count| count as usize);
     let program = std::env::current_exe()?;

@@ -45,7 +45,7 @@ struct Setpoint {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read_balanced(&args.case)?;
+    let case = Case::read(&args.case)?;
     let sessions: Vec<Session> = match args.session.map(Session) {
         Some(session) if case.has_session(session) => vec![session],
         Some(session) => return Err(bad_input(anyhow!("the case has no session {session}"))),

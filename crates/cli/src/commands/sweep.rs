@@ -27,6 +27,9 @@ pub struct Args {
     /// The profile of every link of the case.
     #[arg(long, value_name = "PROFILE", default_value_t, requires = "case")]
     links: Profile,
+    /// Make each seed's small network unbalanced.
+    #[arg(long, conflicts_with = "case")]
+    unbalanced: bool,
     /// Give each machine standbys.
     #[arg(long)]
     failover: bool,
@@ -45,7 +48,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let given = args.case.as_deref().map(Case::read_balanced).transpose()?;
+    let given = args.case.as_deref().map(Case::read).transpose()?;
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
     name_the_seed_that_panics(args.clone());
     let bar = ProgressBar::new(args.seeds);
@@ -76,7 +79,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             None => {
                 let (case, options) =
                     if args.failover { small_failover_scenario(seed) } else { small_scenario(seed) };
-                try_case(&case, options)
+                try_case(&if args.unbalanced { case.unbalanced(seed) } else { case }, options)
             }
         })?;
     bar.finish_and_clear();
@@ -98,6 +101,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
 
 fn replay_command(args: &Args, seed: u64) -> String {
     let case = args.case.as_ref().map(|case| format!(" {} --links {}", case.display(), args.links));
+    let case = case.or_else(|| args.unbalanced.then(|| " --unbalanced".to_owned()));
     let machines = machine_flags(args.machines, args.failover);
     format!(
         "  replay: feederwide sweep{}{machines} --from {seed} --seeds 1 --keep failures",

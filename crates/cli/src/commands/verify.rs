@@ -53,7 +53,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let withheld = args.withheld.iter().copied().map(Session).collect();
     let allowances =
         Allowances { faults, hop_floor_s: hop_floor_ms / 1000.0, clock_error_s, period_s, withheld };
-    let verdict = verify_folder(&Case::read_balanced(&args.case)?, &args.record, &allowances)?;
+    let verdict = verify_folder(&Case::read(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
     if args.format == Format::Json {
         let Verdict { sessions, breaches, longest_changeover_s } = &verdict;

@@ -117,3 +117,15 @@ fn the_demo_applies_its_sessions_and_points_to_its_report() {
     bench.succeed("verify demo/case demo/record --share 1");
     assert!(printed.contains("demo/record/report.html") && bench.path("demo/record/report.html").exists());
 }
+
+#[test]
+fn an_unbalanced_feeder_runs_on_real_processes() {
+    let bench = Bench::new(1);
+    bench.succeed("generate case --buses 30 --depth 5 --sessions 2 --unbalanced");
+    assert!(
+        bench.read("case/forecast.csv").lines().skip(1).any(|row| !row.ends_with(',')),
+        "no row has a tap_pu"
+    );
+    bench.succeed("run case --out record --links lan --processes 3 --period-s 8");
+    bench.succeed("verify case record --hop-floor-ms 0 --share 1");
+}

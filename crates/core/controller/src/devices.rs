@@ -102,6 +102,7 @@ impl Devices {
 
     pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {
         let (mut site, mut forecast) = (site.clone(), forecast.clone());
+        site.wiring.iter_mut().for_each(|wiring| wiring.set_positions(&forecast.phase_loads));
         let (mut narrowed, mut resolutions) = (Vec::new(), Vec::new());
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.

@@ -1,6 +1,6 @@
 //! Which forecasts a controller takes.
 
-use feederwide_model::{Forecast, Session, Site};
+use feederwide_model::{Forecast, PhaseLoad, Power, Session, Site};
 use std::time::Duration;
 
 /// No real price or power comes near this, and products of several stay finite.
@@ -45,21 +45,28 @@ pub(crate) fn validate(site: &Site, forecast: &Forecast) -> Result<(), String> {
     if ranges.len() != site.devices.len() {
         return Err(format!("bus {} has {} devices, not {}", site.bus, site.devices.len(), ranges.len()));
     }
-    let parts = phase_loads.iter().flat_map(|(_, part)| [part.p, part.q]);
+    let parts = phase_loads.iter().flat_map(|part| [part.load.p, part.load.q, part.capacitor_mvar]);
     if let Some(value) = first_absurd([energy_price, loss_price, load.p, load.q].into_iter().chain(parts)) {
         return Err(format!("bus {} has an impossible price or load, {value}", site.bus));
     }
-    match &site.wiring {
-        Some(wiring) => wiring.check_loads(forecast).map_err(|fault| format!("bus {} {fault}", site.bus))?,
-        None if phase_loads.is_empty() => {}
-        None => return Err(format!("bus {} has no phases, so its load cannot have a connection", site.bus)),
-    }
+    check_phase_loads(site, phase_loads, load).map_err(|fault| format!("bus {} {fault}", site.bus))?;
     for (device, range) in site.devices.iter().zip(ranges) {
         if first_absurd([range.p_ref, range.p_min, range.p_max]).is_some() || range.p_min > range.p_max {
             return Err(format!("device {} has an impossible range, {range:?}", device.id));
         }
     }
     Ok(())
+}
+
+fn check_phase_loads(site: &Site, parts: &[PhaseLoad], total: Power) -> Result<(), String> {
+    match &site.wiring {
+        Some(_) if PhaseLoad::total(parts) != total => {
+            Err("is unbalanced, so its loads need connections".to_owned())
+        }
+        Some(wiring) => (0..parts.len()).try_for_each(|at| wiring.check_load(&parts[at], &parts[..at])),
+        None if parts.is_empty() => Ok(()),
+        None => Err("has no phases, so its load cannot have a connection".to_owned()),
+    }
 }
 
 fn first_absurd(values: impl IntoIterator<Item = f64>) -> Option<f64> {

@@ -12,10 +12,30 @@ pub struct Power {
     pub q: f64,
 }
 
-impl Power {
-    /// The sum of the loads on several connections.
-    pub fn total(loads: &[(Connection, Self)]) -> Self {
-        loads.iter().fold(Self::default(), |sum, (_, load)| Self { p: sum.p + load.p, q: sum.q + load.q })
+/// What a forecast says about one connection of an unbalanced bus.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhaseLoad {
+    /// Where it is.
+    pub connection: Connection,
+    /// The fixed consumption there.
+    pub load: Power,
+    /// The switched capacitors that are in service there: what they inject at their nominal voltage.
+    pub capacitor_mvar: f64,
+    /// On one phase to ground: the position of the regulator that feeds that phase, as a factor on the branch's ratio.
+    pub tap_pu: Option<f64>,
+}
+
+impl PhaseLoad {
+    /// A load without a capacitor or a regulator.
+    pub fn new(connection: Connection, load: Power) -> Self {
+        Self { connection, load, capacitor_mvar: 0.0, tap_pu: None }
+    }
+
+    /// The sum of the loads of `parts`.
+    pub fn total(parts: &[Self]) -> Power {
+        parts
+            .iter()
+            .fold(Power::default(), |sum, part| Power { p: sum.p + part.load.p, q: sum.q + part.load.q })
     }
 }
 
@@ -30,8 +50,8 @@ pub struct Forecast {
     pub loss_price: f64,
     /// The bus's fixed consumption.
     pub load: Power,
-    /// At an unbalanced bus, the parts of `load`, each with its connection. Otherwise empty.
-    pub phase_loads: Vec<(Connection, Power)>,
+    /// At an unbalanced bus, the parts of `load`, with the positions of its regulator and capacitors. Otherwise empty.
+    pub phase_loads: Vec<PhaseLoad>,
     /// One range for each of [`Site::devices`](crate::Site::devices), in the same order.
     pub ranges: Vec<DeviceRange>,
 }

@@ -31,7 +31,7 @@ pub use charge::Charge;
 pub use datagram::{HEADER_BYTES, MAX_PAYLOAD_BYTES, Train};
 pub use device_timing::DeviceTiming;
 pub use estimate::{Estimate, PhaseEstimate};
-pub use forecast::{DeviceRange, Forecast, Power};
+pub use forecast::{DeviceRange, Forecast, PhaseLoad, Power};
 pub use ids::{BusId, DeviceId, Epoch, HostId, Port, Session};
 pub use phases::{Connection, MOST_PHASES, PhaseError, Phases};
 pub use resolution::{Levels, Resolution};

@@ -11,10 +11,14 @@
 //! A *leg* is a pair of terminals with loads or devices between them. At the voltage `u` it draws the current `i` for
 //! which `u conj(i)` is its net consumption. Per unit is 1 MVA for each phasor, and the bus's phase-to-ground voltage.
 
-use crate::{Connection, Device, DeviceId, Forecast, Phases, Power};
+use crate::{Connection, Device, DeviceId, PhaseLoad, Phases, Power, Site};
 use nalgebra::{DMatrix, DVector};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// Far wider than any regulator's range. A number outside it was surely meant as a count of steps.
+const TAP_RANGE_PU: RangeInclusive<f64> = 0.7..=1.3;
 
 /// A phasor, a complex power or an impedance.
 pub type Complex = nalgebra::Complex<f64>;
@@ -122,11 +126,11 @@ impl Wiring {
     ///
     /// # Panics
     /// If a device has no connection, or a connection touches a phase that the bus does not have.
-    pub fn legs(&self, devices: &[Device], loads: &[(Connection, Power)]) -> Legs {
+    pub fn legs(&self, devices: &[Device], loads: &[PhaseLoad]) -> Legs {
         let mut all = Vec::new();
         let of_device = devices.iter().map(|device| self.place(self.connections[&device.id], &mut all));
         let of_device = of_device.collect();
-        for &(connection, load) in loads {
+        for &PhaseLoad { connection, load, .. } in loads {
             let legs = self.place(connection, &mut all);
             legs.iter().for_each(|&leg| all[leg].load += Complex::from(load) / legs.len() as f64);
         }
@@ -159,16 +163,81 @@ impl Wiring {
         (0..self.phases.count()).map(|phase| self.leg(phase, None)).chain(between_phases).collect()
     }
 
-    /// Checks that a forecast's loads are on this bus's phases, and add up to its total.
-    pub fn check_loads(&self, forecast: &Forecast) -> Result<(), String> {
-        if let Some((connection, _)) = forecast.phase_loads.iter().find(|(at, _)| !self.phases.has(*at)) {
-            return Err(format!("has phases {}, so it cannot have a load on {connection}", self.phases));
+    /// Sets the regulator and the switched capacitors to the positions that a session's `parts` give them.
+    pub fn set_positions(&mut self, parts: &[PhaseLoad]) {
+        for part in parts.iter().filter(|part| part.capacitor_mvar != 0.0 || part.tap_pu.is_some()) {
+            let mut legs = Vec::new();
+            self.place(part.connection, &mut legs);
+            for leg in &legs {
+                let across = leg.incidence(self.phases.count()).map(|sign| Complex::from(sign / leg.nominal));
+                self.shunt +=
+                    across.tr_mul(&across) * Complex::new(0.0, part.capacitor_mvar / legs.len() as f64);
+            }
+            if let Some((branch, tap_pu)) = self.branch.as_mut().zip(part.tap_pu) {
+                branch.ratio.row_mut(legs[0].from).scale_mut(tap_pu);
+            }
         }
-        let adds_up = Power::total(&forecast.phase_loads) == forecast.load;
-        if adds_up {
-            Ok(())
-        } else {
-            Err("is unbalanced, so each of its loads needs a connection".to_owned())
+    }
+
+    /// Checks that `part` fits this bus, beside the `earlier` parts of the same session. The text of an error
+    /// follows "bus 7 ".
+    pub fn check_load(&self, part: &PhaseLoad, earlier: &[PhaseLoad]) -> Result<(), String> {
+        if !self.phases.has(part.connection) {
+            return Err(format!("has the phases {}, and so no connection {}", self.phases, part.connection));
         }
+        let is_tapped = |other: &PhaseLoad| other.connection == part.connection && other.tap_pu.is_some();
+        match (part.tap_pu, part.connection) {
+            (None, _) => Ok(()),
+            _ if self.branch.is_none() => Err("is a source, and so has no tap_pu".to_owned()),
+            (Some(tap), _) if !TAP_RANGE_PU.contains(&tap) => {
+                Err(format!("has a tap_pu of {tap}, which is not within {TAP_RANGE_PU:?}"))
+            }
+            _ if earlier.iter().any(is_tapped) => {
+                Err(format!("has two values of tap_pu for phase {}", part.connection))
+            }
+            (_, Connection::Ground(_)) => Ok(()),
+            (_, connection) => {
+                Err(format!("has a tap_pu on connection {connection}, which is not one phase"))
+            }
+        }
+    }
+
+    /// Checks that this is a whole and finite circuit for `site`, as one from a file might not be.
+    pub fn check(&self, site: &Site) -> Result<(), &'static str> {
+        let count = self.phases.count();
+        let is_finite =
+            |matrix: &DMatrix<Complex>| matrix.shape() == (count, count) && matrix.norm().is_finite();
+        let are_voltages = |phasors: &Phasors, count| {
+            phasors.len() == count && phasors.iter().all(|phasor| phasor.norm().is_normal())
+        };
+        let fits_branch = |branch: &Branch| {
+            let at_parent = branch.parent_phases.count();
+            let has_ratio = branch.ratio.shape() == (count, at_parent) && branch.ratio.norm().is_finite();
+            has_ratio && is_finite(&branch.impedance) && are_voltages(&branch.parent_no_load, at_parent)
+        };
+        let fits_tie = |tie: &Tie| {
+            let is_own = tie.phases.digits().iter().all(|&digit| self.phases.position(digit).is_some());
+            is_own
+                && tie.projection.shape() == (tie.phases.count(), tie.phases.count())
+                && tie.projection.norm().is_finite()
+        };
+        let is_connected =
+            |device: &Device| self.connections.get(&device.id).is_some_and(|at| self.phases.has(*at));
+        let checks = [
+            (
+                are_voltages(&self.no_load, count) && is_finite(&self.shunt),
+                "its no_load or shunt does not fit its phases",
+            ),
+            (
+                self.branch.is_some() == site.line.is_some() && self.branch.iter().all(fits_branch),
+                "its branch does not fit its line or its phases",
+            ),
+            (
+                self.children.len() == site.child_ports().len() && self.children.iter().all(fits_tie),
+                "its children do not fit its neighbours or its phases",
+            ),
+            (site.devices.iter().all(is_connected), "a device is not connected to its phases"),
+        ];
+        checks.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, fault)| Err(fault))
     }
 }

@@ -141,7 +141,7 @@ impl Job {
 
     fn case(&self) -> Result<Case, Error> {
         let whole = match &self.source {
-            Source::Folder(folder) => Case::read_balanced(folder)?,
+            Source::Folder(folder) => Case::read(folder)?,
             Source::Generated(recipe) => generate(recipe)?,
         };
         let (network, mut conditions) = whole.into_parts();

@@ -143,7 +143,7 @@ impl Program {
     }
 
     /// The program that finds by how little all the inequalities would have to be loosened.
-    fn least_violation(&self) -> Self {
+    pub fn least_violation(&self) -> Self {
         let mut loosened =
             Self { cost: Affine::default(), curvature: vec![0.0; self.curvature.len()], ..self.clone() };
         let violation = loosened.variable(1.0);

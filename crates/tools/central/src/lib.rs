@@ -1,5 +1,5 @@
 //! The central optimum of the branch-flow relaxation, by Clarabel. It is the yardstick for the cost promise,
-//! and no setpoint depends on it.
+//! and no setpoint depends on it. For an unbalanced feeder it is a local optimum of the exact AC problem instead.
 //!
 //! ```
 //! use feederwide_grid::generate::{Recipe, generate};
@@ -14,6 +14,7 @@
 
 mod conic;
 mod relaxation;
+mod unbalanced;
 
 use feederwide_grid::{Assessment, Problem};
 use feederwide_model::{Power, tolerance};
@@ -38,8 +39,12 @@ pub struct Optimum {
 #[error("the central solver stopped without an answer: {0}")]
 pub struct Stalled(String);
 
-/// The optimum of the relaxation, or nothing if it is infeasible.
+/// The optimum of the relaxation, or nothing if it is infeasible. An unbalanced problem is not relaxed, so its
+/// optimum is always exact.
 pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
+    if problem.is_unbalanced() {
+        return unbalanced::optimum(problem);
+    }
     let Some(first) = solve(problem, &natural_sizes(problem))? else { return Ok(None) };
     let losses_cost_money = problem.energy_price() + problem.loss_price() > 0.0;
     if first.is_exact && losses_cost_money {

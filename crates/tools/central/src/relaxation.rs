@@ -87,7 +87,7 @@ fn start_buses(problem: &Problem, sizes: &[f64]) -> Vec<Bus> {
     sizes.iter().zip(problem.loads()).map(start).collect()
 }
 
-fn add_device(program: &mut Program, device: &Device, range: DeviceRange) -> [Variable; 2] {
+pub fn add_device(program: &mut Program, device: &Device, range: DeviceRange) -> [Variable; 2] {
     let (size, per_size) = (device.s_max_mva, device.s_max_mva.recip());
     let [p, q] = [size; 2].map(|size| program.variable(size));
     require_between(program, p * per_size, range.p_min * per_size, range.p_max * per_size);
@@ -123,7 +123,7 @@ fn add_line(program: &mut Program, line: Line, site: &Site, bus: &mut Bus, paren
 }
 
 /// Equal bounds become an equation, since an interior-point method needs an interior.
-fn require_between(program: &mut Program, value: Affine, low: f64, high: f64) {
+pub fn require_between(program: &mut Program, value: Affine, low: f64, high: f64) {
     if low == high {
         program.require_zero(value - low);
     } else {

@@ -47,6 +47,12 @@ impl Assessment {
             && self.device.amount <= tolerance::DEVICE_MW
     }
 
+    /// The most that any network limit is exceeded, as a share of its tolerance. Negative if all have room.
+    pub fn worst_excess(&self) -> f64 {
+        let voltage = self.voltage_high.amount.max(self.voltage_low.amount);
+        (voltage / tolerance::VOLTAGE_PU).max(self.current.amount / tolerance::CURRENT_SHARE)
+    }
+
     /// The kinds of network limit that are reached, to a tenth of their tolerance, or passed.
     pub fn binding(&self) -> impl Iterator<Item = &'static str> + use<> {
         let kinds = [

@@ -64,7 +64,7 @@ impl Problem<'_> {
         assert_eq!(setpoints.len(), self.devices().len(), "one setpoint for each device of the tree");
         let parents = std::iter::once(0).chain(self.lines().map(|(_, parent, _)| parent));
         let build = |(at, parent): (usize, usize)| {
-            let (site, own) = (&self.sites()[at], wiring(&self.sites()[at]));
+            let (site, own) = (&self.sites()[at], self.wiring(at));
             let legs = own.legs(&site.devices, self.phase_loads(at));
             let net = legs.net_consumption(setpoints.split_off(..site.devices.len()).unwrap_or_default());
             let (ratio, impedance) = own.branch.as_ref().map_or_else(Default::default, |branch| {

@@ -1,7 +1,7 @@
 //! One tree in one session.
 
 use crate::{Conditions, Network, Tree};
-use feederwide_model::{Connection, Device, DeviceKind, DeviceRange, Line, Power, Site, tolerance};
+use feederwide_model::{Device, DeviceKind, DeviceRange, Line, PhaseLoad, Power, Site, Wiring, tolerance};
 
 /// What one session asks of one tree.
 ///
@@ -65,8 +65,19 @@ impl<'a> Problem<'a> {
     }
 
     /// The parts of an unbalanced bus's fixed consumption.
-    pub fn phase_loads(&self, bus: usize) -> &'a [(Connection, Power)] {
+    pub fn phase_loads(&self, bus: usize) -> &'a [PhaseLoad] {
         self.conditions.phase_loads.get(&(self.tree.buses.start + bus)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The circuit of an unbalanced bus, with its regulator and capacitors in this session's positions.
+    ///
+    /// # Panics
+    /// If the tree is balanced.
+    pub fn wiring(&self, bus: usize) -> Wiring {
+        let mut wiring =
+            Wiring::clone(self.sites()[bus].wiring.as_ref().expect("only an unbalanced bus has a wiring"));
+        wiring.set_positions(self.phase_loads(bus));
+        wiring
     }
 
     /// Each bus but the source, with its parent and the line between them. Parents come first.

@@ -1,8 +1,8 @@
 //! Unbalanced cases: reading, writing and the power flow.
 
 use feederwide_grid::table::Table;
-use feederwide_grid::{Case, PowerFlow};
-use feederwide_model::{BusId, Complex, Session};
+use feederwide_grid::{Case, Network, PowerFlow};
+use feederwide_model::{BusId, Complex, Connection, PhaseLoad, Power, Session};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -62,4 +62,24 @@ fn faults_in_the_phases_are_named() {
     assert!(refusal("1,0,,0.1,0.1,,", "").starts_with("bus 1 has phases where its parent has none"));
     assert_eq!(refusal("1,0,1,0.1,0.1,,", "12"), "connection is `12`, but its bus has the phases 1");
     assert!(refusal("1,0,1,0.1,0.1,,", "").starts_with("connection is empty, but must be a phase"));
+}
+
+/// A tap and a capacitor in the forecast must do just what they would in `buses.csv`.
+#[test]
+fn positions_in_the_forecast_change_the_circuit() {
+    let (network, mut conditions) = Case::read(&ieee13()).unwrap().into_parts();
+    let mut specs = network.specs();
+    let bus =
+        specs.iter().rposition(|spec| spec.phases.as_ref().is_some_and(|own| own.ratio.len() == 9)).unwrap();
+    let own = specs[bus].phases.as_mut().unwrap();
+    own.ratio[3..6].iter_mut().for_each(|turns| *turns *= 0.95);
+    own.shunt[(1, 1)] += Complex::new(0.0, 0.2);
+    let rebuilt = Case::new(Network::new(specs).unwrap(), conditions.clone());
+
+    let idle = PhaseLoad::new(Connection::Ground(2), Power::default());
+    conditions[0].add_phase_load(bus, PhaseLoad { tap_pu: Some(0.95), capacitor_mvar: 0.2, ..idle });
+    let folder = tempfile::tempdir().unwrap();
+    Case::new(network, conditions).write(folder.path()).unwrap();
+    let switched = flow(&Case::read(folder.path()).unwrap());
+    assert!((&switched.phases[bus].voltage - &flow(&rebuilt).phases[bus].voltage).norm() < 1e-8);
 }

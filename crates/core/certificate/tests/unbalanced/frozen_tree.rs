@@ -4,7 +4,7 @@ use feederwide_certificate::unbalanced::{Frozen, Summary, bound_cost, summarise}
 use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_grid::{Assessment, Case, Problem};
-use feederwide_model::{Instant, PhaseEstimate, Port, Power, Session};
+use feederwide_model::{Instant, PhaseEstimate, Port, Power, Session, Site};
 use feederwide_solver::unbalanced::Solver;
 
 const SESSION: Session = Session(1);
@@ -12,6 +12,8 @@ const SESSION: Session = Session(1);
 #[derive(Clone)]
 pub struct FrozenTree {
     pub case: Case,
+    /// With their regulators and capacitors in the session's positions.
+    pub sites: Vec<Site>,
     pub setpoints: Vec<Power>,
     pub estimates: Vec<PhaseEstimate>,
 }
@@ -27,7 +29,10 @@ pub fn random_case(seed: u64) -> Case {
 impl FrozenTree {
     /// Sweeps up and down the tree until the solvers have had time to settle.
     pub fn settled(case: Case) -> Self {
-        let (sites, network) = (case.sites(), case.network());
+        let (network, problem) = (case.network(), case.problem(&case.network().trees()[0], SESSION));
+        let positioned =
+            |(bus, site): (usize, &Site)| Site { wiring: Some(problem.wiring(bus).into()), ..site.clone() };
+        let sites: Vec<_> = case.sites().iter().enumerate().map(positioned).collect();
         let mut solvers: Vec<_> = sites.iter().map(Solver::new).collect();
         solvers
             .iter_mut()
@@ -43,7 +48,7 @@ impl FrozenTree {
             }
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
-        Self { setpoints, estimates: solvers.iter().map(Solver::estimate).collect(), case }
+        Self { setpoints, estimates: solvers.iter().map(Solver::estimate).collect(), case, sites }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -75,7 +80,7 @@ impl FrozenTree {
         let heard =
             outer.map(|(port, &(neighbour, far_port))| Ok((port, self.summary(neighbour, far_port)?)));
         let own = Frozen {
-            site: &network.sites()[bus],
+            site: &self.sites[bus],
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],
             estimate: &self.estimates[bus],

@@ -4,8 +4,8 @@ mod frozen_tree;
 
 use feederwide_certificate::unbalanced::Summary;
 use feederwide_certificate::{Certificate, Obstacle};
+use feederwide_grid::Margin;
 use feederwide_grid::generate::Dice;
-use feederwide_grid::{Assessment, Margin};
 use feederwide_model::{Complex, Phasors, Power, tolerance};
 use frozen_tree::{FrozenTree, random_case};
 use rayon::prelude::*;
@@ -19,15 +19,9 @@ fn feasible_trees() -> impl ParallelIterator<Item = (FrozenTree, Dice)> {
     trees.filter(|(tree, _)| tree.truth().within_limits())
 }
 
-/// The worst excess over a network limit, in tolerances.
-fn excess(truth: &Assessment) -> f64 {
-    let voltage = truth.voltage_high.amount.max(truth.voltage_low.amount);
-    (voltage / tolerance::VOLTAGE_PU).max(truth.current.amount / tolerance::CURRENT_SHARE)
-}
-
 fn assert_limits_and_cost(tree: &FrozenTree, certificate: &Certificate) {
     let truth = tree.truth();
-    assert!(excess(&truth) <= 0.95 + 1e-6, "{truth:?}");
+    assert!(truth.worst_excess() <= 0.95 + 1e-6, "{truth:?}");
     assert!(truth.cost <= certificate.cost + 1e-9 * truth.cost.abs(), "{truth:?} {certificate:?}");
 }
 
@@ -100,7 +94,7 @@ fn whatever_is_certified_keeps_the_limits_and_costs_no_more_than_it_says() {
                     match trial.certify_at(centre) {
                         Ok(certificate) => {
                             assert_limits_and_cost(&trial, &certificate);
-                            (accepted, last) = (share, Some(excess(&trial.truth())));
+                            (accepted, last) = (share, Some(trial.truth().worst_excess()));
                         }
                         Err(_) => refused = share,
                     }
@@ -122,7 +116,7 @@ fn the_bound_is_never_above_the_cost_of_a_feasible_dispatch() {
             let margin = Margin { voltage_pu: 2e-4, current_share: 1.5e-3 };
             let setpoints = FrozenTree::settled(settled.case.clone().tightened(margin).unwrap()).setpoints;
             let feasible = settled.problem().assess(&setpoints);
-            (0..if excess(&feasible) <= 0.0 { 40 } else { 0 }).filter_map(move |_| {
+            (0..if feasible.worst_excess() <= 0.0 { 40 } else { 0 }).filter_map(move |_| {
                 let mut tree =
                     moved(&settled, &any_setpoints(&settled, &mut dice), dice.magnitude(1e-5, 3e-2));
                 spoil(&mut tree, dice.magnitude(1e-5, 5e-2), &mut dice);

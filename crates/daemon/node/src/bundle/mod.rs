@@ -214,6 +214,7 @@ fn check_site(site: &Site) -> Result<(), String> {
     if site.v_min_pu <= 0.0 || site.v_min_pu > site.v_max_pu {
         return Err(format!("v_min_pu {} to v_max_pu {} is no range", site.v_min_pu, site.v_max_pu));
     }
+    site.wiring.iter().try_for_each(|wiring| wiring.check(site))?;
     let of_line = site.line.iter().flat_map(|line| {
         [("r_pu", line.r_pu), ("x_pu", line.x_pu), ("i_max_pu", line.i_max_pu.unwrap_or(0.0))]
     });

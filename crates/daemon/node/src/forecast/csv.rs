@@ -8,8 +8,20 @@ use std::path::Path;
 use std::str::FromStr;
 
 /// The columns that are read, with those that every body must have first.
-const COLUMNS: [&str; 9] =
-    ["bus", "p_kw", "session", "device", "q_kvar", "p_min_kw", "p_max_kw", "capacity_kwh", "soc"];
+const COLUMNS: [&str; 12] = [
+    "bus",
+    "p_kw",
+    "session",
+    "device",
+    "q_kvar",
+    "p_min_kw",
+    "p_max_kw",
+    "capacity_kwh",
+    "soc",
+    "connection",
+    "capacitor_kvar",
+    "tap_pu",
+];
 const REQUIRED_COLUMNS: usize = 2;
 
 /// The query string that goes with a CSV body.
@@ -50,7 +62,20 @@ impl Submission {
 
 /// Only the form of each cell is checked here. Its value is checked afterwards, as for a JSON body.
 fn row(cells: [Cell<'_>; COLUMNS.len()], posted: Session) -> Result<Row, String> {
-    let [bus, p_kw, session, device, q_kvar, p_min_kw, p_max_kw, capacity_kwh, soc] = cells;
+    let [
+        bus,
+        p_kw,
+        session,
+        device,
+        q_kvar,
+        p_min_kw,
+        p_max_kw,
+        capacity_kwh,
+        soc,
+        connection,
+        capacitor_kvar,
+        tap_pu,
+    ] = cells;
     if let Some(other) = optional(session)?.map(Session).filter(|other| *other != posted) {
         return Err(format!("session is {other} in a forecast for session {posted}"));
     }
@@ -63,6 +88,9 @@ fn row(cells: [Cell<'_>; COLUMNS.len()], posted: Session) -> Result<Row, String>
         p_max_kw: optional(p_max_kw)?,
         capacity_kwh: optional(capacity_kwh)?,
         soc: optional(soc)?,
+        connection: optional(connection)?,
+        capacitor_kvar: optional(capacitor_kvar)?,
+        tap_pu: optional(tap_pu)?,
     })
 }
 

@@ -10,7 +10,8 @@ pub(crate) use provisional::ProvisionalHeading;
 pub use provisional::ProvisionalSubmission;
 
 use feederwide_model::{
-    BusId, Charge, DeviceId, DeviceRange, Forecast, KW_PER_MW, Power, Session, Site, UnixTime,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Forecast, KW_PER_MW, PhaseLoad, Power, Session, Site,
+    UnixTime, Wiring,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -80,13 +81,22 @@ pub struct Row {
     /// That battery's state of charge when the forecast was issued, from 0 to 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub soc: Option<f64>,
+    /// Where the load is, at an unbalanced bus. Such a bus may have any number of load rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub connection: Option<Connection>,
+    /// The switched capacitors that are in service on that connection.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub capacitor_kvar: Option<f64>,
+    /// The position of the regulator that feeds that phase, as a factor on its ratio.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tap_pu: Option<f64>,
 }
 
 impl Row {
     /// The rows that give `site` this forecast.
     pub fn all_of<'a>(site: &'a Site, forecast: &'a Forecast) -> impl Iterator<Item = Self> + 'a {
         let kw = |mw: f64| mw * KW_PER_MW;
-        let (bus, load) = (site.bus, forecast.load);
+        let bus = site.bus;
         let ranges = site.devices.iter().zip(&forecast.ranges).map(move |(device, range)| Self {
             bus,
             device: Some(device.id),
@@ -95,9 +105,15 @@ impl Row {
             p_max_kw: Some(kw(range.p_max)),
             ..Self::default()
         });
-        [Self { bus, p_kw: kw(load.p), q_kvar: Some(kw(load.q)), ..Self::default() }]
-            .into_iter()
-            .chain(ranges)
+        let of_load =
+            move |load: Power| Self { bus, p_kw: kw(load.p), q_kvar: Some(kw(load.q)), ..Self::default() };
+        let parts = forecast.phase_loads.iter().map(move |part| Self {
+            connection: Some(part.connection),
+            capacitor_kvar: Some(kw(part.capacitor_mvar)).filter(|kvar| *kvar != 0.0),
+            tap_pu: part.tap_pu,
+            ..of_load(part.load)
+        });
+        site.wiring.is_none().then(|| of_load(forecast.load)).into_iter().chain(parts).chain(ranges)
     }
 
     /// Adds a battery's reading.
@@ -188,15 +204,27 @@ impl Submission {
 struct Draft<'a> {
     site: &'a Site,
     load: Option<Power>,
+    phase_loads: Vec<PhaseLoad>,
     ranges: Vec<Option<DeviceRange>>,
 }
 
 impl<'a> Draft<'a> {
     fn new(site: &'a Site) -> Self {
-        Self { site, load: None, ranges: vec![None; site.devices.len()] }
+        Self { site, load: None, phase_loads: Vec::new(), ranges: vec![None; site.devices.len()] }
     }
 
     fn add(&mut self, row: &Row) -> Result<(), String> {
+        if let Some(wiring) = self.site.wiring.as_ref().filter(|_| row.device.is_none()) {
+            return self.add_phase_load(wiring, row);
+        }
+        if row.capacitor_kvar.or(row.tap_pu).is_some()
+            || (row.connection.is_some() && self.site.wiring.is_none())
+        {
+            return Err(
+                "connection, capacitor_kvar and tap_pu are only for the load rows of a bus with phases"
+                    .to_owned(),
+            );
+        }
         let Some(device) = row.device else {
             let earlier = self.load.replace(row.load()?);
             return earlier.map_or(Ok(()), |_| Err(format!("bus {} has a load row already", row.bus)));
@@ -207,6 +235,20 @@ impl<'a> Draft<'a> {
         earlier.map_or(Ok(()), |_| Err(format!("device {device} has a row already")))
     }
 
+    fn add_phase_load(&mut self, wiring: &Wiring, row: &Row) -> Result<(), String> {
+        let part = PhaseLoad {
+            connection: row
+                .connection
+                .ok_or_else(|| format!("connection is missing, and bus {} has phases", row.bus))?,
+            load: row.load()?,
+            capacitor_mvar: megawatts("capacitor_kvar", row.capacitor_kvar.or(Some(0.0)))?,
+            tap_pu: row.tap_pu,
+        };
+        wiring.check_load(&part, &self.phase_loads).map_err(|fault| format!("bus {} {fault}", row.bus))?;
+        self.phase_loads.push(part);
+        Ok(())
+    }
+
     fn finish(self, submission: &Submission) -> Result<Forecast, String> {
         let ranges = self.site.devices.iter().zip(self.ranges).map(|(device, range)| {
             range.ok_or_else(|| format!("device {} at bus {} has no row", device.id, self.site.bus))
@@ -215,9 +257,9 @@ impl<'a> Draft<'a> {
             session: submission.session,
             energy_price: submission.energy_price,
             loss_price: submission.loss_price,
-            load: self.load.unwrap_or_default(),
+            load: self.load.unwrap_or_else(|| PhaseLoad::total(&self.phase_loads)),
             ranges: ranges.collect::<Result<_, _>>()?,
-            phase_loads: Default::default(),
+            phase_loads: self.phase_loads,
         })
     }
 }

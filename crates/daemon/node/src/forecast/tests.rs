@@ -133,3 +133,39 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_unbalanced_bus_takes_a_row_for_each_connection() {
+    let wiring = serde_json::json!({
+        "phases": "12",
+        "no_load": [[[1, 0], [-1, 0]], 2, null],
+        "shunt": [[[0, 0], [0, 0], [0, 0], [0, 0]], 2, 2],
+        "branch": null,
+        "children": [],
+        "connections": {},
+    });
+    let site = Site { wiring: serde_json::from_value(wiring).unwrap(), ..sites().remove(1) };
+    let heading = Heading {
+        session: Session(3),
+        energy_price: 80.0,
+        loss_price: 5.0,
+        issued_unix_s: None,
+        buses: None,
+    };
+    let read = |rows: &str| {
+        let body = format!("bus,connection,p_kw,q_kvar,capacitor_kvar,tap_pu\n{rows}");
+        Submission::from_csv(&heading, body.as_bytes())?.forecasts(std::slice::from_ref(&site))
+    };
+    let (_, forecast) = read("6,1,2,1,,\n6,21,4,0,3,\n").unwrap().remove(0);
+    assert_eq!(forecast.load, Power { p: 0.006, q: 0.001 });
+    assert_eq!(
+        (forecast.phase_loads[1].connection, forecast.phase_loads[1].capacitor_mvar),
+        (Connection::Between(1, 2), 0.003)
+    );
+
+    let refusal = |rows| read(rows).unwrap_err().to_string();
+    assert_eq!(refusal("6,,2,1,,\n"), "row 1: connection is missing, and bus 6 has phases");
+    assert_eq!(refusal("6,13,2,1,,\n"), "row 1: bus 6 has the phases 12, and so no connection 13");
+    assert_eq!(refusal("6,1,2,1,,1.05\n"), "row 1: bus 6 is a source, and so has no tap_pu");
+    assert!(from_csv(Some("6"), "bus,connection,p_kw,q_kvar\n6,1,2,1\n").is_err(), "this bus has no phases");
+}

@@ -84,10 +84,9 @@ fn flow(problem: &Problem, setpoints: &[Power], label: &str, columns: &mut Colum
     let (mut voltages, mut loadings) = (vec![f64::NAN; sites.len()], vec![f64::NAN; sites.len()]);
     let totals = state.map(|state| {
         voltages = state.v.iter().map(|v| v.sqrt()).collect();
-        let (mut losses_mw, mut buses_out_of_limits) = (0.0, 0);
+        let (losses_mw, mut buses_out_of_limits) = (state.losses_mw, 0);
         for (bus, _, line) in problem.lines() {
             loadings[bus] = line.i_max_pu.map_or(f64::NAN, |limit| state.l[bus].sqrt() / limit);
-            losses_mw += line.r_pu * state.l[bus];
             let outside = (voltages[bus] - sites[bus].v_max_pu).max(sites[bus].v_min_pu - voltages[bus]);
             let is_out = outside > tolerance::VOLTAGE_PU || loadings[bus] > 1.0 + tolerance::CURRENT_SHARE;
             buses_out_of_limits += usize::from(is_out);

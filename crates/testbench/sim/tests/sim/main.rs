@@ -12,6 +12,7 @@ mod scripted;
 mod seeds;
 mod three_bus;
 mod time_scale;
+mod unbalanced;
 
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};

@@ -12,7 +12,7 @@ pub use reactances::UnratedReactance;
 pub use vary::{Margin, MarginTooWide};
 
 use crate::{Network, Problem, Tree};
-use feederwide_model::{Charge, Connection, DeviceRange, Forecast, Power, Session, Site};
+use feederwide_model::{Charge, DeviceRange, Forecast, PhaseLoad, Power, Session, Site};
 use provisional::Provisional;
 use std::collections::BTreeMap;
 
@@ -20,9 +20,10 @@ use std::collections::BTreeMap;
 type Layout<const N: usize> = (&'static str, [&'static str; N]);
 
 const BUSES: Layout<7> = ("buses.csv", ["bus", "parent", "r_pu", "x_pu", "i_max_pu", "v_min_pu", "v_max_pu"]);
-/// The further columns of an unbalanced case: in `buses.csv`, and in both `devices.csv` and `forecast.csv`.
+/// The further columns of an unbalanced case: in `buses.csv`, in `devices.csv` and in `forecast.csv`.
 const PHASE_COLUMNS: [&str; 5] = ["phases", "ratio", "g_pu", "b_pu", "angle_deg"];
 const CONNECTION: &str = "connection";
+const PHASE_LOAD_COLUMNS: [&str; 3] = [CONNECTION, "capacitor_kvar", "tap_pu"];
 const DEVICES: Layout<11> = (
     "devices.csv",
     [
@@ -58,25 +59,25 @@ pub struct Conditions {
     /// The fixed consumption, by bus index.
     pub loads: Vec<Power>,
     /// For the unbalanced buses that have loads, by bus index, the parts that add up to their entries in `loads`.
-    pub phase_loads: BTreeMap<usize, Vec<(Connection, Power)>>,
+    pub phase_loads: BTreeMap<usize, Vec<PhaseLoad>>,
     /// What each device may inject, by device index.
     pub ranges: Vec<DeviceRange>,
 }
 
 impl Conditions {
     /// Adds a load on one connection of the unbalanced bus with this index.
-    pub fn add_phase_load(&mut self, bus: usize, connection: Connection, load: Power) {
+    pub fn add_phase_load(&mut self, bus: usize, part: PhaseLoad) {
         let parts = self.phase_loads.entry(bus).or_default();
-        parts.push((connection, load));
-        self.loads[bus] = Power::total(parts);
+        parts.push(part);
+        self.loads[bus] = PhaseLoad::total(parts);
     }
 
     /// Multiplies the fixed consumption of the bus with this index.
     pub fn scale_load(&mut self, bus: usize, factor: f64) {
         let scaled = |load: Power| Power { p: factor * load.p, q: factor * load.q };
         self.loads[bus] = scaled(self.loads[bus]);
-        for (connection, load) in self.phase_loads.remove(&bus).unwrap_or_default() {
-            self.add_phase_load(bus, connection, scaled(load));
+        for part in self.phase_loads.remove(&bus).unwrap_or_default() {
+            self.add_phase_load(bus, PhaseLoad { load: scaled(part.load), ..part });
         }
     }
 }

@@ -3,12 +3,12 @@
 use super::phases::{read_connection, read_spec};
 use super::{
     BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
-    PROVISIONAL, Provisional, SESSIONS,
+    PHASE_LOAD_COLUMNS, PROVISIONAL, Provisional, SESSIONS,
 };
 use crate::table::{Cell, InputError, Table};
 use crate::{BusSpec, Network, NetworkError, PhaseSpec};
 use feederwide_model::{
-    BusId, Charge, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, Power, Session,
+    BusId, Charge, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, PhaseLoad, Power, Session,
 };
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
@@ -28,16 +28,6 @@ impl Case {
             complete(conditions, &network, |_| true).map_err(|device| lacks_row(&path, device, session))?;
         }
         Ok(Self { provisional, ..Self::new(network, conditions).with_charges(charges) })
-    }
-
-    /// As [`read`](Self::read), for a use that has no meaning or no method for an unbalanced case.
-    pub fn read_balanced(folder: &Path) -> Result<Self, InputError> {
-        Some(Self::read(folder)?).filter(|case| !case.network.is_unbalanced()).ok_or_else(|| {
-            InputError::in_file(
-                &folder.join(BUSES.0),
-                "it has phases, and this command takes only balanced cases",
-            )
-        })
     }
 }
 
@@ -203,7 +193,7 @@ fn read_rows(path: &Path, network: &Network, prices: &[(f64, f64)]) -> Result<Ve
         ranges: vec![DeviceRange { p_ref: UNREAD, p_min: UNREAD, p_max: UNREAD }; network.devices().len()],
     };
     let mut sessions: Vec<Conditions> = prices.iter().map(unread).collect();
-    let mut table: Table<8> = open(path, &FORECAST.1, &[CONNECTION], &[CONNECTION])?;
+    let mut table: Table<10> = open(path, &FORECAST.1, &PHASE_LOAD_COLUMNS, &PHASE_LOAD_COLUMNS)?;
     while let Some(row @ [session, ..]) = table.next_row()? {
         let position = session.integer::<usize>()?.wrapping_sub(1);
         read_forecast_row(
@@ -265,21 +255,28 @@ fn read_provisional(
 }
 
 fn read_forecast_row(
-    row: [Cell; 8],
+    row: [Cell; 10],
     network: &Network,
     conditions: &mut Conditions,
 ) -> Result<(), InputError> {
-    let [_, bus, device, p, q, p_min, p_max, connection] = row;
+    let [_, bus, device, p, q, p_min, p_max, connection, capacitor, tap] = row;
     let megawatts = |cell: Cell| cell.number().map(|kw| kw / KW_PER_MW);
     let at = network.bus_index(BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
     if device.is_empty() {
         expect_blank(&[p_min, p_max], "a fixed load")?;
         let load = Power { p: megawatts(p)?, q: megawatts(q)? };
-        let phases = network.sites()[at].wiring.as_ref().map(|wiring| &wiring.phases);
-        if let Some(connection) = read_connection(connection, phases)? {
-            conditions.add_phase_load(at, connection, load);
+        let wiring = network.sites()[at].wiring.as_ref();
+        if let Some((wiring, connection)) =
+            wiring.zip(read_connection(connection, wiring.map(|own| &own.phases))?)
+        {
+            let capacitor_mvar = capacitor.optional(megawatts)?.unwrap_or(0.0);
+            let part = PhaseLoad { connection, load, capacitor_mvar, tap_pu: tap.optional(Cell::number)? };
+            let earlier = conditions.phase_loads.get(&at).map_or(&[][..], Vec::as_slice);
+            wiring.check_load(&part, earlier).map_err(|fault| bus.error(format_args!("which {fault}")))?;
+            conditions.add_phase_load(at, part);
             return Ok(());
         }
+        expect_blank(&[capacitor, tap], "a bus without phases")?;
         let earlier = std::mem::replace(&mut conditions.loads[at], load);
         return if earlier.p.is_nan() {
             Ok(())
@@ -287,6 +284,7 @@ fn read_forecast_row(
             Err(bus.error("whose load is repeated in this session"))
         };
     }
+    expect_blank(&[capacitor, tap], "a device")?;
     let index =
         network.device_index(DeviceId(device.integer()?)).ok_or_else(|| unknown(device, DEVICES.0))?;
     let home = network.devices()[index].0;

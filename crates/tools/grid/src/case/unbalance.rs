@@ -6,19 +6,23 @@
 use super::{Case, Conditions};
 use crate::generate::Dice;
 use crate::{BusSpec, Network, PhaseSpec};
-use feederwide_model::{Complex, Connection, Line, Phases, Power};
+use feederwide_model::{Complex, Connection, Line, PhaseLoad, Phases, Power};
 use nalgebra::DMatrix;
 
 /// A subtree may lose phases only if it has less than this share of its tree's buses.
 const LATERAL_SHARE: f64 = 0.15;
 /// The phases do not share a line's flow equally, so each has this many times an equal share of its rating.
 const RATING_ROOM: f64 = 1.25;
+/// Nor do they share its drop, so the voltage band is this much wider at each end.
+const VOLTAGE_ROOM_PU: f64 = 0.015;
+/// The share of the buses whose regulator and capacitor change their positions from one session to the next.
+const SWITCHED_SHARE: f64 = 0.1;
 /// One step of a regulator.
 const TAP_STEP: f64 = 0.00625;
 
 impl Case {
     /// A feeder of the same shape, loads and devices, with about the same voltage drops, but unbalanced at random.
-    pub fn unbalanced(self, seed: u64) -> Self {
+    pub fn unbalanced(mut self, seed: u64) -> Self {
         let (mut dice, mut specs) = (Dice::new(seed, 0), self.network.specs());
         let mut buses_below = vec![1.0; specs.len()];
         for bus in (0..specs.len()).rev() {
@@ -33,11 +37,15 @@ impl Case {
             });
             wire(&mut specs[bus], phases, ratio, &mut dice);
         }
-        let mut conditions = self.conditions;
-        for (bus, phases) in specs.iter().flat_map(|spec| &spec.phases).enumerate() {
-            spread_load(&mut conditions, bus, &phases.phases, &mut dice);
+        let provisional = self.provisional.values_mut().map(|provisional| &mut provisional.conditions);
+        let mut sessions: Vec<_> = self.conditions.iter_mut().chain(provisional).collect();
+        for (bus, spec) in specs.iter().flat_map(|spec| &spec.phases).enumerate() {
+            spread_load(&mut sessions, bus, &spec.phases, &mut dice);
+            if spec.angles_deg.is_empty() && dice.chance(SWITCHED_SHARE) {
+                draw_positions(&mut sessions, bus, &spec.phases, &mut dice);
+            }
         }
-        Self { network: Network::new(specs).expect("every phase is fed"), conditions, ..self }
+        Self { network: Network::new(specs).expect("every phase is fed"), ..self }
     }
 }
 
@@ -47,9 +55,8 @@ fn draw_branch(parent: &Phases, is_lateral: bool, dice: &mut Dice) -> (Phases, V
     let all_but = |left_out| parent.select(&Vec::from_iter((0..count).filter(|at| *at != left_out)));
     match dice.index(0..12) {
         0 => {
-            let taps = DMatrix::from_fn(count, count, |row, column| {
-                f64::from(row == column) * (1.0 + TAP_STEP * dice.pick(&[-1.0, 0.0, 1.0]))
-            });
+            let taps =
+                DMatrix::from_fn(count, count, |row, column| f64::from(row == column) * draw_tap(dice));
             (parent.clone(), taps.as_slice().to_vec())
         }
         1 if count == 3 => (
@@ -82,20 +89,38 @@ fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, dice: &mut Dice) {
     };
     let rating = line.i_max_pu.map(|rating| RATING_ROOM * rating / count as f64);
     spec.feed = spec.feed.map(|(parent, _)| (parent, wired.mean_line(rating)));
+    if spec.feed.is_some() {
+        (spec.v_min_pu, spec.v_max_pu) =
+            ((spec.v_min_pu - VOLTAGE_ROOM_PU).max(0.0), spec.v_max_pu + VOLTAGE_ROOM_PU);
+    }
     spec.phases = Some(wired);
 }
 
 /// Half of a bus's load is on one connection, and the rest is spread over its phases.
-fn spread_load(sessions: &mut [Conditions], bus: usize, phases: &Phases, dice: &mut Dice) {
+fn spread_load(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, dice: &mut Dice) {
     let grounded =
         phases.digits().iter().map(|&phase| (Connection::Ground(phase), 0.5 / phases.count() as f64));
     let shares: Vec<_> = grounded.chain([(draw_connection(phases, dice), 0.5)]).collect();
     for conditions in sessions {
         let Power { p, q } = conditions.loads[bus];
         for &(connection, share) in shares.iter().filter(|_| (p, q) != (0.0, 0.0)) {
-            conditions.add_phase_load(bus, connection, Power { p: share * p, q: share * q });
+            conditions.add_phase_load(bus, PhaseLoad::new(connection, Power { p: share * p, q: share * q }));
         }
     }
+}
+
+/// In each session, one phase of a bus has its regulator in another position, and perhaps a capacitor.
+fn draw_positions(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, dice: &mut Dice) {
+    let idle = PhaseLoad::new(Connection::Ground(dice.pick(phases.digits())), Power::default());
+    for conditions in sessions {
+        let (capacitor_mvar, tap_pu) =
+            (dice.pick(&[0.0, 0.3]) * conditions.loads[bus].q, Some(draw_tap(dice)));
+        conditions.add_phase_load(bus, PhaseLoad { capacitor_mvar, tap_pu, ..idle });
+    }
+}
+
+fn draw_tap(dice: &mut Dice) -> f64 {
+    1.0 + TAP_STEP * dice.pick(&[-1.0, 0.0, 1.0])
 }
 
 fn draw_connection(phases: &Phases, dice: &mut Dice) -> Connection {

@@ -2,9 +2,9 @@
 
 use super::{
     BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
-    PROVISIONAL, SESSIONS, phases,
+    PHASE_LOAD_COLUMNS, PROVISIONAL, SESSIONS, phases,
 };
-use feederwide_model::{Connection, DeviceKind, KW_PER_MW, Line, Power, Session};
+use feederwide_model::{DeviceKind, KW_PER_MW, Line, PhaseLoad, Power, Session};
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -18,7 +18,7 @@ impl Case {
         let columns = &DEVICES.1[..FIRST_OPTIONAL_COLUMN + self.optional_device_columns()];
         write_file(folder, (DEVICES.0, self.columns(columns, &[CONNECTION])), |out| self.write_devices(out))?;
         write_file(folder, SESSIONS, |out| self.write_sessions(out))?;
-        let columns = self.columns(&FORECAST.1, &[CONNECTION]);
+        let columns = self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS);
         write_file(folder, (FORECAST.0, &columns), |out| {
             self.sessions()
                 .try_for_each(|session| self.write_rows(out, session, self.conditions(session), |_| true))
@@ -39,12 +39,11 @@ impl Case {
         [common, if self.network.is_unbalanced() { unbalanced } else { &[] }].concat()
     }
 
-    /// Ends a row, with the cell for its connection if the file has that column.
-    fn end_row(&self, out: &mut impl Write, connection: Option<Connection>) -> io::Result<()> {
-        match connection {
-            Some(connection) => writeln!(out, ",{connection}"),
-            None => writeln!(out, "{}", if self.network.is_unbalanced() { "," } else { "" }),
-        }
+    /// Ends a row, with these further cells if the case is unbalanced.
+    fn end_row<const N: usize>(&self, out: &mut impl Write, cells: Option<[String; N]>) -> io::Result<()> {
+        let cells = cells.unwrap_or([const { String::new() }; N]);
+        cells.iter().filter(|_| self.network.is_unbalanced()).try_for_each(|cell| write!(out, ",{cell}"))?;
+        writeln!(out)
     }
 
     fn write_buses(&self, out: &mut impl Write) -> io::Result<()> {
@@ -88,7 +87,10 @@ impl Case {
                 charge.map(|charge| charge.soc),
             ];
             optional[..optional_columns].iter().try_for_each(|&value| write!(out, ",{}", Number(value)))?;
-            self.end_row(out, site.wiring.as_ref().map(|wiring| wiring.connections[&device.id]))?;
+            self.end_row(
+                out,
+                site.wiring.as_ref().map(|wiring| [wiring.connections[&device.id].to_string()]),
+            )?;
         }
         Ok(())
     }
@@ -112,16 +114,16 @@ impl Case {
             let parts = conditions.phase_loads.get(&bus).into_iter().flatten();
             let has_load = [conditions, real].iter().any(|either| either.loads[bus] != Power::default());
             let whole = (site.wiring.is_none() && has_load).then_some((None, conditions.loads[bus]));
-            for (connection, load) in parts.map(|&(connection, load)| (Some(connection), load)).chain(whole) {
+            for (cells, load) in parts.map(|part| (Some(phase_load_cells(part)), part.load)).chain(whole) {
                 write!(out, "{session},{},,{},{},,", site.bus, kilo(load.p), kilo(load.q))?;
-                self.end_row(out, connection)?;
+                self.end_row(out, cells)?;
             }
         }
         let devices = self.network.devices().iter().zip(&conditions.ranges);
         for ((bus, device), range) in devices.filter(|((bus, _), _)| wanted(*bus)) {
             let [p_ref, p_min, p_max] = [range.p_ref, range.p_min, range.p_max].map(kilo);
             write!(out, "{session},{},{},{p_ref},,{p_min},{p_max}", self.sites()[*bus].bus, device.id)?;
-            self.end_row(out, None)?;
+            self.end_row::<{ PHASE_LOAD_COLUMNS.len() }>(out, None)?;
         }
         Ok(())
     }
@@ -133,6 +135,11 @@ fn balanced_cells(line: Option<Line>) -> [String; 7] {
     cells[1] = Number(line.map(|line| line.r_pu)).to_string();
     cells[2] = Number(line.map(|line| line.x_pu)).to_string();
     cells
+}
+
+fn phase_load_cells(part: &PhaseLoad) -> [String; PHASE_LOAD_COLUMNS.len()] {
+    let capacitor_kvar = Some(part.capacitor_mvar * KW_PER_MW).filter(|kvar| *kvar != 0.0);
+    [part.connection.to_string(), Number(capacitor_kvar).to_string(), Number(part.tap_pu).to_string()]
 }
 
 fn write_file(

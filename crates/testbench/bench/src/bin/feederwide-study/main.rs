@@ -7,7 +7,7 @@
 mod exchange;
 mod votes;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use exchange::{Exchange, HOP, Timing};
 use feederwide_certificate::LATE;
@@ -89,7 +89,12 @@ fn main() -> Result<()> {
 }
 
 fn study_case(folder: &Path, arguments: &Arguments) -> Result<(String, Vec<Score>)> {
-    let case = Case::read_balanced(folder)?;
+    let case = Case::read(folder)?;
+    ensure!(
+        !case.network().is_unbalanced(),
+        "{} is unbalanced: measure it with `feederwide sim`",
+        folder.display()
+    );
     let name = folder.file_name().context("a case folder needs a name")?.to_string_lossy();
     let (mut line, mut scores) = (name.to_string(), Vec::new());
     for tree in case.network().trees() {

@@ -1,0 +1,39 @@
+//! Unbalanced feeders, whose regulators and capacitors move between sessions.
+
+use crate::{checked, sunny};
+use feederwide_model::Session;
+use feederwide_sim::{Options, Verdict, small_scenario, sweep, trial};
+
+/// The cost bound can fail where prices are far below zero. Nothing else may stop a feasible session.
+#[test]
+fn calm_sessions_are_applied_unless_their_cost_cannot_be_proved() {
+    let mut outcomes = Vec::new();
+    for seed in 1..=6 {
+        let case = sunny(60, 12, 3).unbalanced(seed);
+        let problem = case.problem(&case.network().trees()[0], Session(1));
+        assert!(!problem.assess(&problem.preferred_setpoints()).within_limits(), "the limits should matter");
+        outcomes.extend(checked(&case, &Options::default()));
+    }
+    outcomes.retain(|session| session.outcome != Verdict::Applied);
+    let is_unproved = |reason: &String| reason.starts_with("the cost is not proved");
+    assert!(
+        outcomes.len() <= 6 && outcomes.iter().all(|session| session.reason.iter().any(is_unproved)),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
+fn a_short_sweep_finds_nothing() {
+    let totals = sweep(0..60, 4, |seed| {
+        let (case, options) = small_scenario(seed);
+        let trial = trial(&case.unbalanced(seed), &options)?;
+        assert_eq!(
+            trial.findings,
+            [],
+            "replay: feederwide sweep --unbalanced --from {seed} --seeds 1 --keep failures"
+        );
+        Ok(trial)
+    });
+    let totals = totals.unwrap();
+    assert!(totals.applied > 120 && totals.failed > 5, "{totals:?}");
+}

@@ -1,0 +1,249 @@
+//! A local optimum of an unbalanced feeder's exact AC problem, by sequential convex programming.
+//!
+//! No convex relaxation is tight enough here. So each round linearises the legs' currents and the voltage magnitudes about
+//! the exact power flow of the present setpoints, and solves the cone program that is left. A proximal term keeps the
+//! steps short, and grows whenever they stop shrinking. The answer keeps the limits, so the true optimum is no higher.
+
+use crate::conic::{Affine, Program, Variable};
+use crate::relaxation::{add_device, natural_sizes, require_between};
+use crate::{Optimum, Stalled};
+use feederwide_grid::{PhaseState, Problem};
+use feederwide_model::{Complex, Leg, Power, Site, Wiring, rectangular, tolerance};
+use nalgebra::DMatrix;
+
+const MOST_ROUNDS: usize = 60;
+/// The rounds end once one changes the cost, and leaves the limits exceeded, by less than this share of their tolerances.
+const SETTLED: f64 = 0.01;
+/// The first proximal weight: the change of price that moves a device by its rating, for each unit of energy price.
+const FIRST_WEIGHT: f64 = 0.01;
+/// After this many rounds whose linearised limits cannot be met, the problem is taken to be infeasible.
+const INFEASIBLE_ROUNDS: usize = 6;
+
+pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
+    let idle = problem.devices().map(|(_, device, range)| device.nearest(range, Power::default())).collect();
+    let mut starts = [problem.preferred_setpoints(), idle].into_iter();
+    let Some(mut setpoints) = starts.find(|start| problem.power_flow(start).is_some()) else {
+        return Err(Stalled("the voltage collapses at the setpoints that it starts from".to_owned()));
+    };
+    let mut weight = FIRST_WEIGHT * problem.energy_price().abs().max(tolerance::LEAST_COST_SCALE_PER_MWH);
+    let (mut cost, mut last_step, mut infeasible_rounds) = (f64::INFINITY, f64::INFINITY, 0);
+    for _ in 0..MOST_ROUNDS {
+        let (target, is_feasible) = Linearisation::about(problem, &setpoints, weight).solve()?;
+        infeasible_rounds += usize::from(!is_feasible);
+        if infeasible_rounds == INFEASIBLE_ROUNDS {
+            return Ok(None);
+        }
+        let step = move_towards(problem, &mut setpoints, &target);
+        if step > 0.8 * std::mem::replace(&mut last_step, step) {
+            weight *= 2.0;
+        }
+        let physical = problem.assess(&setpoints);
+        let change = problem.cost_gap(std::mem::replace(&mut cost, physical.cost), physical.cost).abs();
+        if change < SETTLED * tolerance::COST_SHARE && physical.worst_excess() < SETTLED {
+            return Ok(Some(Optimum { cost, setpoints, physical, is_exact: true }));
+        }
+    }
+    Err(Stalled(format!("it had not settled after {MOST_ROUNDS} rounds")))
+}
+
+/// Moves the setpoints as far towards `target` as the voltage does not collapse. Returns the length of the step.
+fn move_towards(problem: &Problem, setpoints: &mut Vec<Power>, target: &[Power]) -> f64 {
+    let part_way = |share: f64| -> Vec<Power> {
+        let between =
+            problem.devices().zip(setpoints.iter().zip(target)).map(|((_, device, range), (from, to))| {
+                device.nearest(
+                    range,
+                    Power { p: from.p + share * (to.p - from.p), q: from.q + share * (to.q - from.q) },
+                )
+            });
+        between.collect()
+    };
+    let Some(next) = (0..10)
+        .map(|halvings| part_way(0.5f64.powi(halvings)))
+        .find(|next| problem.power_flow(next).is_some())
+    else {
+        return 0.0;
+    };
+    let step = setpoints.iter().zip(&next).map(|(from, to)| (to.p - from.p).hypot(to.q - from.q)).sum();
+    *setpoints = next;
+    step
+}
+
+/// The coordinates of some phasors, in the sense of [`rectangular`].
+type Coordinates = Vec<Affine>;
+
+struct Linearisation {
+    program: Program,
+    injections: Vec<[Variable; 2]>,
+}
+
+/// One bus of the program.
+struct Bus<'a> {
+    site: &'a Site,
+    wiring: Wiring,
+    about: &'a PhaseState,
+    size: f64,
+    voltage: Coordinates,
+    /// The current that its shunt, legs and children draw.
+    drawn: Coordinates,
+}
+
+impl Linearisation {
+    fn about(problem: &Problem, setpoints: &[Power], weight: f64) -> Self {
+        let state = problem.power_flow(setpoints).expect("only setpoints that have a power flow are kept");
+        let (mut program, mut injections, mut buses) = (Program::default(), Vec::new(), Vec::new());
+        for ((_, device, range), now) in problem.devices().zip(setpoints) {
+            let [p, q] = add_device(&mut program, device, range);
+            program.add_cost(p * -problem.energy_price());
+            [(p, now.p), (q, now.q)].into_iter().for_each(|(variable, now)| {
+                program.add_square_cost(weight / device.s_max_mva, variable, now)
+            });
+            injections.push([p, q]);
+        }
+        let mut first_device = 0;
+        for (at, (about, size)) in state.phases.iter().zip(natural_sizes(problem)).enumerate() {
+            let mut bus = Bus::new(&mut program, problem, at, about, size);
+            let own = first_device..first_device + bus.site.devices.len();
+            bus.add_legs(&mut program, problem, at, &injections[own.clone()], &setpoints[own.clone()]);
+            first_device = own.end;
+            buses.push(bus);
+        }
+        for (at, parent, _) in problem.lines().rev() {
+            let [bus, parent] = buses.get_disjoint_mut([at, parent]).expect("no bus is its own parent");
+            bus.add_branch(&mut program, parent, problem.energy_price() + problem.loss_price());
+        }
+        Self { program, injections }
+    }
+
+    /// The setpoints at the minimum or, if the limits cannot be met, those that come nearest. Also says which.
+    fn solve(&self) -> Result<(Vec<Power>, bool), Stalled> {
+        let (solution, is_feasible) = match self.program.solve()? {
+            Some(solution) => (solution, true),
+            None => {
+                (self.program.least_violation().solve()?.ok_or(Stalled("no power flow".to_owned()))?, false)
+            }
+        };
+        let setpoints =
+            self.injections.iter().map(|&[p, q]| Power { p: solution.value(p), q: solution.value(q) });
+        Ok((setpoints.collect(), is_feasible))
+    }
+}
+
+impl<'a> Bus<'a> {
+    fn new(
+        program: &mut Program,
+        problem: &Problem<'a>,
+        at: usize,
+        about: &'a PhaseState,
+        size: f64,
+    ) -> Self {
+        let (site, wiring) = (&problem.sites()[at], problem.wiring(at));
+        let now = rectangular::vector(&about.voltage);
+        let free = |now: &f64| {
+            if site.line.is_some() { Affine::from(program.variable(1.0)) + *now } else { (*now).into() }
+        };
+        let (voltage, admittance): (Coordinates, _) =
+            (now.iter().map(free).collect(), rectangular::matrix(&wiring.shunt));
+        let energy_slope = problem.energy_price() * now.transpose() * (&admittance + admittance.transpose());
+        program.add_cost(dot(energy_slope.iter().copied(), &voltage));
+        Self {
+            site,
+            about,
+            size: size + wiring.shunt.norm(),
+            drawn: times(&admittance, &voltage),
+            voltage,
+            wiring,
+        }
+    }
+
+    /// Adds the tangents to the legs' currents `conj(s / u)`, and to the magnitudes of the limited voltages.
+    fn add_legs(
+        &mut self,
+        program: &mut Program,
+        problem: &Problem,
+        at: usize,
+        injections: &[[Variable; 2]],
+        now: &[Power],
+    ) {
+        let legs = self.wiring.legs(&self.site.devices, problem.phase_loads(at));
+        for (index, (leg, net)) in legs.all.iter().zip(legs.net_consumption(now)).enumerate() {
+            let (across, inverse) = (self.across(leg), leg.voltage(self.about.voltage.as_slice()).inv());
+            let mut consumption = [leg.load.re + net.re, leg.load.im + net.im].map(Affine::from).to_vec();
+            for (own, injection) in
+                legs.of_device.iter().zip(injections).filter(|(own, _)| own.contains(&index))
+            {
+                add(&mut consumption, injection.map(|part| part * -(own.len() as f64).recip()).to_vec());
+            }
+            let conjugated = |factor: Complex| {
+                DMatrix::from_column_slice(2, 2, rectangular::conjugated(factor).as_slice())
+            };
+            let mut current = times(&conjugated(inverse), &consumption);
+            add(&mut current, times(&conjugated(-net * inverse * inverse), &across));
+            let spread = times(&self.incidence(leg).transpose(), &current);
+            add(&mut self.drawn, spread);
+        }
+        for leg in self.wiring.limited(&legs).iter().filter(|_| self.site.line.is_some()) {
+            let direction =
+                Complex::from_polar(leg.nominal.recip(), leg.voltage(self.about.voltage.as_slice()).arg());
+            let magnitude = dot([direction.re, direction.im], &self.across(leg));
+            require_between(program, magnitude, self.site.v_min_pu, self.site.v_max_pu);
+        }
+    }
+
+    /// Adds the branch from `parent`, once all that this bus draws is known.
+    fn add_branch(&mut self, program: &mut Program, parent: &mut Self, price_of_losses: f64) {
+        let branch = self.wiring.branch.as_ref().expect("a bus with a parent has a branch");
+        let ratio =
+            rectangular::matrix(&(&branch.ratio * parent.wiring.phases.selection(&branch.parent_phases)));
+        let impedance = rectangular::matrix(&branch.impedance);
+        // In the eigenvectors of the losses, their cost is a sum of squares.
+        let losses = (price_of_losses / 2.0 * (&impedance + impedance.transpose())).symmetric_eigen();
+        let now = losses.eigenvectors.tr_mul(&rectangular::vector(&self.about.current));
+        let modes = losses.eigenvalues.iter().zip(&now).map(|(&weight, &now)| {
+            let mode = program.variable(self.size);
+            program.add_cost(mode * (2.0 * weight * now));
+            program.add_square_cost(weight.max(0.0), mode, now);
+            mode.into()
+        });
+        let current = times(&losses.eigenvectors, &modes.collect::<Vec<_>>());
+        let mut arriving = times(&ratio, &parent.voltage);
+        add(&mut arriving, times(&-impedance, &current));
+        for (at, (arriving, drawn)) in arriving.into_iter().zip(self.drawn.drain(..)).enumerate() {
+            program.require_zero(arriving - self.voltage[at].clone());
+            program.require_zero((drawn - current[at].clone()) * self.size.recip());
+        }
+        add(&mut parent.drawn, times(&ratio.transpose(), &current));
+        parent.size = parent.size.max(self.size);
+        let Some(rating) = self.site.line.and_then(|line| line.i_max_pu) else { return };
+        for [re, im] in current.as_chunks().0 {
+            let loading = program.variable(1.0);
+            program.require_cone(vec![
+                loading.into(),
+                re.clone() * rating.recip(),
+                im.clone() * rating.recip(),
+            ]);
+            program.require_non_negative(Affine::from(1.0) - loading);
+        }
+    }
+
+    fn incidence(&self, leg: &Leg) -> DMatrix<f64> {
+        rectangular::matrix(&leg.incidence(self.wiring.phases.count()))
+    }
+
+    fn across(&self, leg: &Leg) -> Coordinates {
+        times(&self.incidence(leg), &self.voltage)
+    }
+}
+
+fn dot(weights: impl IntoIterator<Item = f64>, coordinates: &[Affine]) -> Affine {
+    let terms = weights.into_iter().zip(coordinates).filter(|(weight, _)| *weight != 0.0);
+    terms.fold(Affine::default(), |sum, (weight, coordinate)| sum + coordinate.clone() * weight)
+}
+
+fn times(matrix: &DMatrix<f64>, coordinates: &[Affine]) -> Coordinates {
+    matrix.row_iter().map(|row| dot(row.iter().copied(), coordinates)).collect()
+}
+
+fn add(sum: &mut [Affine], more: Coordinates) {
+    sum.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+}
