@@ -28,7 +28,10 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, bool, Vec<Edit>)| {
     };
     let is_genuine = record == *genuine;
     let now = Instant::default();
-    let status = Controller::boot(config, vec![(*slot, record)], [1; 16], now).status(now);
+    let mut controller = Controller::boot(config, vec![(*slot, record)], [1; 16], now);
+    // A poll checks the invariants.
+    controller.poll(now, &mut Vec::new());
+    let status = controller.status(now);
     if !checksummed || edits.is_empty() {
         assert_eq!(status.corrupt_records, u32::from(!is_genuine));
     }

@@ -16,8 +16,8 @@ use crate::devices::{DeviceCondition, Devices, Problem};
 use crate::formulation::{Message, Solver};
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
-use crate::staleness;
 use crate::time_scale::{LinkState, TimeScaler};
+use crate::{forecast, staleness};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
 use feederwide_solver::Method;
@@ -39,6 +39,14 @@ pub(crate) struct Checkpoint<'a> {
     solver: Cow<'a, Solver>,
     /// For each device, whether the session leaves it out.
     left_out: Vec<bool>,
+}
+
+impl Checkpoint<'_> {
+    pub fn is_for(&self, site: &Site, session: Session) -> bool {
+        self.forecast.session == session
+            && self.solver.setpoints().len() == site.devices.len()
+            && forecast::validate(site, &self.forecast).is_ok()
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -88,7 +88,7 @@ impl Controller {
 
         let records = Records::new(&site);
         let Saved { checkpoint, provisional, agreement: votes, corrupt_records, rewrites } =
-            Saved::read(saved, &records, session_limit);
+            Saved::read(saved, (&site, &records), session_limit);
         let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method }, links.len(), now);

@@ -4,7 +4,7 @@ use crate::iteration::Checkpoint;
 use crate::store::{ITERATE_SLOT, PROVISIONAL_SLOT, Records};
 use crate::tree_wide::SessionHeader;
 use crate::{ProvisionalForecasts, Slot, voting};
-use feederwide_model::Session;
+use feederwide_model::{Session, Site};
 use serde::{Deserialize, Serialize};
 
 /// What a slot is overwritten with to empty it.
@@ -19,6 +19,13 @@ pub(super) struct SavedIterate<'a> {
     pub iterate: Checkpoint<'a>,
 }
 
+impl SavedIterate<'_> {
+    /// A checksum shows that a record is undamaged, but not that it makes sense.
+    fn fits(&self, site: &Site) -> bool {
+        self.newest_real <= self.header.session && self.iterate.is_for(site, self.header.session)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Saved {
     pub checkpoint: Option<SavedIterate<'static>>,
@@ -31,11 +38,17 @@ pub(super) struct Saved {
 
 impl Saved {
     /// Reads the slots, and forgets all about sessions above `limit`. To the protocol, that is just an older disk.
-    pub fn read(slots: Vec<(Slot, Vec<u8>)>, records: &Records, limit: Option<Session>) -> Self {
+    pub fn read(
+        slots: Vec<(Slot, Vec<u8>)>,
+        (site, records): (&Site, &Records),
+        limit: Option<Session>,
+    ) -> Self {
         let (mut saved, limit) = (Self::default(), limit.unwrap_or(Session(u32::MAX)));
         for (slot, bytes) in slots {
             let is_readable = if slot == ITERATE_SLOT {
-                records.open(slot, &bytes).map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit))
+                let checkpoint =
+                    records.open::<SavedIterate>(slot, &bytes).filter(|checkpoint| checkpoint.fits(site));
+                checkpoint.map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit))
             } else if slot == PROVISIONAL_SLOT {
                 records.open(slot, &bytes).map(|held| saved.keep_provisional(held, records, limit))
             } else {
