@@ -80,7 +80,9 @@ A bus that never voted may call a session failed, but not if its other copy vote
 `failed` back. Our first rule was to wait for a probe that was sent after the deadline. It lost reports whenever the address
 was with the other copy at that moment and a newer session had been committed: 168 in one run of 73 sessions. A neighbour's
 word that the session is over is as good as a probe, because a later copy must hear the same from that neighbour, and it
-usually comes long before the deadline. What is still held back then is reported as `in_doubt`.
+usually comes long before the deadline. What is still held back then is reported as `in_doubt`. We first took that word from
+*any* neighbour, and in 2 of 12 runs a copy that was cut off, with the centre inside it, believed its own centre. The model
+check could not see that, because its hosts have one bus each.
 
 The clone also showed that "the forecast was issued after my boot, so my predecessor cannot have voted" is false while the
 predecessor runs. Buses at the edge of a host learn that from a neighbour that stayed up, but those inside do not: 11 of 14

@@ -38,7 +38,7 @@ pub use interface::{
 pub use machine::Agreement;
 pub use message::{Message, OfferedVote};
 pub use outcomes::{Commit, Failure, Outcomes, Reason};
-pub use recovery::RecoveryReply;
+pub use recovery::{RecoveryReply, Sole};
 pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, PathDelay, Timing};
 pub use topology::Subtree;

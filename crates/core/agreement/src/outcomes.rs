@@ -103,9 +103,14 @@ impl<O: Copy + Ord> Outcomes<O> {
         self.commit.map_or(Session(0), |commit| commit.session)
     }
 
+    /// The sessions up to this one can get no further commit.
+    pub fn over_up_to(&self) -> Session {
+        self.committed().max(self.closed)
+    }
+
     /// The newest session that these outcomes speak of.
     pub(crate) fn newest(&self) -> Session {
-        self.committed().max(self.closed).max(self.failure.map_or(Session(0), |failure| failure.session))
+        self.over_up_to().max(self.failure.map_or(Session(0), |failure| failure.session))
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
@@ -126,7 +131,7 @@ impl<O: Copy + Ord> Outcomes<O> {
 
     /// Whether votes in `session` can no longer lead to a commit that is news to this bus.
     pub(crate) fn is_over(&self, session: Session) -> bool {
-        session <= self.committed().max(self.closed) || self.why_failed(session).is_some()
+        session <= self.over_up_to() || self.why_failed(session).is_some()
     }
 
     /// The reason, if `session` is the one known to have failed.

@@ -125,13 +125,20 @@ pub(crate) struct Past {
 }
 
 /// How far a bus that runs twice is sure that no higher copy has voted. One that is yet to catch up will hear all that
-/// the neighbours know.
+/// the neighbours know. Only neighbours on other hosts can tell: those on the same host belong to the same copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Sole {
+pub struct Sole {
     /// None had caught up by this time.
     pub until: Instant,
     /// A neighbour that still accepted this copy knew that the sessions up to this one were over.
     pub up_to: Session,
+}
+
+impl Sole {
+    /// What two neighbours' words come to.
+    pub fn merge(self, other: Self) -> Self {
+        Self { until: self.until.max(other.until), up_to: self.up_to.max(other.up_to) }
+    }
 }
 
 impl Past {

@@ -38,6 +38,7 @@ mod voting;
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
 pub use devices::DeviceCondition;
+pub use feederwide_agreement::Sole;
 pub use feederwide_link::{
     Address, BadKey, Counters, Key, LinkKeys, LinkStatus, Neighbour, Rival, WIRE_VERSION, addressee,
     version_of,

@@ -237,7 +237,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Takes the place of [`poll`](Self::poll) once a second copy has displaced this one. It only reports its sessions as
-    /// in doubt at their deadlines, and returns the next. It does nothing unless [`set_sole_until`](Self::set_sole_until)
+    /// in doubt at their deadlines, and returns the next. It does nothing unless [`set_sole`](Self::set_sole)
     /// has been called.
     pub fn poll_displaced(&mut self, now: Instant, out: &mut Vec<Output<P>>) -> Option<Instant> {
         *self.sole.as_mut()? = Sole::default();

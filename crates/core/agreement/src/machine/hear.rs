@@ -2,6 +2,7 @@
 
 use super::Agreement;
 use crate::peer::Peer;
+use crate::recovery::Sole;
 use crate::recovery::UPTIME_ERROR;
 use crate::timing::Start;
 use crate::topology::Topology;
@@ -123,9 +124,6 @@ impl<P: Payload> Agreement<P> {
         self.dirty = true;
         self.hear_of(message.session, sent_at);
         self.hear_outcomes(&message.outcomes, message.chosen);
-        if let Some(sole) = &mut self.sole {
-            sole.up_to = sole.up_to.max(message.outcomes.closed).max(message.outcomes.committed());
-        }
         self.hear_subtree(port, message.subtree);
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
         peer.note_incarnation(message.caught_up, self.session);
@@ -162,14 +160,13 @@ impl<P: Payload> Agreement<P> {
         self.peers[port].note_incarnation(false, self.session);
     }
 
-    /// Says that a second copy of this bus may be running, but that no higher one had caught up by `time`.
+    /// Says that a second copy of this bus may be running, and how far this one is sure to have been alone.
     ///
     /// "I never voted" proves nothing about the other copy. So from the first call on, the bus reports and shows a
-    /// session as failed only once it has caught up, and either a neighbour has said that the session is over, or this
-    /// has been called with a time past its deadline. Until then it is in doubt, whether it has voted or not.
-    pub fn set_sole_until(&mut self, time: Instant) {
-        self.sole.get_or_insert_default().until = time;
-        self.dirty = true;
+    /// session as failed only once it has caught up, and `sole` covers that session or its deadline. Until then it is in
+    /// doubt, whether it has voted or not.
+    pub fn set_sole(&mut self, sole: Sole) {
+        self.dirty |= self.sole.replace(sole) != Some(sole);
     }
 
     /// The link layer has new measurements.

@@ -33,7 +33,7 @@ pub struct Agreement<P: Payload> {
     restarted_since: Session,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
-    /// See [`set_sole_until`](Self::set_sole_until).
+    /// See [`set_sole`](Self::set_sole).
     sole: Option<Sole>,
 
     /// The newest session heard of, by forecast or from a neighbour.

@@ -3,7 +3,8 @@
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request, VoteRate,
+    Agreement, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request, Sole,
+    VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, Session};
 use std::collections::{BTreeMap, VecDeque};
@@ -64,6 +65,8 @@ pub struct Bus {
     pub following: Option<Session>,
     /// Whether its orders reach the devices.
     pub has_lease: bool,
+    /// What its neighbours have confirmed, if it is a former incarnation.
+    sole: Sole,
 }
 
 impl Bus {
@@ -82,6 +85,7 @@ impl Bus {
             orders: VecDeque::new(),
             following: None,
             has_lease: true,
+            sole: Sole::default(),
         }
     }
 
@@ -177,6 +181,11 @@ impl Bus {
         self.agreement.on_provisional_forecast(now, session);
         self.back_up(scenario);
         self.store.provisional = Some(session);
+    }
+
+    pub fn confirm(&mut self, sole: Sole) {
+        self.sole = self.sole.merge(sole);
+        self.agreement.set_sole(self.sole);
     }
 
     pub fn move_setpoints(&mut self) {

@@ -3,7 +3,7 @@
 use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
-use feederwide_agreement::{Message, Timing};
+use feederwide_agreement::{Message, Sole, Timing};
 use feederwide_model::{Instant, Session};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
@@ -211,7 +211,9 @@ impl World {
                 self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now));
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
-            Step::FormerProbe => self.run_former(scenario, |bus| bus.agreement.set_sole_until(now)),
+            Step::FormerProbe => {
+                self.run_former(scenario, |bus| bus.confirm(Sole { until: now, ..Sole::default() }))
+            }
             Step::Provisional(bus) => {
                 self.mark_dirty(scenario, bus, |bus| bus.take_provisional_forecast(scenario, now))
             }
@@ -337,9 +339,15 @@ impl World {
             }
             _ => {}
         }
+        let sole = Sole { up_to: message.outcomes.over_up_to(), ..Sole::default() };
         let hear = |bus: &mut Bus| bus.agreement.hear(scenario.port(to, from), message, timing, sent_at);
         if self.is_former(to, from) {
-            self.run_former(scenario, hear)
+            self.run_former(scenario, |bus| {
+                hear(bus);
+                if scenario.bug != Some(Bug::UnconfirmedFailures) {
+                    bus.confirm(sole);
+                }
+            })
         } else {
             self.mark_dirty(scenario, to, hear)
         }
@@ -370,10 +378,10 @@ impl World {
                 Some(Former { index: bus, bus: former, neighbours: scenario.neighbours(bus).collect() });
             // No higher incarnation is to come, so the new one has only to catch up.
             self.mark_dirty(scenario, bus, |bus| {
-                bus.agreement.set_sole_until(Instant::from_micros(u64::MAX))
+                bus.agreement.set_sole(Sole { until: Instant::from_micros(u64::MAX), ..Sole::default() })
             });
             if scenario.bug != Some(Bug::UnconfirmedFailures) {
-                self.run_former(scenario, |bus| bus.agreement.set_sole_until(Instant::default()));
+                self.run_former(scenario, |bus| bus.agreement.set_sole(Sole::default()));
             }
         }
         if self.restarts_left == 0 {

@@ -13,6 +13,7 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
+use feederwide_agreement::Sole;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
 use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
 use intake::Undated;
@@ -182,17 +183,20 @@ impl Controller {
         self.links[port].probe(now);
     }
 
-    /// When the newest [`probe`](Self::probe) that the neighbour on `port` has answered was sent. No higher incarnation
-    /// of this bus had caught up by then, since that takes every neighbour.
-    pub fn confirmed_at(&self, port: Port) -> Option<Instant> {
-        self.links[port].confirmed_at()
+    /// What the neighbour on `port` has confirmed: when the newest [`probe`](Self::probe) that it has answered was sent,
+    /// and which sessions it has said are over. A higher incarnation needs every neighbour to catch up, so none had by then.
+    pub fn confirmed_by(&self, port: Port) -> Sole {
+        Sole {
+            until: self.links[port].confirmed_at().unwrap_or_default(),
+            up_to: self.voting.over_up_to(port),
+        }
     }
 
-    /// For a host that knows of a second copy: no higher incarnation of this bus had caught up by `time`. From the first
-    /// call on, a session is reported as failed only once a neighbour has said that it is over, or this has been
-    /// called with a time past its deadline. Otherwise it is reported as in doubt, even after standing down.
-    pub fn set_sole_until(&mut self, time: Instant) {
-        self.voting.agreement.set_sole_until(time);
+    /// For a host that knows of a second copy: what neighbours on other hosts have [confirmed](Self::confirmed_by). From
+    /// the first call on, a session is reported as failed only if that covers it or its deadline. Otherwise it is reported
+    /// as in doubt, even after standing down.
+    pub fn set_sole(&mut self, sole: Sole) {
+        self.voting.agreement.set_sole(sole);
     }
 
     /// Whether every neighbour has accepted this incarnation and answered it.

@@ -70,6 +70,8 @@ pub(crate) struct Voting {
 struct VotePeer {
     /// The hops to the farthest bus beyond the neighbour, as it says.
     height: u16,
+    /// The sessions up to this one are over, as it says.
+    over_up_to: Session,
     silent: bool,
     /// Its newest message, and when that came, until the agreement may hear it.
     held_back: Option<Box<(Message, Timing, Instant)>>,
@@ -130,10 +132,15 @@ impl Voting {
         if let Some(subtree) = message.subtree {
             self.peers[port].height = subtree.height;
         }
+        self.peers[port].over_up_to = message.outcomes.over_up_to();
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
         self.peers[port].held_back = Some(Box::new((message, timing.aged(update.age), now)));
         true
+    }
+
+    pub fn over_up_to(&self, port: Port) -> Session {
+        self.peers[port].over_up_to
     }
 
     pub fn held_back_on(&self, port: Port) -> Option<&Message> {

@@ -19,7 +19,7 @@
 use super::hosted::Hosted;
 use crate::clock;
 use crate::devices::{Devices, Driver, Terms};
-use feederwide_controller::{Controller, Rival};
+use feederwide_controller::{Controller, Rival, Sole};
 use feederwide_model::{BusId, Epoch, Instant, Port, Site};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -68,8 +68,8 @@ struct Component {
     outer_links: BTreeSet<(usize, Port)>,
     joining: BTreeSet<usize>,
     caught_up_at: Option<Instant>,
-    /// No higher incarnation had caught up by this time.
-    confirmed_at: Instant,
+    /// What the neighbours over those links have confirmed.
+    sole: Sole,
 }
 
 impl Fence {
@@ -126,7 +126,7 @@ impl Fence {
         devices.stop();
         for place in 0..self.component_of.len() {
             let controller = hosted.mark_dirty(place);
-            controller.set_sole_until(Instant::default());
+            controller.set_sole(Sole::default());
             controller.stand_down(clock::now());
         }
         self.next_probes = None;
@@ -136,14 +136,11 @@ impl Fence {
     fn publish(&self, index: usize, hosted: &mut Hosted, devices: &Devices) {
         let component = &self.components[index];
         if self.lineage.has_seen_second_copy {
-            component
-                .places
-                .iter()
-                .for_each(|&place| hosted.mark_dirty(place).set_sole_until(component.confirmed_at));
+            component.places.iter().for_each(|&place| hosted.mark_dirty(place).set_sole(component.sole));
         }
         if let (Some(caught_up_at), Some(_)) = (component.caught_up_at, self.write_delay) {
             let former_until = Some(caught_up_at + LEASE.mul_f64(CLOCK_MARGIN));
-            let confirmed_at = component.confirmed_at;
+            let confirmed_at = component.sole.until;
             let terms =
                 Terms { change_until: confirmed_at + LEASE, confirmed_at, former_until, ..Terms::RENEW_ONLY };
             devices.lease(hosted.hosted_bus(component.places[0]).bus).set(terms);
@@ -202,15 +199,13 @@ impl Fence {
 impl Component {
     /// Returns whether anything is new.
     fn update(&mut self, place: usize, controller: &Controller) -> bool {
-        let before = (self.caught_up_at, self.confirmed_at);
+        let before = (self.caught_up_at, self.sole);
         if controller.is_caught_up() && self.joining.remove(&place) && self.joining.is_empty() {
             self.caught_up_at = Some(clock::now());
         }
         let ports = self.outer_links.range((place, 0)..(place + 1, 0));
-        self.confirmed_at = ports
-            .filter_map(|&(_, port)| controller.confirmed_at(port))
-            .fold(self.confirmed_at, Instant::max);
-        before != (self.caught_up_at, self.confirmed_at)
+        self.sole = ports.map(|&(_, port)| controller.confirmed_by(port)).fold(self.sole, Sole::merge);
+        before != (self.caught_up_at, self.sole)
     }
 
     fn probe(&self, hosted: &mut Hosted) {
@@ -234,9 +229,15 @@ fn components(sites: &[Site]) -> Vec<Component> {
             }
         }
         // A whole tree on one host has nobody to ask, so nothing can fence it.
-        let confirmed_at = Instant::from_micros(if outer_links.is_empty() { u64::MAX } else { 0 });
+        let until = Instant::from_micros(if outer_links.is_empty() { u64::MAX } else { 0 });
         let places = joining.iter().copied().collect();
-        components.push(Component { places, outer_links, joining, caught_up_at: None, confirmed_at });
+        components.push(Component {
+            places,
+            outer_links,
+            joining,
+            caught_up_at: None,
+            sole: Sole { until, ..Sole::default() },
+        });
     }
     components
 }
