@@ -26,11 +26,6 @@ const HANDBACK_AFTER: Duration = Duration::from_secs(10);
 /// A process that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(100);
 
-/// For comparing ways to copy records: `no-copies`, `lazy` or `single`. See `journal/failover.md`.
-#[expect(clippy::disallowed_methods, reason = "an experiment, which the next commit removes")]
-static VARIANT: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("FEEDERWIDE_COPIES").unwrap_or_default());
-
 /// What one host is told when the fleet is provisioned.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -192,10 +187,6 @@ impl Failover {
     /// A record of a bus that has a neighbour on another host `is_urgent`, since a vote is about to leave this host.
     /// It goes out with the next poll and takes all earlier ones along. Others may wait for the next heartbeat.
     pub fn copy(&mut self, shard: HostId, key: RecordKey, record: &[u8], is_urgent: bool, now: Instant) {
-        if *VARIANT == "no-copies" {
-            return;
-        }
-        let is_urgent = is_urgent && *VARIANT != "lazy";
         let own = self.shards.iter_mut().find(|own| own.home() == shard);
         let Some(Shard { member, running: Some(running), .. }) = own else { return };
         self.records_copied += 1;
@@ -376,7 +367,7 @@ impl Failover {
         let (datagram, has_records) = peer.compose(Stamp { nonce: self.own.nonce, at: now }, leases);
         let copies = match (is_urgent, has_records && is_successor) {
             (true, _) => URGENT_COPIES,
-            (_, true) if *VARIANT != "single" => SUCCESSOR_COPIES,
+            (_, true) => SUCCESSOR_COPIES,
             _ => 1,
         };
         let gap = peer.occupy(&datagram, copies, self.rate_bit_s, now);
