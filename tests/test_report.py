@@ -176,3 +176,14 @@ def test_each_tree_of_a_forest_on_real_processes_can_be_chosen(feederwide, visit
     page.locator("#tree").select_option(index=1)
     expect(page.locator("#story")).not_to_have_text(first)
     assert pixels(page, "waves", APPLIES) > 0
+
+
+def test_an_unproved_session_is_marked_with_its_gap(feederwide, visit, tmp_path):
+    case, record = tmp_path / "case", tmp_path / "record"
+    feederwide("generate", case, "--buses", "30", "--depth", "5", "--sessions", "1")
+    (case / "sessions.csv").write_text("session,energy_price,loss_price\n1,-200,0\n")
+    feederwide("sim", case, "--out", record, "--safe-but-unproved")
+    feederwide("report", case, record)
+    page = visit(record, 1)
+    expect(page.locator("#table")).to_contain_text("safe but unproved")
+    expect(page.locator("body")).to_contain_text(re.compile(r"its cost was proved only to be within [\d.]+% of"))

@@ -23,6 +23,10 @@ pub struct Scenario {
     /// The controllers' solver: curvature or plain.
     #[arg(long, value_name = "NAME", default_value_t)]
     pub solver: Method,
+    /// Commit setpoints that are proved safe, if time runs out before their cost is proved. This gives up the promise
+    /// that the cost is within 1% of the optimum.
+    #[arg(long)]
+    pub safe_but_unproved: bool,
     /// The time from one forecast to the next.
     #[arg(long, value_name = "SECONDS", default_value = "300", value_parser = period)]
     pub period_s: Duration,

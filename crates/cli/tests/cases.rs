@@ -65,6 +65,39 @@ fn an_unrated_reactance_is_warned_of_then_blamed_then_cured_by_a_rating() {
 }
 
 #[test]
+fn an_unproved_session_is_marked_and_held_to_the_gap_that_it_claims() {
+    let folder = with_unrated_reactance();
+    let folder = folder.path();
+    assert!(
+        run(folder, "sim case --out out --safe-but-unproved", 0)
+            .contains("1 were committed safe but unproved")
+    );
+    assert!(run(folder, "verify case out --share 1", 0).contains("UNPROVED: source 0, session 1"));
+    let verdict: Value = serde_json::from_str(&run(folder, "verify case out --format json", 0)).unwrap();
+    let figure = |name: &str| verdict["sessions"][0][name].as_f64().unwrap();
+    assert!(
+        1.0 < figure("gap_percent") && figure("gap_percent") <= figure("certified_gap_percent"),
+        "{verdict}"
+    );
+    assert!(figure("decided_s") > 45.0, "{verdict}");
+
+    // Without its mark, or with a smaller gap, the same record breaks the promise.
+    let events = folder.join("out/events.csv");
+    let honest = fs::read_to_string(&events).unwrap();
+    for (column, forged) in [(8, ""), (6, "0.0101")] {
+        let forge = |row: &str| {
+            let mut cells: Vec<&str> = row.split(',').collect();
+            if cells.last() == Some(&"1") {
+                cells[column] = forged;
+            }
+            cells.join(",") + "\n"
+        };
+        fs::write(&events, honest.lines().map(forge).collect::<String>()).unwrap();
+        assert!(run(folder, "verify case out", 1).contains("over the optimum"));
+    }
+}
+
+#[test]
 fn bad_input_exits_with_2_and_names_the_fault() {
     let folder = with_small_case();
     edit(&folder.path().join("case/sessions.csv"), |text| text.replacen(",50", ",NaN", 1));
@@ -83,9 +116,9 @@ fn verify_passes_a_simulation_and_fails_a_forged_record() {
     assert!(run(folder.path(), "verify case out --cold 1 --share 1", 0).contains("0 broken; 0 late; 2 of 2"));
     run(folder.path(), "verify case out --p99-s 0.1", 1);
 
-    edit(&folder.path().join("out/events.csv"), |text| text + "900,3,1,,apply,,,\n");
+    edit(&folder.path().join("out/events.csv"), |text| text + "900,3,1,,apply,,,,\n");
     assert!(run(folder.path(), "verify case out", 1).contains("BROKEN: promise 4"));
-    edit(&folder.path().join("out/events.csv"), |text| text + "900,4000,1,,apply,,,\n");
+    edit(&folder.path().join("out/events.csv"), |text| text + "900,4000,1,,apply,,,,\n");
     assert!(run(folder.path(), "verify case out", 2).contains("bus is `4000`"));
 }
 

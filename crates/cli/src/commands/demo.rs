@@ -46,6 +46,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         program: std::env::current_exe()?,
         links: Profile::Field,
         solver: Default::default(),
+        safe_but_unproved: false,
         period: PERIOD,
         revert: feederwide_model::DeviceTiming::default().revert,
         seed: 1,

@@ -48,6 +48,10 @@ pub struct Args {
     /// The controllers' solver: curvature or plain.
     #[arg(long, value_name = "NAME", default_value_t)]
     solver: Method,
+    /// Commit setpoints that are proved safe, if time runs out before their cost is proved. This gives up the promise
+    /// that the cost is within 1% of the optimum.
+    #[arg(long)]
+    safe_but_unproved: bool,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
@@ -65,7 +69,11 @@ pub fn run(args: &Args) -> Result<Exit> {
         !(args.bench && case.holds_energy()),
         "a bench's forecasts are written in advance, so its batteries cannot have capacities"
     );
-    let settings = Settings { solver: args.solver, rate_bit_s: args.links.rate_bit_s() };
+    let settings = Settings {
+        solver: args.solver,
+        safe_but_unproved: args.safe_but_unproved,
+        rate_bit_s: args.links.rate_bit_s(),
+    };
     let bundles = division.provision(&args.out, &settings)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
     fit_for_bench(&bundles, plant, emulation)?;

@@ -25,7 +25,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let Scenario { links, solver, period_s: period, seed, failover, ref out, .. } = args.scenario;
+    let Scenario { links, solver, safe_but_unproved, period_s: period, seed, failover, ref out, .. } =
+        args.scenario;
     let (faults, case) = (args.scenario.faults()?, Case::read(&args.scenario.case)?);
     let cores = std::thread::available_parallelism()?.get();
     let processes = args.processes.map_or(cores.min(case.sites().len()), |count| count as usize);
@@ -35,6 +36,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         program,
         links,
         solver,
+        safe_but_unproved,
         period,
         seed,
         failover,

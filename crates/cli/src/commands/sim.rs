@@ -34,7 +34,18 @@ pub fn run(args: &Args) -> Result<Exit> {
     let (machines, failover) = (args.machines, args.scenario.failover);
     let (args, faults) = (&args.scenario, args.scenario.faults()?);
     let (links, method, period, seed) = (args.links, args.solver, args.period_s, args.seed);
-    let options = Options { links, method, period, seed, devices, faults, machines, failover, bug: None };
+    let options = Options {
+        links,
+        method,
+        safe_but_unproved: args.safe_but_unproved,
+        period,
+        seed,
+        devices,
+        faults,
+        machines,
+        failover,
+        bug: None,
+    };
     let case = Case::read(&args.case)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
@@ -63,6 +74,13 @@ fn print(summary: &Summary) -> Result<()> {
     let (p50_s, p99_s) = (summary.applied_within_s(50), summary.applied_within_s(99));
     let (applied, all) = (summary.applied(), summary.sessions.len());
     writeln!(out, "\n{applied} of {all} applied everywhere in 60 s; p50 {p50_s:.1} s, p99 {p99_s:.1} s.")?;
+    let unproved = summary.sessions.iter().filter(|session| session.unproved).count();
+    if unproved > 0 {
+        writeln!(
+            out,
+            "{unproved} were committed safe but unproved: their cost is proved only to their gap_percent."
+        )?;
+    }
     let (mean_kb, busiest_kb) = (traffic.mean_bytes / 1e3, traffic.busiest_bytes / 1e3);
     let (settled, settled_busiest) = (traffic.settled_mean_bytes_s, traffic.settled_busiest_bytes_s);
     writeln!(

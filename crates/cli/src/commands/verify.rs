@@ -89,6 +89,15 @@ impl Args {
 
     fn summarise(&self, verdict: &Verdict, out: &mut dyn Write) -> io::Result<()> {
         verdict.breaches.iter().try_for_each(|breach| writeln!(out, "BROKEN: {breach}"))?;
+        for row in verdict.sessions.iter().filter(|row| row.unproved) {
+            let proved =
+                row.certified_gap_percent.map_or("no gap".to_owned(), |gap| format!("a gap of {gap:.2}%"));
+            writeln!(
+                out,
+                "UNPROVED: source {}, session {}: committed as safe, with {proved} proved",
+                row.source, row.session
+            )?;
+        }
         let cold = verdict.sessions.iter().filter(|row| row.feasible && row.session.0 <= self.cold);
         let binding = self.counted(verdict).filter(|row| !row.binding.is_empty());
         for (name, figures) in [("cold", Figures::of(cold)), ("where limits bind", Figures::of(binding))] {

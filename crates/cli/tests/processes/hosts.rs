@@ -35,6 +35,28 @@ fn each_host_is_fed_alone_and_their_logbooks_merge_into_a_sound_record() {
     assert!(bench.refusal("merge case packed/0.jsonl.gz --out record").contains("no logbook covers bus"));
 }
 
+/// The centre waits for a proof until the session is 48 s old, so this takes that long.
+#[test]
+fn a_session_that_is_safe_but_unproved_is_marked_on_every_host() {
+    let bench = Bench::new(1);
+    // Losses that earn money make the relaxation inexact.
+    bench.write("case/sessions.csv", "session,energy_price,loss_price\n1,-200,0\n");
+    let hosts = bench.provision(2, "--links lan --safe-but-unproved");
+    let _nodes = start_all(&bench, &hosts);
+    hosts.iter().for_each(|host| assert_eq!(host.post_forecast(1), 200));
+    for host in &hosts {
+        host.wait_until_applied(1);
+        let (buses, metrics) = (host.get("/v1/buses"), host.metrics());
+        let (buses, gap) = (buses.as_array().unwrap(), metrics["feederwide_unproved_gap_ratio"]);
+        assert!(gap > 0.0095 && buses.iter().all(|bus| bus["applied"]["is_unproved"] == true));
+        assert!(buses.iter().all(|bus| bus["applied"]["gap_share"] == gap));
+        assert_eq!(metrics["feederwide_unproved_buses"], buses.len() as f64);
+        assert_eq!(host.get("/v1/status")["unproved_buses"], buses.len());
+        let shown = bench.output(&format!("status {}", host.address)).stdout;
+        assert!(String::from_utf8(shown).unwrap().contains(&format!("within {:.2}%", 100.0 * gap)));
+    }
+}
+
 #[test]
 fn keys_rotate_under_running_nodes_and_the_old_ones_then_fail() {
     let bench = Bench::new(3);

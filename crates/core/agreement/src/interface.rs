@@ -1,6 +1,6 @@
 //! What passes between the protocol and the controller that drives it.
 
-use crate::{Commit, Failure, Reason, Record, VoteId, VoteRate};
+use crate::{Commit, CostGap, Failure, Reason, Record, VoteId, VoteRate};
 use feederwide_model::{BusId, Port, Session};
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
@@ -67,6 +67,16 @@ pub enum Assessment<P: Payload> {
         setpoints: P::Setpoints,
         /// What to tell the next bus inward; `None` at the centre.
         summary: Option<P::Summary>,
+    },
+    /// At the centre: the setpoints are safe, but their cost is not proved. Commit them only as a last resort, when
+    /// there is just enough time left. Anywhere else, and until then, this is the same as [`Blocked`](Self::Blocked).
+    Unproved {
+        /// What the devices are to do.
+        setpoints: P::Setpoints,
+        /// What has been proved of the cost.
+        gap: CostGap,
+        /// Why no more has been.
+        obstacle: P::Obstacle,
     },
     /// Do not vote, for this reason.
     Blocked(P::Obstacle),

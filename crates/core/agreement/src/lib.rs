@@ -37,7 +37,7 @@ pub use interface::{
 };
 pub use machine::Agreement;
 pub use message::{Message, OfferedVote};
-pub use outcomes::{Commit, Failure, Outcomes, Reason};
+pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
 pub use recovery::{RecoveryReply, Sole};
 pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, PathDelay, Timing};

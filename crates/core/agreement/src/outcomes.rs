@@ -13,6 +13,24 @@ pub struct Commit {
     pub session: Session,
     /// The centre's vote, which stands on one vote of every other bus.
     pub candidate: VoteId,
+    /// If the setpoints are proved safe but their cost is not proved, how far from the optimum it can be.
+    pub unproved: Option<CostGap>,
+}
+
+/// An upper bound on the distance from the optimum, in millionths of the cost scale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CostGap(u32);
+
+impl CostGap {
+    /// The least that is no less than `share`.
+    pub fn at_least(share: f64) -> Self {
+        Self(if share.is_nan() { u32::MAX } else { (share * 1e6).ceil() as u32 })
+    }
+
+    /// As a share of the cost scale, unless there is no bound at all.
+    pub fn share(self) -> Option<f64> {
+        (self.0 < u32::MAX).then(|| f64::from(self.0) / 1e6)
+    }
 }
 
 /// A session that will never be committed.

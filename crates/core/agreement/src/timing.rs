@@ -28,6 +28,10 @@ const LEAST_LEAD: Duration = Duration::from_secs(10);
 const _: () =
     assert!(LEAST_LEAD.as_secs() <= DEADLINE.as_secs() / 2, "the centre waits for half the deadline");
 
+/// A commit of unproved setpoints is begun this long before the last moment. That leaves time to save the decision,
+/// and for the estimate of the path delay to rise.
+pub(crate) const LAST_RESORT_MARGIN: Duration = Duration::from_secs(2);
+
 /// What the link layer has measured of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Link {

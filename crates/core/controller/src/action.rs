@@ -98,6 +98,10 @@ pub struct Event {
     pub reason: Option<String>,
     /// With `Decide` and the centre's `Converged`, the proven distance from the optimum as a share of the cost scale.
     pub gap_share: Option<f64>,
+    /// With those and with `Release` and `Apply`: whether the setpoints are proved safe, but not proved to be within 1%
+    /// of the optimum. All four then have a `gap_share`, unless there is no bound at all.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unproved: bool,
     /// With `Converged`, the setpoints that the vote is for. A device that it leaves out has none.
     pub setpoints: Vec<Option<Power>>,
     /// With `Converged`, whether the vote rests on a provisional forecast.
@@ -110,8 +114,20 @@ pub struct Event {
 impl Event {
     /// An event with no more than every event has.
     pub fn new(kind: EventKind, session: Session) -> Self {
-        let (candidate, vote, reason, gap_share, setpoints, is_provisional, merged) = Default::default();
-        Self { kind, session, candidate, vote, reason, gap_share, setpoints, is_provisional, merged }
+        let (candidate, vote, reason, gap_share, is_unproved, setpoints, is_provisional, merged) =
+            Default::default();
+        Self {
+            kind,
+            session,
+            candidate,
+            vote,
+            reason,
+            gap_share,
+            is_unproved,
+            setpoints,
+            is_provisional,
+            merged,
+        }
     }
 }
 

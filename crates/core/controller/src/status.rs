@@ -140,6 +140,10 @@ pub struct Applied {
     pub age_s: f64,
     /// Whether they were solved and proved for a provisional forecast.
     pub is_provisional: bool,
+    /// Whether they were committed as a last resort: proved safe, but not proved to be within 1% of the optimum.
+    pub is_unproved: bool,
+    /// If so, how far from the optimum their cost can be, as a share of the cost scale. There may be no bound at all.
+    pub gap_share: Option<f64>,
     /// One for each device. A device that the session left out has none.
     pub setpoints: Vec<Option<Power>>,
 }

@@ -41,6 +41,8 @@ pub struct NodeStatus {
     pub left_out_devices: usize,
     /// At how many buses the newest proof does not describe what the devices do.
     pub proof_void_buses: usize,
+    /// How many buses apply setpoints that are proved safe, at an unproved cost.
+    pub unproved_buses: usize,
     /// How many link ends do not hear their neighbour.
     pub links_down: usize,
     /// By how much its wall clock is ahead of most of its tree's, once that is known. Less than 3 s shows as 0.
@@ -104,6 +106,10 @@ pub struct AppliedSetpoints {
     pub age_s: f64,
     /// Whether they were solved and proved for a provisional forecast.
     pub is_provisional: bool,
+    /// Whether they were committed as a last resort: proved safe, but not proved to be within 1% of the optimum.
+    pub is_unproved: bool,
+    /// If so, how far from the optimum their cost can be, as a share of the cost scale. There may be no bound at all.
+    pub gap_share: Option<f64>,
     /// One for each device that takes part.
     pub setpoints: Vec<Setpoint>,
     /// The other devices. The session was solved and proved with each of them at its fallback.
@@ -140,6 +146,8 @@ impl BusStatus {
             session: applied.session,
             age_s: applied.age_s,
             is_provisional: applied.is_provisional,
+            is_unproved: applied.is_unproved,
+            gap_share: applied.gap_share,
             setpoints: zip(devices, &applied.setpoints)
                 .filter_map(|(&device, &power)| {
                     power.map(|Power { p, q }| Setpoint {

@@ -28,7 +28,7 @@ function whyFailed(session) {
 function remark(session) {
   if (outcomeOf(session) === "failed") return whyFailed(session);
   const provisional = session.provisional && `${count(session.provisional, "bus", "buses")} on a provisional forecast`;
-  return [session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
+  return [session.unproved && "safe but unproved", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
 }
 
 /** What the setpoints do under the real forecast, if they were proved for a provisional one. */
@@ -39,12 +39,19 @@ function exposure(session) {
   return ` The proof is for provisional forecasts at ${buses}. Under the real ones, voltages are up to ${voltage} pu and currents up to ${current}% beyond their limits.`;
 }
 
+/** What was proved of the cost. */
+function costProof({ unproved, certified_gap_percent: gap }) {
+  if (!unproved) return gap === null ? "" : ` Certified within ${figure(gap)}% of the optimum.`;
+  const bound = gap === null ? "no bound on its cost was proved" : `its cost was proved only to be within ${figure(gap)}% of the optimum`;
+  return ` Safe but unproved: the limits were proved, but ${bound}.`;
+}
+
 function story(session) {
   const doubt = session.in_doubt ? ` ${count(session.in_doubt, "bus was", "buses were")} in doubt at the deadline.` : "";
   if (!session.began) return "No bus received this forecast.";
   if (outcomeOf(session) === "failed") return `Why: ${whyFailed(session)}. Every bus kept its last setpoints.${doubt}`;
   const applied = session.seconds === null ? "never applied everywhere" : `applied everywhere after ${figure(session.seconds)} s`;
-  const proof = session.certified_gap_percent === null ? "" : ` Certified within ${figure(session.certified_gap_percent)}% of the optimum.`;
+  const proof = costProof(session);
   const without = session.left_out ? ` It left out ${count(session.left_out, "device")} that could not be reached, each at its fallback.` : "";
   return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${without}${exposure(session)}${doubt}`;
 }

@@ -12,8 +12,8 @@ const EVENTS: &str = "events.csv";
 const SETPOINTS: &str = "setpoints.csv";
 const ASSUMED: &str = "assumed.csv";
 const CHARGES: &str = "charges.csv";
-const EVENT_COLUMNS: [&str; 8] =
-    ["time_s", "bus", "session", "candidate", "event", "vote", "gap_share", "reason"];
+const EVENT_COLUMNS: [&str; 9] =
+    ["time_s", "bus", "session", "candidate", "event", "vote", "gap_share", "reason", "unproved"];
 const SETPOINT_COLUMNS: [&str; 5] = ["time_s", "session", "device", "p_kw", "q_kvar"];
 const ASSUMED_COLUMNS: [&str; 3] = ["session", "bus", "device"];
 const CHARGE_COLUMNS: [&str; 3] = ["session", "device", "soc"];
@@ -66,8 +66,9 @@ impl Sink for Files {
         let reason = OrEmpty(row.reason.map(|reason| format!("\"{}\"", reason.replace('"', "\"\""))));
         writeln!(
             self.events,
-            "{time},{bus},{session},{candidate},{kind},{vote},{},{reason}",
-            OrEmpty(row.gap_share)
+            "{time},{bus},{session},{candidate},{kind},{vote},{},{reason},{}",
+            OrEmpty(row.gap_share),
+            OrEmpty(row.is_unproved.then_some(1))
         )
     }
 
@@ -180,7 +181,9 @@ pub fn read_events(
 ) -> Result<(), InputError> {
     let path = folder.join(EVENTS);
     let mut table = Table::open_with_optional(&path, EVENT_COLUMNS, &EVENT_COLUMNS[5..])?;
-    while let Some([time, bus, session, candidate, event, vote, gap_share, reason]) = table.next_row()? {
+    while let Some([time, bus, session, candidate, event, vote, gap_share, reason, unproved]) =
+        table.next_row()?
+    {
         let Ok(kind) = event.text()?.parse::<Kind>() else { continue };
         let row = EventRow {
             time_s: time.number()?,
@@ -190,6 +193,7 @@ pub fn read_events(
             candidate: candidate.optional(Cell::integer)?,
             vote: vote.optional(Cell::integer)?,
             gap_share: gap_share.optional(Cell::number)?,
+            is_unproved: unproved.optional(Cell::integer::<u8>)?.is_some_and(|mark| mark != 0),
             reason: reason.optional(Cell::text)?.map(str::to_owned),
         };
         take(row).map_err(|problem| InputError::in_row(&path, time.row(), problem))?;

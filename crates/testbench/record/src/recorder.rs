@@ -111,7 +111,7 @@ impl<S: Sink> Recorder<S> {
     }
 
     fn report(&mut self, time_s: f64, bus: usize, event: Event) -> io::Result<()> {
-        let Event { kind, session, candidate, vote, reason, gap_share, .. } = event;
+        let Event { kind, session, candidate, vote, reason, gap_share, is_unproved, .. } = event;
         match (kind, candidate) {
             (EventKind::Decide | EventKind::Release | EventKind::Apply, Some(candidate)) => {
                 vote.map_or(Ok(()), |vote| self.label(bus, session, Choice { candidate, vote }))?;
@@ -127,7 +127,7 @@ impl<S: Sink> Recorder<S> {
             _ => {}
         }
         let row = self.row(time_s, bus, kind.into(), session);
-        self.sink.event(EventRow { candidate, vote, gap_share, reason, ..row })
+        self.sink.event(EventRow { candidate, vote, gap_share, is_unproved, reason, ..row })
     }
 
     /// Writes the committed vote of a bus, and of every bus whose vote that one merged.
@@ -137,7 +137,8 @@ impl<S: Sink> Recorder<S> {
             let votes = self.votes_of(bus, session);
             let Choice { candidate, vote } = *votes.committed.get_or_insert(choice);
             let open = std::mem::take(&mut votes.open);
-            let Some(committed @ Vote { time_s, gap_share, merged, .. }) = open.find(vote) else {
+            let Some(committed @ Vote { time_s, gap_share, is_unproved, merged, .. }) = open.find(vote)
+            else {
                 votes.open = open;
                 continue;
             };
@@ -150,6 +151,7 @@ impl<S: Sink> Recorder<S> {
                     candidate: Some(candidate),
                     vote: Some(vote),
                     gap_share,
+                    is_unproved,
                     ..row
                 })?;
             }

@@ -59,6 +59,9 @@ pub struct EventRow {
     pub vote: Option<u64>,
     /// With a decision, the proven distance from the optimum as a share of the cost scale.
     pub gap_share: Option<f64>,
+    /// With a decision, release or application: whether the cost is not proved to be within the tolerance. All three
+    /// then have a `gap_share`, unless there is no bound at all.
+    pub is_unproved: bool,
     /// Why a session failed or is in doubt. With a crash or restart, `kill` or `pause`.
     pub reason: Option<String>,
 }
@@ -66,7 +69,17 @@ pub struct EventRow {
 impl EventRow {
     /// A row with no more than every row has.
     pub fn new(time_s: f64, bus: BusId, kind: Kind, session: Option<Session>) -> Self {
-        Self { time_s, bus, kind, session, candidate: None, vote: None, gap_share: None, reason: None }
+        Self {
+            time_s,
+            bus,
+            kind,
+            session,
+            candidate: None,
+            vote: None,
+            gap_share: None,
+            is_unproved: false,
+            reason: None,
+        }
     }
 }
 

@@ -18,6 +18,7 @@ struct Head {
     number: u64,
     time_s: f64,
     is_provisional: bool,
+    is_unproved: bool,
     /// Where its part of each list ends, and the next vote's begins.
     ends: [u32; 2],
 }
@@ -26,6 +27,7 @@ struct Head {
 pub(crate) struct Vote<'a> {
     pub time_s: f64,
     pub gap_share: Option<f64>,
+    pub is_unproved: bool,
     pub setpoints: &'a [Option<Power>],
     pub is_provisional: bool,
     pub merged: &'a [(Port, u64)],
@@ -42,6 +44,7 @@ impl OpenVotes {
             number,
             time_s,
             is_provisional: event.is_provisional,
+            is_unproved: event.is_unproved,
             ends: [self.setpoints.len() as u32, self.merged.len() as u32],
         });
     }
@@ -56,6 +59,7 @@ impl OpenVotes {
             gap_share: self.gap_shares.iter().find(|(own, _)| *own == number).map(|&(_, share)| share),
             setpoints: &self.setpoints[part(0)],
             is_provisional: head.is_provisional,
+            is_unproved: head.is_unproved,
             merged: &self.merged[part(1)],
         })
     }

@@ -17,6 +17,8 @@ pub struct Options {
     pub links: Profile,
     /// The controllers' solver.
     pub method: Method,
+    /// Whether to commit setpoints that are proved safe, if time runs out before their cost is proved.
+    pub safe_but_unproved: bool,
     /// The time from one forecast to the next.
     pub period: Duration,
     /// The seed of every random choice.
@@ -71,6 +73,7 @@ impl Default for Options {
         Self {
             links,
             method,
+            safe_but_unproved: false,
             period: Duration::from_secs(300),
             seed: 1,
             devices,

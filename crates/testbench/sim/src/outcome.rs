@@ -46,6 +46,8 @@ pub struct Outcome {
     pub floors: Option<f64>,
     /// The proven distance from the optimum, in percent of the cost scale.
     pub gap_percent: Option<f64>,
+    /// Whether it was committed as safe, although that distance is not within the tolerance.
+    pub unproved: bool,
     /// The devices that it left out, at the buses that applied it.
     pub left_out: usize,
     /// The buses that voted on a provisional forecast. Those whose real one still came in time did not apply that vote.
@@ -153,10 +155,14 @@ impl<'a> OutcomeCounter<'a> {
             |newest: &mut Session| std::mem::replace(newest, event.session.max(*newest)) < event.session;
         let if_all = |count: usize| (count == tree.buses.len()).then_some(age.as_secs_f64());
         row.committed |= matches!(event.kind, EventKind::Decide | EventKind::Release | EventKind::Apply);
-        if event.kind == EventKind::Converged && event.gap_share.is_some() && !row.committed {
+        if event.kind == EventKind::Converged
+            && (event.gap_share.is_some() || event.is_unproved)
+            && !row.committed
+        {
             outcome.decided_s = Some(age.as_secs_f64());
             outcome.gap_percent = event.gap_share.map(|share| 100.0 * share);
         }
+        outcome.unproved |= event.is_unproved && event.kind != EventKind::Converged;
         outcome.provisional += usize::from(event.is_provisional && is_first(&mut bus.voted_provisionally));
         match event.kind {
             EventKind::Forecast => row.is_heard = true,

@@ -161,6 +161,7 @@ impl<'a> Placement<'a> {
         let config = Config {
             site: sites[bus].clone(),
             method: options.method,
+            safe_but_unproved: options.safe_but_unproved,
             keys: links.iter().map(key).collect(),
             session_limit: None,
             link_rate_bit_s: options.links.rate_bit_s(),

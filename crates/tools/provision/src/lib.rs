@@ -38,6 +38,8 @@ pub const DATA_DIR: &str = "data";
 pub struct Settings {
     /// The solver.
     pub solver: Method,
+    /// Whether to commit setpoints that are proved safe, if time runs out before their cost is proved.
+    pub safe_but_unproved: bool,
     /// What each link can carry in each direction, if that is known.
     pub rate_bit_s: Option<u64>,
 }
@@ -191,6 +193,7 @@ impl Settings {
             version: BUNDLE_VERSION,
             name: host.name.clone(),
             solver: self.solver,
+            safe_but_unproved: self.safe_but_unproved,
             session_limit: None,
             data_dir: DATA_DIR.into(),
             links: LinksConfig { listen: host.links, rate_bit_s: self.rate_bit_s },

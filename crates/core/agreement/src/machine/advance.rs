@@ -2,6 +2,8 @@
 
 use super::Agreement;
 use crate::recovery::{Past, Sole, Watermark};
+use crate::timing::LAST_RESORT_MARGIN;
+use crate::votes::Change;
 use crate::{
     Assessment, Commit, Event, Failure, Outcomes, Output, Payload, Reason, Receipt, Record, RecoveryReply,
     Request, Vote,
@@ -30,6 +32,9 @@ impl<P: Payload> Agreement<P> {
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
             self.save(Record::Commit(self.commit_record.clone()), out);
         }
+        if self.retry_unproved_at().is_some_and(|at| at <= now) {
+            self.votes.note(Change::Tallest);
+        }
         if self.vote_due(now).is_some_and(|due| due <= now) {
             self.vote(now, certify, out);
         }
@@ -41,6 +46,7 @@ impl<P: Payload> Agreement<P> {
         }
         let timers = [
             self.vote_due(now),
+            self.retry_unproved_at(),
             self.give_up_at(),
             self.open_sessions.next_deadline(now),
             self.report_blocker_at(),
@@ -146,13 +152,23 @@ impl<P: Payload> Agreement<P> {
             .map(|(port, bus, offered_vote)| ((port, offered_vote.summary.clone()), (bus, offered_vote.vote)))
             .unzip();
         assert_eq!(heard.len(), self.outer_peers().count(), "a vote stands on every outer neighbour's");
-        self.obstacle = None;
+        (self.obstacle, self.unproved) = (None, None);
         let age = self.start.expect("a bus votes only in a dated session").age(now);
         match certify(Request { session: self.session, age, heard: &heard, towards: self.inward() }) {
             Assessment::Sound { setpoints, summary } => {
                 let summary = summary.filter(|_| !self.is_centre());
                 let vote = self.votes.draft(now, self.session, used, (setpoints, summary));
                 self.save(Record::Vote(vote), out);
+            }
+            Assessment::Unproved { setpoints, gap, obstacle } => {
+                self.unproved = Some(gap);
+                if self.last_resort_at().is_some_and(|at| at <= now) {
+                    let vote = self.votes.draft(now, self.session, used, (setpoints, None));
+                    self.save(Record::Vote(vote), out);
+                } else {
+                    self.obstacle = Some(obstacle);
+                    self.votes.abstain(now);
+                }
             }
             Assessment::Blocked(obstacle) => {
                 self.obstacle = Some(obstacle);
@@ -162,12 +178,23 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
+    /// At the centre: when to stop waiting for the cost to be proved.
+    fn last_resort_at(&self) -> Option<Instant> {
+        let age = DEADLINE.saturating_sub(self.path_delay().lead() + LAST_RESORT_MARGIN);
+        Some(self.start.filter(|_| self.is_centre())?.after(age))
+    }
+
+    /// When to look again at setpoints that were safe but unproved, even if nothing has changed.
+    fn retry_unproved_at(&self) -> Option<Instant> {
+        self.unproved.and(self.obstacle).and_then(|_| self.last_resort_at())
+    }
+
     /// Acts on a vote that has become durable, unless the disk took so long that it is of no more use.
     fn cast(&mut self, now: Instant, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
         if vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
             return;
         }
-        let commit = Commit { session: vote.session, candidate: vote.id };
+        let commit = Commit { session: vote.session, candidate: vote.id, unproved: self.unproved };
         self.votes.add(vote.clone());
         self.put_on_record(vote, out);
         if self.is_centre() {

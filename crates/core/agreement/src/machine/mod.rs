@@ -14,7 +14,8 @@ use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Assessment, Boot, Commit, CommitRecord, Outcomes, Output, Payload, Receipt, Record, Request, VoteId,
+    Assessment, Boot, Commit, CommitRecord, CostGap, Outcomes, Output, Payload, Receipt, Record, Request,
+    VoteId,
 };
 use feederwide_model::{BusId, Instant, Port, Session};
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub struct Agreement<P: Payload> {
     votes: Votes<P::Summary, P::Setpoints>,
     /// Why the last attempt to vote came to nothing.
     obstacle: Option<P::Obstacle>,
+    /// At the centre: the gap of the last attempt, if that was [safe but unproved](Assessment::Unproved).
+    unproved: Option<CostGap>,
     /// What the controller says will stop any vote.
     objection: Option<P::Obstacle>,
 
@@ -107,6 +110,7 @@ impl<P: Payload> Agreement<P> {
             belated: Vec::new(),
             votes: Votes::restore(votes, boot.entropy, boot.rate),
             obstacle: None,
+            unproved: None,
             objection: None,
             decision: None,
             outcomes,

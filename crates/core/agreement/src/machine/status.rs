@@ -1,7 +1,7 @@
 //! What a bus shows its operator.
 
 use super::Agreement;
-use crate::{Payload, Phase, Status};
+use crate::{Commit, Payload, Phase, Status};
 use feederwide_model::{BusId, Instant, Session};
 
 impl<P: Payload> Agreement<P> {
@@ -29,10 +29,10 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// The committed setpoints that this incarnation has told the devices to follow.
-    pub fn applying(&self) -> Option<(Session, &P::Setpoints)> {
+    pub fn applying(&self) -> Option<(Commit, &P::Setpoints)> {
         let vote =
             self.commit_record.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
-        Some((vote.session, &vote.setpoints))
+        Some((self.commit_record.commit?, &vote.setpoints))
     }
 
     /// The bus whose devices have yet to make way for the newest commit: this one, or else a neighbour.

@@ -2,11 +2,11 @@
 
 mod tree;
 
-use feederwide_agreement::{Event, Failure, Intake, Phase, Reason, SLOTS};
+use feederwide_agreement::{CostGap, Event, Failure, Intake, Phase, Reason, SLOTS};
 use feederwide_model::{BusId, Session};
 use proptest::prelude::*;
 use std::time::Duration;
-use tree::{Report, Tree};
+use tree::{Report, Tree, UNPROVED};
 
 /// When each bus first reported something of this kind.
 fn times(tree: &Tree, is_wanted: impl Fn(&Report) -> bool) -> Vec<Option<f64>> {
@@ -417,4 +417,48 @@ fn a_vote_on_a_restarted_neighbours_disk_outweighs_a_forecast_that_looks_new() {
     tree.buses[2].has_full_disk = true;
     tree.run_until(100.0);
     assert!(applied_at(&tree, 1).is_some() && !recorded(&tree, 1)[2].contains(&"failed"));
+}
+
+/// A chain whose centre has setpoints that are safe but unproved, after this many seconds of a session.
+fn unproved_until(buses: usize, seconds: f64) -> Tree {
+    let mut tree = Tree::chain(buses);
+    tree.solve(buses / 2, Some(UNPROVED));
+    tree.forecast_all(1);
+    tree.run_until(seconds);
+    tree
+}
+
+fn gaps(tree: &Tree) -> Vec<Option<f64>> {
+    (0..tree.buses.len())
+        .map(|bus| tree.status(bus).commit.unwrap().unproved.and_then(CostGap::share))
+        .collect()
+}
+
+#[test]
+fn unproved_setpoints_are_committed_as_late_as_is_safe_and_every_bus_knows_their_gap() {
+    for buses in [3, 301] {
+        let tree = unproved_until(buses, 61.0);
+        let lead_s = tree.status(buses / 2).lead.as_secs_f64();
+        let decided_s = times(&tree, |event| matches!(event, Event::Decided(_)))[buses / 2].unwrap();
+        assert!((57.5..58.5).contains(&(decided_s + lead_s)), "{decided_s} + {lead_s}");
+        assert!(applied_at(&tree, 1).unwrap() < 60.0);
+        assert_eq!(gaps(&tree), vec![Some(0.25); buses]);
+    }
+}
+
+#[test]
+fn a_proof_that_comes_before_the_last_resort_is_committed_unmarked() {
+    let mut tree = unproved_until(3, 47.0);
+    tree.solve(1, None);
+    tree.run_until(47.9);
+    assert_eq!(gaps(&tree), [None; 3]);
+}
+
+#[test]
+fn setpoints_that_have_become_unsafe_are_no_last_resort() {
+    let mut tree = unproved_until(3, 47.0);
+    tree.solve(1, Some("unsafe"));
+    tree.run_until(61.0);
+    let reason = Reason::Blocked { obstacle: "unsafe", bus: BusId(1) };
+    assert!(failed_at(&tree, 1, reason).iter().all(Option::is_some));
 }

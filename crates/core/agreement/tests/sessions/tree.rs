@@ -1,14 +1,17 @@
 //! A tree of buses in virtual time, on links that take 100 ms, with instant disks and devices.
 
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, Event, Intake, Link, Message, Output, Payload, Record, Request, Status,
-    Timing, VoteRate,
+    Agreement, Assessment, Boot, CostGap, Event, Intake, Link, Message, Output, Payload, Record, Request,
+    Status, Timing, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Session};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub const HOP: Duration = Duration::from_millis(100);
+
+/// The obstacle of setpoints that are safe, and at most 25% from the optimum.
+pub const UNPROVED: &str = "unproved";
 
 /// A summary counts the buses behind a vote, and an obstacle is a word.
 pub struct Count;
@@ -217,6 +220,9 @@ impl Tree {
     fn poll(&mut self, index: usize) {
         let (bus, mut outputs) = (&mut self.buses[index], Vec::new());
         let certify = |request: Request<'_, usize>| match bus.obstacle {
+            Some(obstacle @ UNPROVED) => {
+                Assessment::Unproved { setpoints: (), gap: CostGap::at_least(0.25), obstacle }
+            }
             Some(obstacle) => Assessment::Blocked(obstacle),
             None => {
                 let count = 1 + request.heard.iter().map(|(_, count)| count).sum::<usize>();

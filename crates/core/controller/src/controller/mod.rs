@@ -31,6 +31,9 @@ pub struct Config {
     pub site: Site,
     /// The solver, which must be the same throughout a tree.
     pub method: Method,
+    /// Whether to commit setpoints that are proved safe, if time runs out before their cost is proved. This gives up
+    /// the promise about the cost, and must be the same throughout a tree.
+    pub safe_but_unproved: bool,
     /// One for each port.
     pub keys: Vec<LinkKeys>,
     /// What each of its links can carry in each direction, if that is limited.
@@ -78,7 +81,8 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, keys, link_rate_bit_s, epoch, host, session_limit } = config;
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, session_limit } =
+            config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -92,7 +96,7 @@ impl Controller {
             Saved::read(saved, (&site, &records), session_limit);
         let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
-        let mut tree_wide = TreeWide::new(Settings { method }, links.len(), now);
+        let mut tree_wide = TreeWide::new(Settings { method, safe_but_unproved }, links.len(), now);
         header.into_iter().for_each(|header| tree_wide.set_header(header, now));
 
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
@@ -303,7 +307,11 @@ impl Controller {
     }
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let basis = Basis { digest: self.tree_wide.digest(), is_provisional: self.is_provisional() };
+        let basis = Basis {
+            digest: self.tree_wide.digest(),
+            safe_but_unproved: self.tree_wide.settings().safe_but_unproved,
+            is_provisional: self.is_provisional(),
+        };
         self.voting.advance(
             (&self.site, &self.iteration, basis),
             (&self.records, &mut self.pending_io),

@@ -64,6 +64,11 @@ impl Vote<'_> {
         self.either(balanced::conclude, unbalanced::conclude)
     }
 
+    /// The same, but proving only the limits, whatever the bounds on the cost are.
+    pub fn bound_cost(&self) -> Result<Certificate, Obstacle> {
+        self.either(balanced::bound_cost, unbalanced::bound_cost)
+    }
+
     fn either<T>(
         &self,
         if_balanced: impl FnOnce(&balanced::Frozen, &[(Port, balanced::Summary)]) -> T,

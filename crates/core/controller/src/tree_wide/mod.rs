@@ -66,6 +66,10 @@ impl TreeWide {
         }
     }
 
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
     pub fn set_header(&mut self, header: SessionHeader, now: Instant) {
         (self.header, self.digest, self.review_at) = (Some(header), Digest::of(&self.settings, &header), now);
     }

@@ -13,12 +13,17 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Settings {
     pub method: Method,
+    pub safe_but_unproved: bool,
 }
 
 impl Settings {
     pub fn difference(&self, other: &Self) -> Option<Parameter> {
-        let Self { method } = *self;
-        (method != other.method).then_some(Parameter::Solver)
+        let Self { method, safe_but_unproved } = *self;
+        if method != other.method {
+            Some(Parameter::Solver)
+        } else {
+            (safe_but_unproved != other.safe_but_unproved).then_some(Parameter::SafeButUnproved)
+        }
     }
 }
 
@@ -57,6 +62,8 @@ impl SessionHeader {
 pub(crate) enum Parameter {
     #[strum(to_string = "another solver")]
     Solver,
+    #[strum(to_string = "another setting of safe_but_unproved")]
+    SafeButUnproved,
     #[strum(to_string = "other prices")]
     Prices,
     #[strum(to_string = "another time of issue")]

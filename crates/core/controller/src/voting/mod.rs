@@ -13,8 +13,10 @@ use crate::store::{self, Records};
 use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
-use feederwide_agreement::{Agreement, Assessment, Boot, Outcomes, Output, Request, Timing, VoteRef};
-use feederwide_certificate::LATE;
+use feederwide_agreement::{
+    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Request, Timing, VoteRef,
+};
+use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,7 @@ pub(crate) struct Plan {
 #[derive(Clone, Copy)]
 pub(crate) struct Basis {
     pub digest: Digest,
+    pub safe_but_unproved: bool,
     pub is_provisional: bool,
 }
 
@@ -60,8 +63,8 @@ pub(crate) struct Voting {
     applied_at: Instant,
     /// When the devices were first told to release, if they have had no setpoints since.
     released_at: Option<Instant>,
-    /// What the last certificate concluded here proved.
-    gap_share: Option<f64>,
+    /// At the centre: what was last proved of setpoints that it could commit.
+    certificate: Option<Certificate>,
     /// The newest session that has been seen to be [`LATE`].
     late_session: Session,
 }
@@ -120,7 +123,7 @@ impl Voting {
             booted_at: now,
             applied_at: now,
             released_at: None,
-            gap_share: None,
+            certificate: None,
             late_session: Session(0),
         }
     }
@@ -203,7 +206,7 @@ impl Voting {
             }
         }
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| assess(iteration, basis, request, &mut self.gap_share);
+        let certify = |request: Request<_>| assess(iteration, basis, request, &mut self.certificate);
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
@@ -221,7 +224,9 @@ impl Voting {
                     let order = self.order(order, now);
                     out.push(Action::Command { ticket: pending_io.issue(IoRequest::Order(receipt)), order });
                 }
-                Output::Report(event) => out.push(Action::Report(report::event(event, site, self.gap_share))),
+                Output::Report(event) => {
+                    out.push(Action::Report(report::event(event, site, self.certificate)))
+                }
             }
         }
         wake.into_iter().chain(self.late_at()).min()
@@ -304,9 +309,9 @@ impl Voting {
 /// Asks the certificate whether the solver's present setpoints are worth a vote.
 fn assess(
     iteration: &Iteration,
-    Basis { digest, is_provisional }: Basis,
+    Basis { digest, safe_but_unproved, is_provisional }: Basis,
     request: Request<(Digest, Summary)>,
-    gap_share: &mut Option<f64>,
+    certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
     let Some(problem) =
         iteration.solved_problem().filter(|problem| problem.forecast.session == request.session)
@@ -329,16 +334,21 @@ fn assess(
     };
     let verdict = match request.towards {
         Some(port) => own.summarise(port).map(|summary| Some((digest, summary))),
-        None => own.conclude().map(|certificate| {
-            *gap_share = Some(certificate.gap_share);
+        None => own.conclude().map(|proved| {
+            *certificate = Some(proved);
             None
         }),
     };
-    match verdict {
-        Ok(summary) => Assessment::Sound {
-            setpoints: Plan { setpoints: problem.setpoints(&injections), is_provisional },
-            summary,
-        },
-        Err(obstacle) => Assessment::Blocked(Objection::Unsound(obstacle)),
+    let setpoints = || Plan { setpoints: problem.setpoints(&injections), is_provisional };
+    let obstacle = match verdict {
+        Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
+        Err(obstacle) => Objection::Unsound(obstacle),
+    };
+    match (safe_but_unproved && request.towards.is_none()).then(|| own.bound_cost()) {
+        Some(Ok(safe)) => {
+            *certificate = Some(safe);
+            Assessment::Unproved { setpoints: setpoints(), gap: CostGap::at_least(safe.gap_share), obstacle }
+        }
+        _ => Assessment::Blocked(obstacle),
     }
 }

@@ -4,16 +4,21 @@ use super::{Objection, Plan, Voting};
 use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, Event, EventKind, HoldUp, Phase};
 use feederwide_agreement as agreement;
-use feederwide_agreement::{Commit, Reason, VoteId};
-use feederwide_certificate::Obstacle;
+use feederwide_agreement::{Commit, CostGap, Reason, VoteId};
+use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_model::{BusId, Instant, Site};
 use std::time::Duration;
 
 /// An ordinary changeover takes one crossing of a link, and so is over well within this.
 const LONGEST_CHANGEOVER: Duration = Duration::from_secs(10);
 
-pub(super) fn event(event: agreement::Event<Plan, Objection>, site: &Site, gap_share: Option<f64>) -> Event {
+pub(super) fn event(
+    event: agreement::Event<Plan, Objection>,
+    site: &Site,
+    certificate: Option<Certificate>,
+) -> Event {
     use agreement::Event::*;
+    let gap_share = certificate.map(|certificate| certificate.gap_share).filter(|share| share.is_finite());
     match event {
         Forecast(session) => Event::new(EventKind::Forecast, session),
         Converged { session, vote, used, setpoints: Plan { setpoints, is_provisional } } => {
@@ -22,6 +27,7 @@ pub(super) fn event(event: agreement::Event<Plan, Objection>, site: &Site, gap_s
             Event {
                 vote: Some(number(vote)),
                 gap_share,
+                is_unproved: certificate.is_some_and(|certificate| !certificate.proves_cost()),
                 setpoints,
                 is_provisional,
                 merged,
@@ -48,6 +54,8 @@ fn committed(kind: EventKind, commit: Commit, vote: Option<VoteId>) -> Event {
     Event {
         candidate: Some(number(commit.candidate)),
         vote: vote.map(number),
+        gap_share: commit.unproved.and_then(CostGap::share),
+        is_unproved: commit.unproved.is_some(),
         ..Event::new(kind, commit.session)
     }
 }
@@ -68,9 +76,16 @@ impl Voting {
     }
 
     pub fn applied(&self, now: Instant) -> Option<Applied> {
-        let (session, plan) = self.agreement.applying()?;
+        let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
         let Plan { setpoints, is_provisional } = plan.clone();
-        Some(Applied { session, age_s: (now - self.applied_at).as_secs_f64(), is_provisional, setpoints })
+        Some(Applied {
+            session,
+            age_s: (now - self.applied_at).as_secs_f64(),
+            is_provisional,
+            is_unproved: unproved.is_some(),
+            gap_share: unproved.and_then(CostGap::share),
+            setpoints,
+        })
     }
 }
 
@@ -109,7 +124,7 @@ impl From<Objection> for Cause {
         use Obstacle::*;
         match objection {
             Objection::ImplausibleSession(..) => Self::ImplausibleSession,
-            Objection::Mismatch(Parameter::Solver, _) => Self::DifferentSettings,
+            Objection::Mismatch(Parameter::Solver | Parameter::SafeButUnproved, _) => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Unsound(VoltageHigh | VoltageLow | Current | DeviceRange) => Self::Limit,

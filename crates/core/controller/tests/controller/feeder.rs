@@ -83,6 +83,7 @@ fn config(bus: usize) -> Config {
     Config {
         site,
         method: Method::Curvature,
+        safe_but_unproved: false,
         keys,
         link_rate_bit_s: None,
         epoch: Epoch(0),

@@ -51,3 +51,15 @@ fn a_bus_with_another_solver_is_named_even_before_the_next_session() {
     feeder.offer(2, 0..BUSES);
     assert_fails(&mut feeder, Cause::DifferentSettings, "has another solver");
 }
+
+#[test]
+fn one_bus_cannot_allow_unproved_setpoints_for_the_rest() {
+    for odd in 0..BUSES {
+        let mut feeder = Feeder::after(1);
+        feeder.buses[odd].config.safe_but_unproved = true;
+        feeder.restart(odd);
+        feeder.run(1.0);
+        feeder.offer(2, 0..BUSES);
+        assert_fails(&mut feeder, Cause::DifferentSettings, "has another setting of safe_but_unproved");
+    }
+}

@@ -72,6 +72,7 @@ struct NodeRow<'a> {
     session: Session,
     phases: String,
     applied_age_s: Option<f64>,
+    unproved: Option<String>,
     links_down: usize,
     trouble: Option<String>,
 }
@@ -86,6 +87,7 @@ impl<'a> NodeRow<'a> {
             session: node.session,
             phases: Vec::from_iter(phases).join(", "),
             applied_age_s: buses.iter().filter_map(|bus| Some(bus.applied.as_ref()?.age_s)).reduce(f64::max),
+            unproved: buses.iter().find_map(unproved_gap),
             links_down: node.links_down,
             trouble: snapshot.trouble(),
         }
@@ -127,6 +129,7 @@ struct BusRow<'a> {
     residual: Option<f64>,
     applied: Option<Session>,
     applied_age_s: Option<f64>,
+    unproved: Option<String>,
     reason: Option<&'a str>,
 }
 
@@ -140,9 +143,16 @@ impl<'a> BusRow<'a> {
             residual: bus.residual,
             applied: bus.applied.as_ref().map(|applied| applied.session),
             applied_age_s: bus.applied.as_ref().map(|applied| applied.age_s),
+            unproved: unproved_gap(bus),
             reason: bus.reason.as_deref(),
         }
     }
+}
+
+/// If the bus applies setpoints that are safe but unproved, what was proved of their cost.
+fn unproved_gap(bus: &BusStatus) -> Option<String> {
+    let applied = bus.applied.as_ref().filter(|applied| applied.is_unproved)?;
+    Some(applied.gap_share.map_or("no bound".to_owned(), |share| format!("within {:.2}%", 100.0 * share)))
 }
 
 #[derive(Serialize)]

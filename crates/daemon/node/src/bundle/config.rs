@@ -29,6 +29,10 @@ pub struct NodeConfig {
     /// The solver, which must be the same throughout a tree.
     #[serde(default)]
     pub solver: Method,
+    /// Whether to commit setpoints that are proved safe, if time runs out before their cost is proved. It must be the
+    /// same throughout a tree.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub safe_but_unproved: bool,
     /// For undoing or allowing a jump in the session numbers: all up to this are believed, and all above it forgotten.
     pub session_limit: Option<Session>,
     /// Where the controllers' durable state is kept.

@@ -24,6 +24,14 @@ impl EventLog {
             EventKind::Failed | EventKind::InDoubt => {
                 tracing::warn!(session, bus, reason = event.reason, "{step}")
             }
+            _ if event.is_unproved => {
+                tracing::warn!(
+                    session,
+                    bus,
+                    gap_share = event.gap_share,
+                    "{step}, safe but at an unproved cost"
+                )
+            }
             _ => tracing::info!(session, bus, gap_share = event.gap_share, "{step}"),
         }
     }

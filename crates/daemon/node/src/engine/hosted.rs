@@ -34,6 +34,7 @@ impl Hosted {
             let config = Config {
                 site: site.clone(),
                 method: bundle.config.solver,
+                safe_but_unproved: bundle.config.safe_but_unproved,
                 keys: bundle.keys.of(site)?,
                 session_limit: bundle.config.session_limit,
                 link_rate_bit_s: bundle.config.links.rate_bit_s,

@@ -58,6 +58,11 @@ impl Engine {
                 .map(|applied| applied.left_out.len())
                 .sum(),
             proof_void_buses: buses.iter().filter(|bus| bus.proof_void.is_some()).count(),
+            unproved_buses: buses
+                .iter()
+                .flat_map(|bus| &bus.applied)
+                .filter(|applied| applied.is_unproved)
+                .count(),
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
             clock_error_s: buses
                 .iter()

@@ -83,6 +83,14 @@ impl Page {
         self.gauge("applied_age_seconds", "The age of the oldest setpoints in force", ages);
         let local = (buses.len() - applied().count()) as f64;
         self.gauge("local_control_buses", "Buses that apply no session", [local]);
+        let unproved = node.unproved_buses as f64;
+        self.gauge(
+            "unproved_buses",
+            "Buses that apply setpoints proved safe, at an unproved cost",
+            [unproved],
+        );
+        let gaps = applied().filter(|applied| applied.is_unproved).filter_map(|applied| applied.gap_share);
+        self.gauge("unproved_gap_ratio", "How far from the optimum the cost of those can be", gaps);
     }
 
     fn devices(&mut self, node: &NodeStatus, buses: &[BusStatus]) {

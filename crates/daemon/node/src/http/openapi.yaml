@@ -149,7 +149,7 @@ components:
         tap_pu: { type: number, minimum: 0.7, maximum: 1.3, description: "The position of the regulator that feeds that phase, as a factor on its ratio." }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, links_down, clock_error_s, events, reason, failover, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, clock_error_s, events, reason, failover, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
@@ -165,6 +165,7 @@ components:
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
+        unproved_buses: { type: integer, description: "Buses that apply setpoints proved safe, at an unproved cost." }
         links_down: { type: integer }
         clock_error_s: { type: [number, "null"], description: How far its wall clock is ahead of most of its tree's. Less than 3 s shows as 0. }
         events: { type: object, propertyNames: { $ref: "#/components/schemas/EventKind" }, additionalProperties: { type: integer } }
@@ -222,6 +223,8 @@ components:
             session: { type: integer }
             age_s: { type: number }
             is_provisional: { type: boolean, description: They were solved and proved for a provisional forecast. }
+            is_unproved: { type: boolean, description: "They were committed as a last resort: proved safe, but not proved to be within 1% of the optimum." }
+            gap_share: { type: [number, "null"], description: "If so, how far from the optimum their cost can be, as a share. Null if there is no bound." }
             setpoints: { type: array, items: { $ref: "#/components/schemas/Setpoint" } }
             left_out:
               description: The devices without a setpoint. The session was solved and proved with each at its fallback.

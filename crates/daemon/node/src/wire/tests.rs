@@ -24,6 +24,7 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         version: crate::BUNDLE_VERSION,
         name: "test".into(),
         solver: Default::default(),
+        safe_but_unproved: false,
         session_limit: None,
         data_dir: "data".into(),
         links: LinksConfig { listen: "127.0.0.1:0".parse().unwrap(), rate_bit_s: None },

@@ -17,6 +17,7 @@ pub fn event(kind: EventKind, session: Session, vote: Option<u64>) -> Event {
         vote,
         reason: None,
         gap_share: None,
+        is_unproved: false,
         setpoints: Vec::new(),
         is_provisional: false,
         merged: Vec::new(),

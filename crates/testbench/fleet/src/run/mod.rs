@@ -52,6 +52,8 @@ pub struct Options {
     pub links: Profile,
     /// The solver.
     pub solver: Method,
+    /// Whether to commit setpoints that are proved safe, if time runs out before their cost is proved.
+    pub safe_but_unproved: bool,
     /// The time from one forecast to the next.
     pub period: Duration,
     /// How long a device that is out of reach keeps its setpoint.
@@ -155,12 +157,14 @@ impl<'a> Run<'a> {
         dir: &Path,
         say: &'b dyn Fn(&str),
     ) -> Result<Conductor<'b>> {
-        let (Options { links, solver, period, seed, .. }, division) = (self.options.clone(), &self.division);
+        let (Options { links, solver, safe_but_unproved, period, seed, .. }, division) =
+            (self.options.clone(), &self.division);
         let (bank, address) = bank::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
         let loses_devices = strikes.iter().any(|strike| strike.device.is_some());
         let plant =
             if loses_devices { PlantPlace::SharedAndFaulty(address) } else { PlantPlace::Shared(address) };
-        let bundles = division.write_bundles(dir, &Settings { solver, rate_bit_s: links.rate_bit_s() })?;
+        let bundles = division
+            .write_bundles(dir, &Settings { solver, safe_but_unproved, rate_bit_s: links.rate_bit_s() })?;
         fit_for_bench(&bundles, Some(plant), Some(EmulationConfig { profile: links, seed }))?;
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));

@@ -15,6 +15,9 @@ const DEADLINE_S: f64 = tolerance::DEADLINE.as_secs_f64();
 /// How long after its own deadline a bus may take to say how the session stands.
 const REPORT_GRACE_S: f64 = 1.0;
 
+/// Allows for the error of the central solver, as a share of the cost scale. Proved sessions leave as much unused.
+const CENTRAL_ACCURACY: f64 = 5e-4;
+
 /// Allows for times that were rounded when written.
 const ROUNDING_S: f64 = 1e-3;
 
@@ -48,6 +51,7 @@ pub fn judge(
         left_out: episode.left_out.len(),
         provisional: episode.provisional.len(),
         certified_gap_percent: episode.certified_gap.map(|share| 100.0 * share),
+        unproved: episode.is_unproved,
         reason: episode.reason.as_ref().map(|(_, reason)| reason.clone()),
         ..SessionRow::default()
     };
@@ -188,10 +192,19 @@ impl Trial<'_> {
             self.breach(Promise::Converged, format!("limits are broken: {assessment}"));
         }
         let gap = problem.cost_gap(assessment.cost, optimum?.cost);
-        if gap > tolerance::COST_SHARE {
+        if gap > self.allowed_gap() {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over the optimum", 100.0 * gap));
         }
         Some(gap)
+    }
+
+    /// An unproved session gives up the promised tolerance, but not the gap that it claims to have proved.
+    fn allowed_gap(&self) -> f64 {
+        match self.episode.certified_gap {
+            _ if !self.episode.is_unproved => tolerance::COST_SHARE,
+            Some(proved) => proved + CENTRAL_ACCURACY,
+            None => f64::INFINITY,
+        }
     }
 
     fn committed_setpoints(&self) -> Result<Vec<Power>, String> {

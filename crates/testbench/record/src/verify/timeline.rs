@@ -37,6 +37,8 @@ pub struct Episode {
     /// The earliest reason given for failing, with its time.
     pub reason: Option<(f64, String)>,
     pub certified_gap: Option<f64>,
+    /// Whether it was committed as safe, at an unproved cost.
+    pub is_unproved: bool,
 }
 
 /// All that happened in one tree.
@@ -118,6 +120,7 @@ impl<'a> Timeline<'a> {
         let episode = history.episodes.entry(session.ok_or("session is empty")?).or_default();
         episode.marks.push(mark);
         episode.certified_gap = episode.certified_gap.or(row.gap_share);
+        episode.is_unproved |= row.is_unproved;
         if let (Kind::Failed, Some(reason)) = (kind, &row.reason)
             && episode.reason.as_ref().is_none_or(|(earliest, _)| time_s < *earliest)
         {

@@ -64,6 +64,10 @@ pub struct SessionRow {
     pub gap_percent: Option<f64>,
     /// The bound on that which the controllers proved.
     pub certified_gap_percent: Option<f64>,
+    /// Whether it was committed as safe, although that bound is not within the tolerance. Its cost is then held only to
+    /// the bound.
+    #[serde(default)]
+    pub unproved: bool,
     /// Whether it was committed, and not applied everywhere by the deadline.
     pub late: bool,
     /// The buses that reported it as in doubt.

@@ -13,6 +13,7 @@ mod seeds;
 mod three_bus;
 mod time_scale;
 mod unbalanced;
+mod unproved;
 
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
