@@ -22,8 +22,6 @@ pub enum DeviceCondition {
     Unknown,
     /// It takes orders, and its registers can express these setpoints.
     Ready(Resolution),
-    /// It does not answer, and may still hold a setpoint. The bus solves without it, but does not vote yet.
-    Lost,
     /// It does not answer, or cannot be driven.
     OutOfReach,
 }
@@ -72,8 +70,7 @@ impl Devices {
 
     pub fn begin_session(&mut self) {
         for state in &mut self.states {
-            state.is_left_out =
-                matches!(state.condition, Some(DeviceCondition::Lost | DeviceCondition::OutOfReach));
+            state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
             self.needs_probe |= state.is_probing;
         }
@@ -91,7 +88,7 @@ impl Devices {
         state.condition = Some(condition);
         if condition != DeviceCondition::Unknown {
             let stays_out = !std::mem::take(&mut state.is_probing) && state.is_left_out;
-            state.is_left_out = stays_out || !matches!(condition, DeviceCondition::Ready(_));
+            state.is_left_out = stays_out || condition == DeviceCondition::OutOfReach;
         }
         state.resolution() != before
     }
@@ -100,9 +97,7 @@ impl Devices {
     pub fn are_known(&self) -> bool {
         let is_awaited =
             |state: &State| state.is_probing || state.condition == Some(DeviceCondition::Unknown);
-        self.states.iter().all(|state| {
-            state.condition != Some(DeviceCondition::Lost) && (state.is_left_out || !is_awaited(state))
-        })
+        self.states.iter().all(|state| state.is_left_out || !is_awaited(state))
     }
 
     pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {

@@ -118,7 +118,7 @@ impl DeviceStatuses {
         status.fallback_problem = fallback_problem;
         status.step_kw = match condition {
             DeviceCondition::Ready(resolution) => resolution.p.map(|levels| levels.step * KW_PER_MW),
-            DeviceCondition::Unknown | DeviceCondition::Lost | DeviceCondition::OutOfReach => None,
+            DeviceCondition::Unknown | DeviceCondition::OutOfReach => None,
         };
         status.failures += u64::from(problem.is_some());
         (status.state, status.problem) = (state, problem);

@@ -95,9 +95,7 @@ impl Driver {
             supervisor.has_lapsed = supervisor.holds_until <= began;
             supervisor.is_met |= supervisor.has_lapsed && supervisor.goal == RELEASE;
             supervisor.stage = Stage::Retrying(now + DeviceTiming::RETRY_AFTER);
-            let condition =
-                if supervisor.has_lapsed { DeviceCondition::OutOfReach } else { DeviceCondition::Lost };
-            self.report(device, condition);
+            self.report(device, DeviceCondition::OutOfReach);
         }
     }
 
