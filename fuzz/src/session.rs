@@ -64,7 +64,7 @@ pub fn settle(controller: &mut Controller, now: Instant) -> Vec<Action> {
         for action in &actions[done..] {
             match action {
                 Action::Save { ticket, .. } => controller.on_saved(now, *ticket),
-                Action::Command { ticket, order } => {
+                Action::Command { ticket, order, .. } => {
                     if let Order::Apply { setpoints, .. } = order {
                         check_setpoints(setpoints);
                     }

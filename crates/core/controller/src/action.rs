@@ -42,6 +42,8 @@ pub enum Action {
         ticket: Ticket,
         /// The order.
         order: Order,
+        /// With a release, the positions of devices that are known to hold no older setpoint. It need not wait for them.
+        already_released: Vec<usize>,
     },
     /// Contact the bus's devices now, and call `on_device_condition` for each, even if nothing has changed.
     ///

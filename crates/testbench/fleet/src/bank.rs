@@ -189,7 +189,7 @@ fn only_to(command: &Command, positions: &[usize]) -> Command {
         session,
         setpoints: positions.iter().map(|&at| setpoints.get(at).copied().flatten()).collect(),
     });
-    Command { devices: positions.iter().map(|&at| command.devices[at]).collect(), order, ..*command }
+    Command { devices: positions.iter().map(|&at| command.devices[at]).collect(), order, ..command.clone() }
 }
 
 /// The devices that changed their mode in a happening of a bank's logbook, and their bus.
@@ -221,6 +221,7 @@ mod tests {
                 bus,
                 devices: Vec::new(),
                 order: Order::Release,
+                already_released: Vec::new(),
                 ticket: Ticket(1),
                 epoch,
             }])

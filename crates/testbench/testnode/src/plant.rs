@@ -218,6 +218,7 @@ mod tests {
             bus: BusId(bus),
             devices: vec![DeviceId(bus)],
             order: Order::Release,
+            already_released: Vec::new(),
             ticket: Ticket(ticket),
             epoch: Epoch(1),
         }

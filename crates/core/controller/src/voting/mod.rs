@@ -14,7 +14,7 @@ use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Request, Timing, VoteRef,
+    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, VoteRef,
 };
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
@@ -63,6 +63,8 @@ pub(crate) struct Voting {
     applied_at: Instant,
     /// When the devices were first told to release, if they have had no setpoints since.
     released_at: Option<Instant>,
+    /// The session that a former incarnation last applied, as far as the disk shows, and this bus's part in it.
+    applied_before_boot: Option<(Session, Plan)>,
     /// At the centre: what was last proved of setpoints that it could commit.
     certificate: Option<Certificate>,
     /// The newest session that has been seen to be [`LATE`].
@@ -114,6 +116,7 @@ impl Voting {
     ) -> Self {
         let neighbours = site.neighbours.clone();
         let rate = agreement::VoteRate::default();
+        let applied_before_boot = saved.iter().find_map(applied_plan);
         Self {
             agreement: Agreement::boot(
                 Boot { bus: site.bus, neighbours, saved, forecast, entropy, rate },
@@ -123,6 +126,7 @@ impl Voting {
             booted_at: now,
             applied_at: now,
             released_at: None,
+            applied_before_boot,
             certificate: None,
             late_session: Session(0),
         }
@@ -221,8 +225,9 @@ impl Voting {
                     });
                 }
                 Output::Command { receipt, order } => {
-                    let order = self.order(order, now);
-                    out.push(Action::Command { ticket: pending_io.issue(IoRequest::Order(receipt)), order });
+                    let (order, already_released) = (self.order(order, now), self.already_released(receipt));
+                    let ticket = pending_io.issue(IoRequest::Order(receipt));
+                    out.push(Action::Command { ticket, order, already_released });
                 }
                 Output::Report(event) => {
                     out.push(Action::Report(report::event(event, site, self.certificate)))
@@ -247,6 +252,23 @@ impl Voting {
     fn late_at(&self) -> Option<Instant> {
         let is_awaited = self.late_session != self.agreement.session() && !self.agreement.is_session_over();
         self.agreement.time_at_age(LATE).filter(|_| is_awaited)
+    }
+
+    /// The devices that the release with this receipt need not wait for.
+    ///
+    /// After a boot, a driver must assume that every device has just been given a setpoint, and so would wait out the
+    /// revert timer of each one that is out of reach. But a device that was left out of session `n` had been released
+    /// before `n` was applied, and got no setpoint in it. So it holds none that is older than `n + 1`, however old the
+    /// disk is. That says nothing about `n + 2`.
+    fn already_released(&self, receipt: Receipt) -> Vec<usize> {
+        match (receipt, &self.applied_before_boot) {
+            (Receipt::Released(commit), Some((applied, plan)))
+                if applied.0.checked_add(1) == Some(commit.session.0) =>
+            {
+                (0..plan.setpoints.len()).filter(|&device| plan.setpoints[device].is_none()).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn order(&mut self, order: agreement::Order<Plan>, now: Instant) -> Order {
@@ -304,6 +326,12 @@ impl Voting {
     pub fn urgency(&self) -> Urgency {
         if self.agreement.is_session_over() { Urgency::BetweenSessions } else { Urgency::SessionOpen }
     }
+}
+
+fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
+    let Record::Commit(commit) = record else { return None };
+    let vote = commit.chosen.as_ref().filter(|vote| vote.session == commit.applied)?;
+    Some((vote.session, vote.setpoints.clone()))
 }
 
 /// Asks the certificate whether the solver's present setpoints are worth a vote.

@@ -35,6 +35,9 @@ pub struct Command {
     pub devices: Vec<DeviceId>,
     /// What they are to do.
     pub order: Order,
+    /// With a release, those of the devices that are known to hold no older setpoint.
+    #[serde(skip)]
+    pub already_released: Vec<DeviceId>,
     /// The controller's name for this order.
     pub ticket: Ticket,
     /// The controller's epoch. Devices that can check it refuse a lower one than they have seen.
@@ -271,7 +274,14 @@ mod tests {
 
     fn release(bus: u64, ticket: u64) -> Command {
         let (bus, devices) = (BusId(bus), vec![DeviceId(bus)]);
-        Command { bus, devices, order: Order::Release, ticket: Ticket(ticket), epoch: Epoch(1) }
+        Command {
+            bus,
+            devices,
+            order: Order::Release,
+            already_released: Vec::new(),
+            ticket: Ticket(ticket),
+            epoch: Epoch(1),
+        }
     }
 
     #[tokio::test]

@@ -193,11 +193,12 @@ impl Engine {
                 self.store.write(bus, slot, record);
                 self.store.ask_receipt(Receipt::Controller(at, epoch, ticket));
             }
-            Action::Command { ticket, order } => {
+            Action::Command { ticket, order, already_released } => {
                 shard.devices.command(Command {
                     bus,
                     devices: hosted_bus.devices.clone(),
                     order,
+                    already_released: already_released.iter().map(|&at| hosted_bus.devices[at]).collect(),
                     ticket,
                     epoch,
                 });

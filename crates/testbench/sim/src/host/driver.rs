@@ -66,11 +66,12 @@ impl Driver {
         Self { options, supervisors: vec![supervisor; count], open: None, news: Vec::new() }
     }
 
-    pub fn command(&mut self, now: Instant, ticket: Ticket, order: &Order) {
+    pub fn command(&mut self, now: Instant, ticket: Ticket, order: &Order, already_released: &[usize]) {
         for (device, supervisor) in self.supervisors.iter_mut().enumerate() {
             let held = order.setpoints().and_then(|(session, setpoints)| Some((session, setpoints[device]?)));
             supervisor.goal = Request::Write(held);
-            supervisor.is_met = supervisor.goal == RELEASE && supervisor.has_lapsed;
+            supervisor.is_met =
+                supervisor.goal == RELEASE && (supervisor.has_lapsed || already_released.contains(&device));
             supervisor.hurry(now);
         }
         self.open = Some(ticket);

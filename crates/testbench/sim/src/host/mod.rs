@@ -365,7 +365,9 @@ impl Host {
                 self.copy(slot, &record, now, agenda);
                 self.disk.save(ticket, slot, record);
             }
-            Action::Command { ticket, order } => self.command(order, ticket, now, agenda),
+            Action::Command { ticket, order, already_released } => {
+                self.command((order, already_released), ticket, now, agenda)
+            }
             Action::ProbeDevices => self.driver.iter_mut().for_each(|driver| driver.probe(now)),
             Action::Report(event) => {
                 let (kind, session) = (event.kind, event.session);

@@ -25,8 +25,14 @@ pub(crate) enum Remote {
 }
 
 impl Host {
-    pub(super) fn command(&mut self, order: Order, ticket: Ticket, now: Instant, agenda: &mut Agenda) {
-        self.driver.iter_mut().for_each(|driver| driver.command(now, ticket, &order));
+    pub(super) fn command(
+        &mut self,
+        (order, already_released): (Order, Vec<usize>),
+        ticket: Ticket,
+        now: Instant,
+        agenda: &mut Agenda,
+    ) {
+        self.driver.iter_mut().for_each(|driver| driver.command(now, ticket, &order, &already_released));
         self.run_devices(now, agenda);
         self.log(now, HostEvent::Told(order), agenda);
     }

@@ -106,3 +106,18 @@ fn devices_fall_back_while_their_controller_is_down_for_long() {
     };
     assert_eq!([20, 40].map(fell_back), [false, true]);
 }
+
+/// A new incarnation cannot know when its predecessor last wrote to a device, unless that device was left out.
+#[test]
+fn a_takeover_late_in_a_session_does_not_wait_for_a_device_that_the_last_one_left_out() {
+    let case = capped(3);
+    let (_, bus) = largest_solar(&case);
+    let script = losing_it(&case, "session = 1")
+        + &format!(
+            "[[fault]]\nsession = 3\nfor_s = 25\nwho = 'centre'\ndo = {{ kind = 'disk_full' }}\n\
+             [[fault]]\nsession = 3\nafter_s = 20\nwho = {{ buses = [{bus}] }}\ndo = {{ kind = 'kill' }}"
+        );
+    let sessions = checked(&case, &Options { machines: Some(8), failover: true, ..with_script(&script) });
+    assert_eq!((verdicts(&sessions), left_out(&sessions)), (vec![Applied; 3], vec![1; 3]));
+    assert!(sessions[2].applied_s > Some(25.0), "{sessions:?}");
+}

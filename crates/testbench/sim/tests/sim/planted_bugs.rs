@@ -40,7 +40,7 @@ fn applying_a_vote_before_the_commit_breaks_the_first() {
     let bug = Bug::Actions(|_, actions| {
         if let Some(vote) = report(actions, EventKind::Converged) {
             let order = Order::Apply { session: vote.session, setpoints: vote.setpoints };
-            actions.push(Action::Command { ticket: UNKNOWN, order });
+            actions.push(Action::Command { ticket: UNKNOWN, order, already_released: Vec::new() });
         }
     });
     assert_caught(Promise::Converged, bug);
@@ -65,7 +65,11 @@ fn confirming_a_release_that_never_reached_the_devices_breaks_the_second() {
 fn dropping_setpoints_when_a_session_fails_breaks_the_third() {
     let bug = Bug::Actions(|_, actions| {
         if report(actions, EventKind::Failed).is_some() {
-            actions.push(Action::Command { ticket: UNKNOWN, order: Order::Release });
+            actions.push(Action::Command {
+                ticket: UNKNOWN,
+                order: Order::Release,
+                already_released: Vec::new(),
+            });
         }
     });
     assert_caught(Promise::SafeFailure, bug);

@@ -96,8 +96,13 @@ impl Dispatcher {
                 goal,
             }));
         }
-        let devices = command.devices.iter().copied().collect();
-        self.open.insert(command.bus, (command, devices));
+        let awaited =
+            command.devices.iter().copied().filter(|device| !command.already_released.contains(device));
+        let awaited: BTreeSet<_> = awaited.collect();
+        if awaited.is_empty() {
+            self.inbox.confirm(vec![command.clone()]);
+        }
+        self.open.insert(command.bus, (command, awaited));
     }
 
     fn tick_off(&mut self, device: DeviceId, assignment: Assignment) {
