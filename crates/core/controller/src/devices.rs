@@ -11,9 +11,28 @@
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
 //! answer is rounded before the vote. The certificate gets the range as it was forecast, so the cost is still measured
 //! against the optimum without any steps.
+//!
+//! Rounding to the nearest step is cheapest, and the tolerances absorb its errors unless a single step moves the voltage
+//! by much of its tolerance, as at the end of a weak line. There, once a session is late, setpoints are rounded in the
+//! direction that relieves the limits.
 
-use feederwide_model::{DeviceRange, Forecast, Power, Resolution, Site};
+use feederwide_model::{Device, DeviceRange, Forecast, Power, Resolution, Site, tolerance};
 use serde::{Deserialize, Serialize};
+
+/// A step is coarse if it moves the voltage at its bus by this share of the tolerance.
+const COARSE_STEP_SHARE: f64 = 0.25;
+
+/// Moving a value by this many steps before rounding it gives the next level that way, or the level that it is on.
+const ALMOST_HALF: f64 = 0.499;
+
+/// How much a bus's injections matter to the limits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sensitivity {
+    /// The nodal prices. Where they are below those at the source, the limits call for less injection.
+    pub price: Power,
+    /// Between the source and the bus.
+    pub impedance_pu: f64,
+}
 
 /// What a host has found out about one device.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,17 +146,49 @@ impl State {
     }
 }
 
+impl Sensitivity {
+    /// The step of each setpoint, or 0 if it is not coarse.
+    fn coarse_steps(self, resolution: Resolution) -> Power {
+        let is_coarse = |step: &f64| step * self.impedance_pu >= COARSE_STEP_SHARE * tolerance::VOLTAGE_PU;
+        let [p, q] =
+            [resolution.p, resolution.q].map(|levels| levels.map(|levels| levels.step).filter(is_coarse));
+        Power { p: p.unwrap_or(0.0), q: q.unwrap_or(0.0) }
+    }
+
+    /// Moves `wanted` so that the nearest level is the one that relieves the limits.
+    fn lean(self, device: &Device, resolution: Resolution, energy_price: f64, wanted: Power) -> Power {
+        let steps = self.coarse_steps(resolution);
+        let premium_p = self.price.p - energy_price + device.q_per_p.unwrap_or(0.0) * self.price.q;
+        Power {
+            p: wanted.p + ALMOST_HALF * steps.p.copysign(premium_p),
+            q: wanted.q + ALMOST_HALF * steps.q.copysign(self.price.q),
+        }
+    }
+}
+
 impl Problem {
     /// The forecast as the solver is to see it.
     pub fn narrowed_forecast(&self) -> Forecast {
         Forecast { ranges: self.narrowed.clone(), ..self.forecast.clone() }
     }
 
-    /// What each device will inject if the solver's `wanted` setpoints are committed.
-    pub fn injections(&self, wanted: &[Power]) -> Vec<Power> {
+    /// Whether any device's steps are so coarse that the direction of rounding matters.
+    pub fn has_coarse_steps(&self, sensitivity: Sensitivity) -> bool {
+        self.resolutions
+            .iter()
+            .flatten()
+            .any(|&resolution| sensitivity.coarse_steps(resolution) != Power::default())
+    }
+
+    /// What each device will inject if the solver's `wanted` setpoints are committed. Given a `sensitivity`, coarse steps
+    /// are rounded in the direction that relieves the limits.
+    pub fn injections(&self, wanted: &[Power], sensitivity: Option<Sensitivity>) -> Vec<Power> {
         let devices = self.site.devices.iter().zip(&self.narrowed).zip(&self.resolutions).zip(wanted);
         let injections = devices.map(|(((device, &range), resolution), &wanted)| match resolution {
-            Some(resolution) => resolution.round(device, range, wanted),
+            &Some(resolution) => {
+                let lean = |by: Sensitivity| by.lean(device, resolution, self.forecast.energy_price, wanted);
+                resolution.round(device, range, sensitivity.map_or(wanted, lean))
+            }
             None => device.fallback(range),
         });
         injections.collect()

@@ -343,6 +343,11 @@ impl Solver {
         }
     }
 
+    /// The impedance between the source and this bus. Injecting one more MVA here moves its voltage by about this.
+    pub fn source_impedance_pu(&self) -> f64 {
+        self.scaling.impedance
+    }
+
     /// How far the last step moved this bus: its voltage in per unit, or its flow as a share of its size.
     pub fn residual(&self) -> f64 {
         self.residual

@@ -1,5 +1,6 @@
 //! The solver of either kind of feeder.
 
+use crate::devices::Sensitivity;
 use feederwide_model::{DeviceRange, Forecast, Instant, PhaseEstimate, Port, Power, Site};
 use feederwide_solver::{self as balanced, Method, unbalanced};
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,13 @@ impl Solver {
     /// The setpoints of this bus's devices, in the site's order.
     pub fn setpoints(&self) -> &[Power] {
         either!(self, solver => solver.setpoints())
+    }
+
+    /// How much this bus's injections matter to the limits. Only the balanced solver can tell.
+    pub(crate) fn sensitivity(&self) -> Option<Sensitivity> {
+        let Self::Balanced(solver) = self else { return None };
+        let feederwide_model::Estimate { price_p: p, price_q: q, .. } = solver.estimate();
+        Some(Sensitivity { price: Power { p, q }, impedance_pu: solver.source_impedance_pu() })
     }
 
     /// This bus's estimate of the optimum around it.

@@ -202,10 +202,14 @@ impl Voting {
         now: Instant,
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
-        // A late summary says more, so it is worth a vote even if the solver has settled.
+        // A late summary says more, and a late vote rounds coarse steps safely. Either is worth a vote even if the solver
+        // has settled.
         if self.late_at().is_some_and(|at| at <= now) {
             self.late_session = self.agreement.session();
-            if iteration.solver().estimate().says_more_when_late() {
+            let solved = iteration.solved_problem().zip(iteration.solver().sensitivity());
+            let rounds_anew =
+                solved.is_some_and(|(problem, sensitivity)| problem.has_coarse_steps(sensitivity));
+            if rounds_anew || iteration.solver().estimate().says_more_when_late() {
                 self.agreement.on_setpoints_changed();
             }
         }
@@ -351,7 +355,8 @@ fn assess(
         return Assessment::NotReady;
     }
     let solver = iteration.solver();
-    let injections = problem.injections(solver.setpoints());
+    let injections =
+        problem.injections(solver.setpoints(), solver.sensitivity().filter(|_| request.age >= LATE));
     let own = Vote {
         site: &problem.site,
         forecast: &problem.forecast,

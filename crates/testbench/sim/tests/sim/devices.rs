@@ -46,6 +46,16 @@ fn every_setpoint_is_a_whole_number_of_steps_and_still_right() {
     }
 }
 
+/// The load at the source makes 1% of the cost so much that only the limits can stand in the way.
+#[test]
+fn a_step_that_would_break_a_voltage_limit_is_rounded_the_other_way() {
+    let (network, mut conditions) = sunny(30, 6, 6).into_parts();
+    conditions.iter_mut().for_each(|session| session.loads[0].p = 5.0);
+    let devices = DeviceOptions { resolution: Resolution::uniform(200e-6), ..DeviceOptions::default() };
+    let sessions = checked(&Case::new(network, conditions), &Options { devices, ..Options::default() });
+    assert_eq!(verdicts(&sessions), [Applied; 6]);
+}
+
 #[test]
 fn a_device_lost_as_the_forecast_arrives_is_left_out_in_time_and_rejoins_by_itself() {
     let case = capped(4);
