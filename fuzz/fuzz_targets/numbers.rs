@@ -3,6 +3,7 @@
 #![no_main]
 
 use feederwide_certificate::{Frozen, LATE, Summary, conclude, summarise};
+use feederwide_controller::Estimate;
 use feederwide_fuzz::{SESSION, config, forecast};
 use feederwide_solver::Message;
 
@@ -10,6 +11,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Some(message) = input.first_chunk().and_then(Message::from_bytes) {
         assert_eq!(Message::from_bytes(&message.to_bytes()), Some(message), "a NaN got through");
     }
+
+    if let Some(message) = feederwide_solver::unbalanced::Message::from_bytes(input) {
+        assert_eq!(feederwide_solver::unbalanced::Message::from_bytes(&message.to_bytes()), Some(message));
+    }
+    let _ = feederwide_certificate::unbalanced::Summary::try_from(input.to_vec());
 
     let mut rest = input;
     let heard: Vec<_> = (0..2).map_while(|port| Some((port, Summary::decode(&mut rest)?))).collect();
@@ -19,8 +25,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
     let (site, forecast) = (config(1).site, forecast(2));
     let (_, solver) = SESSION.arrivals[1].last().unwrap().controller.iterate();
+    let Estimate::Balanced(estimate) = solver.estimate() else { unreachable!("the recorded feeder is balanced") };
     let own =
-        Frozen { site: &site, forecast: &forecast, setpoints: solver.setpoints(), estimate: solver.estimate(), age: LATE };
+        Frozen { site: &site, forecast: &forecast, setpoints: solver.setpoints(), estimate, age: LATE };
     if let Ok(certificate) = conclude(&own, &heard) {
         assert!(certificate.gap_share <= feederwide_model::tolerance::COST_SHARE);
     }

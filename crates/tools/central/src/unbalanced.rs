@@ -16,9 +16,10 @@ const MOST_ROUNDS: usize = 60;
 const SETTLED: f64 = 0.01;
 /// The first proximal weight: the change of price that moves a device by its rating, for each unit of energy price.
 const FIRST_WEIGHT: f64 = 0.01;
-/// After this many rounds whose linearised limits cannot be met, the problem is taken to be infeasible.
+/// They also end after this many whose linearised limits cannot be met.
 const INFEASIBLE_ROUNDS: usize = 6;
 
+/// The cheapest setpoints of any round that keep the limits. If there are none, the problem is taken to be infeasible.
 pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     let idle = problem.devices().map(|(_, device, range)| device.nearest(range, Power::default())).collect();
     let mut starts = [problem.preferred_setpoints(), idle].into_iter();
@@ -27,11 +28,12 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     };
     let mut weight = FIRST_WEIGHT * problem.energy_price().abs().max(tolerance::LEAST_COST_SCALE_PER_MWH);
     let (mut cost, mut last_step, mut infeasible_rounds) = (f64::INFINITY, f64::INFINITY, 0);
+    let mut best: Option<Optimum> = None;
     for _ in 0..MOST_ROUNDS {
         let (target, is_feasible) = Linearisation::about(problem, &setpoints, weight).solve()?;
         infeasible_rounds += usize::from(!is_feasible);
         if infeasible_rounds == INFEASIBLE_ROUNDS {
-            return Ok(None);
+            break;
         }
         let step = move_towards(problem, &mut setpoints, &target);
         if step > 0.8 * std::mem::replace(&mut last_step, step) {
@@ -39,11 +41,16 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
         }
         let physical = problem.assess(&setpoints);
         let change = problem.cost_gap(std::mem::replace(&mut cost, physical.cost), physical.cost).abs();
-        if change < SETTLED * tolerance::COST_SHARE && physical.worst_excess() < SETTLED {
-            return Ok(Some(Optimum { cost, setpoints, physical, is_exact: true }));
+        if physical.worst_excess() < SETTLED {
+            if best.as_ref().is_none_or(|best| cost < best.cost) {
+                best = Some(Optimum { cost, setpoints: setpoints.clone(), physical, is_exact: true });
+            }
+            if change < SETTLED * tolerance::COST_SHARE {
+                break;
+            }
         }
     }
-    Err(Stalled(format!("it had not settled after {MOST_ROUNDS} rounds")))
+    Ok(best)
 }
 
 /// Moves the setpoints as far towards `target` as the voltage does not collapse. Returns the length of the step.

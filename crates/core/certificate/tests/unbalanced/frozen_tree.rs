@@ -69,7 +69,8 @@ impl FrozenTree {
         self.vote(bus, Some(port), |own, heard| summarise(own, heard, port))
     }
 
-    fn vote<T>(
+    /// Lets `merge` judge a bus together with the summaries of all its neighbours but the one on the port `towards`.
+    pub fn vote<T>(
         &self,
         bus: usize,
         towards: Option<Port>,

@@ -2,11 +2,12 @@
 
 mod frozen_tree;
 
-use feederwide_certificate::unbalanced::Summary;
+use feederwide_certificate::unbalanced::{Summary, bound_cost, summarise};
 use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_grid::Margin;
 use feederwide_grid::generate::Dice;
-use feederwide_model::{Complex, Phasors, Power, tolerance};
+use feederwide_model::{Complex, Instant, Phasors, Power, Session, tolerance};
+use feederwide_solver::unbalanced::{Message, Solver};
 use frozen_tree::{FrozenTree, random_case};
 use rayon::prelude::*;
 
@@ -145,11 +146,71 @@ fn a_summary_is_read_only_if_it_is_whole() {
     let tree = FrozenTree::settled(random_case(0));
     for (bus, port) in [(0, 0), (1, 0), (tree.estimates.len() - 1, 0)] {
         let summary = tree.summary(bus, port).unwrap();
-        let mut bytes: Vec<u8> = serde_json::from_value(serde_json::to_value(&summary).unwrap()).unwrap();
+        let mut bytes: Vec<u8> = wire_form(&summary);
         assert!(bytes.len() <= Summary::MAX_BYTES);
         assert_eq!(Summary::try_from(bytes.clone()), Ok(summary));
         assert!((0..bytes.len()).all(|length| Summary::try_from(bytes[..length].to_vec()).is_err()));
         bytes.push(0);
         assert!(Summary::try_from(bytes).is_err());
+    }
+}
+
+fn wire_form(summary: &Summary) -> Vec<u8> {
+    serde_json::from_value(serde_json::to_value(summary).unwrap()).unwrap()
+}
+
+/// Overwrites a few bytes. Those that hit an exponent make absurd numbers.
+fn damage(mut bytes: Vec<u8>, dice: &mut Dice) -> Vec<u8> {
+    for _ in 0..dice.index(1..30) {
+        let at = dice.index(0..bytes.len());
+        bytes[at] = dice.index(0..256) as u8;
+    }
+    bytes
+}
+
+#[test]
+fn absurd_summaries_stop_no_bus() {
+    let (tree, mut dice) = (FrozenTree::settled(random_case(0)), Dice::new(0, 2));
+    for bus in 0..tree.estimates.len() {
+        let outcome = tree.vote(bus, None, |own, heard| {
+            for _ in 0..300 {
+                let spoilt = |(port, summary): &(_, Summary)| {
+                    (*port, damage(wire_form(summary), &mut dice).try_into().unwrap_or(summary.clone()))
+                };
+                let heard: Vec<_> = heard.iter().map(spoilt).collect();
+                let _ = (
+                    bound_cost(own, &heard),
+                    summarise(own, &heard[1..], 0),
+                    summarise(own, &heard[..heard.len() - 1], heard.len() - 1),
+                );
+            }
+            Ok(())
+        });
+        assert_eq!(outcome, Ok(()));
+    }
+}
+
+#[test]
+fn absurd_iterates_leave_the_setpoints_in_range() {
+    let (case, mut dice) = (random_case(0), Dice::new(0, 3));
+    let mut solvers: Vec<_> = case.sites().iter().map(Solver::new).collect();
+    solvers
+        .iter_mut()
+        .zip(case.forecast(Session(1)))
+        .for_each(|(solver, own)| solver.set_forecast(&own, Instant::default()));
+    for round in 0..300 {
+        for (bus, site) in case.sites().iter().enumerate() {
+            solvers[bus].step_at_time_scale(site, 1, Instant::from_micros(100_000 * round));
+            for (port, &(neighbour, far_port)) in case.network().links(bus).iter().enumerate() {
+                let honest = solvers[bus].message(port).unwrap();
+                let message =
+                    Message::from_bytes(&damage(honest.to_bytes(), &mut dice)).filter(|_| round > 20);
+                assert!(solvers[bus].news(port, message.as_ref().unwrap_or(&honest)) >= 0.0);
+                solvers[neighbour].hear(far_port, message.unwrap_or(honest));
+            }
+        }
+        let setpoints: Vec<_> = solvers.iter().flat_map(Solver::setpoints).copied().collect();
+        let outside = case.problem(&case.network().trees()[0], Session(1)).assess(&setpoints).device;
+        assert!(outside.amount < 1e-9, "{outside:?}");
     }
 }
