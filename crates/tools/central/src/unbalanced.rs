@@ -21,10 +21,11 @@ const INFEASIBLE_ROUNDS: usize = 6;
 
 /// The cheapest setpoints of any round that keep the limits. If there are none, the problem is taken to be infeasible.
 pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
-    let idle = problem.devices().map(|(_, device, range)| device.nearest(range, Power::default())).collect();
-    let mut starts = [problem.preferred_setpoints(), idle].into_iter();
+    let all_at =
+        |p| problem.devices().map(|(_, device, range)| device.nearest(range, Power { p, q: 0.0 })).collect();
+    let mut starts = [problem.preferred_setpoints(), all_at(0.0), all_at(f64::INFINITY)].into_iter();
     let Some(mut setpoints) = starts.find(|start| problem.power_flow(start).is_some()) else {
-        return Err(Stalled("the voltage collapses at the setpoints that it starts from".to_owned()));
+        return Ok(None);
     };
     let mut weight = FIRST_WEIGHT * problem.energy_price().abs().max(tolerance::LEAST_COST_SCALE_PER_MWH);
     let (mut cost, mut last_step, mut infeasible_rounds) = (f64::INFINITY, f64::INFINITY, 0);

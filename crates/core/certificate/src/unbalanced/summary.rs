@@ -76,3 +76,6 @@ impl TryFrom<Vec<u8>> for Summary {
         read(&bytes).map(|_| Self(bytes)).ok_or("a malformed summary")
     }
 }
+
+// The documents quote this.
+const _: () = assert!(Summary::MAX_BYTES == 766);
