@@ -93,6 +93,14 @@ has a handshake, and with the devices until its successor confirms a release. Wi
 The five searches have 0.04 to 3.9 million states, on pairs and chains of three.
 It does not model the lease's times, the renewals, or a neighbour that restarts meanwhile.
 
+## The result
+The audit's late writes, frozen node (eight variants), retired host and intruder break nothing now. After an intruder, the
+next session applies in 17 to 22 s. Its clone, whose address flaps at random, broke nothing in 18 runs of the final code.
+Earlier versions had broken something in 8 of 26 runs, so a single clean run of that scenario shows little.
+
+A takeover is a restart with an old disk, and costs what that costs. In one earlier run it came just as the rival had
+committed a session among its own buses, and the devices were released for a commit that nobody remembered.
+
 ## What we left open
 A link end keeps the epoch that it has accepted in memory only. If it restarts, it can accept a former copy that never
 heard of its successor. Saving the epoch would narrow that to a lost disk, but not close it: only a majority can, which
