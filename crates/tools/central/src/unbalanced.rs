@@ -31,7 +31,10 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     let (mut cost, mut last_step, mut infeasible_rounds) = (f64::INFINITY, f64::INFINITY, 0);
     let mut best: Option<Optimum> = None;
     for _ in 0..MOST_ROUNDS {
-        let (target, is_feasible) = Linearisation::about(problem, &setpoints, weight).solve()?;
+        let (target, is_feasible) = match setpoints.is_empty() {
+            true => (Vec::new(), true),
+            false => Linearisation::about(problem, &setpoints, weight).solve()?,
+        };
         infeasible_rounds += usize::from(!is_feasible);
         if infeasible_rounds == INFEASIBLE_ROUNDS {
             break;
