@@ -1,4 +1,4 @@
-"""Tests of the built program against other people's software: a browser, and pandapower."""
+"""Tests of the built program against other people's software: a browser, pandapower and OpenDSS."""
 
 import json
 import subprocess

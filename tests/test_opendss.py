@@ -1,0 +1,63 @@
+"""A circuit goes from OpenDSS through the controllers and back."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).parent.parent / "python"))
+from feederwide import OpenDssPlant, UnsupportedElement, from_opendss
+
+CIRCUIT = """
+new circuit.village basekv=69 pu=1.03 mvasc3=400 mvasc1=420
+new transformer.substation buses=[sourcebus a] conns=[delta wye] kvs=[69 12.47] kvas=[5000 5000] xhl=7 %imag=0.5 %noloadloss=0.1
+new linecode.overhead nphases=3 r1=0.4 x1=0.5 r0=0.8 x0=1.6 c1=9 c0=4 units=km
+new line.trunk bus1=a bus2=b linecode=overhead length=6 units=km
+new transformer.regulator phases=3 buses=[b c] kvs=[12.47 12.47] kvas=[5000 5000] xhl=0.1 taps=[1 1.00625]
+new line.far bus1=c bus2=d linecode=overhead length=5 units=km
+new line.lateral phases=1 bus1=d.2 bus2=e.2 r1=0.9 x1=0.6 r0=0.9 x0=0.6 length=3 units=km
+new transformer.service phases=1 windings=3 buses=[e.2 f.1.0 f.0.2] kvs=[7.2 0.12 0.12] kvas=[100 100 100] xhl=2 xht=2 xlt=1.4
+new capacitor.bank bus1=d kv=12.47 kvar=150
+new load.mill bus1=b conn=delta kv=12.47 kw=500 kvar=200
+new load.farm phases=1 bus1=d.1.3 conn=delta kv=12.47 kw=120 kvar=40
+new load.house phases=2 bus1=f.1.2 kv=0.208 kw=12 kvar=3
+new pvsystem.field bus1=d kv=12.47 kva=2500 pmpp=2400
+new pvsystem.roofs phases=1 bus1=e.2 kv=7.2 kva=500 pmpp=480
+new pvsystem.barn phases=1 bus1=f.1.2 conn=delta kv=0.24 kva=60 pmpp=58
+new storage.depot bus1=c conn=delta kv=12.47 kva=200 kwrated=200 kwhrated=800
+{more}
+set voltagebases=[69 12.47 0.208]
+calcvoltagebases
+"""
+
+
+def master(folder, more=""):
+    (folder / "village.dss").write_text(CIRCUIT.format(more=more))
+    return folder / "village.dss"
+
+
+def test_applied_setpoints_keep_every_node_within_its_limits_in_opendss(program, tmp_path):
+    circuit, case, record = master(tmp_path), tmp_path / "case", tmp_path / "record"
+    assert from_opendss(circuit, case).keys() == {"sourcebus", *"abcdef"}
+    subprocess.run([program, "sim", case, "--out", record], check=True)
+    subprocess.run([program, "verify", case, record, "--share", "1"], check=True)
+    plant = OpenDssPlant(circuit, case)
+    assert max(plant.excesses(1).values()) > 0.02
+    # The limit binds, so this also shows that the case and OpenDSS agree on the voltage there.
+    assert abs(max(plant.excesses(1, record).values())) < 0.001
+
+
+@pytest.mark.parametrize(
+    "more, message",
+    [
+        ("new line.tie bus1=a bus2=d linecode=overhead", "closes a loop"),
+        ("new isource.injection bus1=b amps=1", "Isource.injection is not supported"),
+        ("new vsource.second bus1=d basekv=12.47", "Vsource.second is not supported"),
+        ("new load.floating bus1=b.1.2.3.4 kv=12.47 kw=5", r"bus b has the nodes \[1, 2, 3, 4\]"),
+        ("new transformer.three windings=3 buses=[b x y] kvs=[12.47 12.47 12.47]", "Transformer.three joins the three buses"),
+    ],
+)
+def test_what_is_not_supported_is_named(tmp_path, more, message):
+    with pytest.raises(UnsupportedElement, match=message):
+        from_opendss(master(tmp_path, more), tmp_path / "case")
