@@ -160,6 +160,12 @@ impl Form {
     }
 }
 
+/// Some phasors, less a constant.
+pub fn less(mut phasors: Affine, constant: &Phasors) -> Affine {
+    phasors.column_mut(0).axpy(-Complex::ONE, constant, Complex::ONE);
+    phasors
+}
+
 fn above_diagonal(size: usize) -> impl Iterator<Item = (usize, usize)> {
     (1..size).flat_map(|column| (0..column).map(move |row| (row, column)))
 }

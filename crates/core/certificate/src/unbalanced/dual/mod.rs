@@ -10,13 +10,15 @@
 
 mod device;
 mod form;
+mod leg;
 
 pub use form::Form;
 
 use super::bus::{Bus, Outlet};
 use device::DeviceTerm;
-use feederwide_model::{Branch, Complex, Leg, Phasors};
-use form::Affine;
+use feederwide_model::{Branch, Complex, Leg};
+use form::{Affine, less};
+use leg::LegTerms;
 use nalgebra::DMatrix;
 
 /// The weights on the squared residuals of Kirchhoff's current and voltage laws, in typical prices and the subtree's
@@ -26,6 +28,9 @@ const VOLTAGE_LAW_WEIGHT: f64 = 1e6;
 
 /// The curvature in its voltage that a leg gives up for each unit of its current, in typical prices.
 const VOLTAGE_CURVATURE: f64 = 0.1;
+
+/// A leg that draws nothing is treated as if it drew this share of the subtree's size, to keep its curvature finite.
+const LEAST_CURRENT_SHARE: f64 = 1e-4;
 
 /// A device lends at least this many price resolutions over its rating, even if the bound then has to pay for it.
 const LEAST_LENT: f64 = 0.15;
@@ -151,35 +156,24 @@ fn devices(bus: &Bus) -> (f64, Vec<f64>) {
     (sum, softness)
 }
 
-/// A leg's terms, in its voltage `u` and its current `i`.
-///
-/// Its consumption is `u conj(i)`, and the price is the multiplier of that equation. That leaves no curvature in `i`,
-/// and so no least value. But with `d` for a change from the frozen point, exactly `u conj(di) = ds - conj(i0) du`. So
-/// for any positive `rigidity`, at every power flow that keeps the lower voltage limit,
-///
-/// ```text
-/// u_min² |di|² / (softness + rigidity)  <=  |ds|² / softness + |i0|² |du|² / rigidity
-/// ```
-///
-/// The left side less the right is added. It has no value and no slope at the frozen point, and the devices have
-/// already paid for the first term on the right.
 fn leg_form(bus: &Bus, leg: &Leg, consumption: Complex, softness: f64) -> Form {
-    let (estimate, price) = (bus.own.estimate, power_price(bus, leg));
+    let estimate = bus.own.estimate;
     let frozen_voltage = leg.voltage(estimate.voltage.as_slice());
-    let frozen =
-        [frozen_voltage, (consumption / frozen_voltage).conj()].map(|phasor| Phasors::repeat(1, phasor));
-    let (mut form, [voltage, current]) = Form::zero([&frozen[0], &frozen[1]]);
-    form.add_constant((price.conj() * leg.load).re);
-    form.add_product(-price.conj(), &current, &voltage);
-    let least_voltage = match bus.own.site.line {
-        Some(_) => bus.own.site.v_min_pu * leg.nominal,
-        None => leg.voltage(bus.wiring.no_load.as_slice()).norm(),
+    let frozen_current = (consumption / frozen_voltage).conj();
+    let terms = LegTerms {
+        load: leg.load,
+        price: power_price(bus, leg),
+        frozen_voltage,
+        frozen_current,
+        least_voltage: match bus.own.site.line {
+            Some(_) => bus.own.site.v_min_pu * leg.nominal,
+            None => leg.voltage(bus.wiring.no_load.as_slice()).norm(),
+        },
+        softness,
+        rigidity: (frozen_current.norm() + LEAST_CURRENT_SHARE * estimate.size_mva)
+            / (VOLTAGE_CURVATURE * estimate.typical_price),
     };
-    let frozen_current = frozen[1].norm();
-    let rigidity = (frozen_current + 1e-4 * estimate.size_mva) / (VOLTAGE_CURVATURE * estimate.typical_price);
-    form.add_square(least_voltage.powi(2) / (softness + rigidity), &less(current, &frozen[1]));
-    form.add_square(-frozen_current.powi(2) / rigidity, &less(voltage, &frozen[0]));
-    form
+    terms.form()
 }
 
 /// The estimated price of consuming real and reactive power on `leg`, less the energy price.
@@ -190,11 +184,6 @@ fn power_price(bus: &Bus, leg: &Leg) -> Complex {
 
 fn current_law_weight(bus: &Bus) -> f64 {
     CURRENT_LAW_WEIGHT * bus.own.estimate.typical_price / bus.own.estimate.size_mva
-}
-
-fn less(mut phasors: Affine, constant: &Phasors) -> Affine {
-    phasors.column_mut(0).axpy(-Complex::ONE, constant, Complex::ONE);
-    phasors
 }
 
 fn complex(real: &DMatrix<f64>) -> DMatrix<Complex> {
