@@ -111,6 +111,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not hear a neighbour." }
 
+      - alert: BrokerLost
+        expr: feederwide_broker_lost > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} cannot get forecasts from the broker." }
+
       - alert: LinkPoor
         expr: feederwide_link_delay_seconds > 1 or feederwide_link_loss_ratio > 0.1
         for: 15m

@@ -23,7 +23,7 @@ static BUNDLE: LazyLock<Folder> = LazyLock::new(|| {
     let site = config(1).site;
     let keys =
         Keyring([(site.bus, site.neighbours.iter().map(|&bus| (bus, Key(KEY).into())).collect())].into());
-    let part = Part { sites: vec![site], peers: [0, 2].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into(), failover: None };
+    let part = Part { sites: vec![site], peers: [0, 2].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into(), ..Part::default() };
     let config = toml::from_str(CONFIG).unwrap();
     Bundle { dir: scratch().into(), config, part, keys, host_keys: Default::default(), token: "t".repeat(16) }.write().unwrap();
     Bundle::read(scratch()).unwrap();

@@ -1,5 +1,6 @@
 //! The subcommands. Each has its arguments and a `run` in a module of its own.
 
+mod access_list;
 mod bench;
 mod check;
 mod collect;
@@ -11,6 +12,7 @@ mod import;
 mod merge;
 mod plant;
 mod provision;
+mod publish;
 mod replay;
 mod report;
 mod rotate_keys;
@@ -58,10 +60,14 @@ pub enum Command {
     Validate(validate::Args),
     /// Run one bundle's node as `feederwided run` does, and accept the settings of a test bench.
     Node(node::Args),
+    /// Deliver one session's forecast to every host, through a broker or over HTTP.
+    Publish(publish::Args),
     /// Ask running nodes how they are.
     Status(status::Args),
     /// Take the next of the three steps that replace every link's key.
     RotateKeys(rotate_keys::Args),
+    /// Write the broker's passwords and access list again, after a host or its token has changed.
+    AccessList(access_list::Args),
     /// Post a bundle's forecasts to its node on the wall clock, and simulate its devices.
     Feed(feed::Args),
     /// Simulate the devices of many hosts on a machine of their own, until it is stopped.
@@ -91,11 +97,13 @@ impl Command {
             Self::Demo(args) => demo::run(&args),
             Self::Run(args) => run::run(&args),
             Self::Provision(args) => provision::run(&args),
+            Self::Publish(args) => publish::run(&args),
             Self::Validate(args) => validate::run(&args, feederwide_testnode::load),
             Self::Status(args) => status::run(&args),
             Self::Completions(args) => completions::run(&args),
             Self::Node(args) => node::run(&args, feederwide_testnode::load),
             Self::RotateKeys(args) => rotate_keys::run(&args),
+            Self::AccessList(args) => access_list::run(&args),
             Self::Feed(args) => feed::run(&args),
             Self::Plant(args) => plant::run(&args),
             Self::Collect(args) => collect::run(&args),

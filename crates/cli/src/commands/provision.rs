@@ -6,8 +6,8 @@ use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{PlantPlace, fit_for_bench};
 use feederwide_grid::Case;
-use feederwide_node::DEFAULT_PORT;
-use feederwide_provision::{Division, Host, Settings};
+use feederwide_node::{DEFAULT_PORT, Endpoint, mqtt};
+use feederwide_provision::{Division, Host, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
 use std::fs;
 use std::io::{self, Write};
@@ -45,6 +45,12 @@ pub struct Args {
     /// Give each host standbys, which run its controllers while it is down. They must be able to reach its devices.
     #[arg(long)]
     failover: bool,
+    /// The hosts take forecasts from an MQTT broker at this `host` or `host:port`; the default port is 8883.
+    #[arg(long, value_name = "ADDRESS", value_parser = |text: &str| Endpoint::parse(text, mqtt::DEFAULT_PORT))]
+    broker: Option<Endpoint>,
+    /// The folder for that broker's settings, certificate and access list. It must be new or empty.
+    #[arg(long, value_name = "DIR", default_value = "broker", requires = "broker")]
+    broker_out: PathBuf,
     /// The controllers' solver: curvature or plain.
     #[arg(long, value_name = "NAME", default_value_t)]
     solver: Method,
@@ -59,11 +65,13 @@ pub fn run(args: &Args) -> Result<Exit> {
     let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let plant = args.plant_place().map_err(bad_input)?;
-    if fs::read_dir(&args.out).is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(bad_input(anyhow!(
-            "{} is not empty, and may hold keys that are in use",
-            args.out.display()
-        )));
+    for dir in [&args.out].into_iter().chain(args.broker.as_ref().map(|_| &args.broker_out)) {
+        if fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some()) {
+            return Err(bad_input(anyhow!(
+                "{} is not empty, and may hold keys that are in use",
+                dir.display()
+            )));
+        }
     }
     ensure!(
         !(args.bench && case.holds_energy()),
@@ -73,6 +81,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         solver: args.solver,
         safe_but_unproved: args.safe_but_unproved,
         rate_bit_s: args.links.rate_bit_s(),
+        broker: args.broker.clone(),
     };
     let bundles = division.provision(&args.out, &settings)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
@@ -84,6 +93,10 @@ pub fn run(args: &Args) -> Result<Exit> {
         io::stdout(),
         "Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys."
     )?;
+    if let Some(address) = &args.broker {
+        provision_broker(&args.broker_out, address, &bundles)?;
+        writeln!(io::stdout(), "Wrote the broker's files into {}.", args.broker_out.display())?;
+    }
     Ok(Exit::Success)
 }
 

@@ -1,6 +1,7 @@
 //! The real binary on real sockets and disks, all on loopback.
 
 mod api;
+mod broker;
 mod devices;
 mod failover;
 mod fencing;
@@ -8,5 +9,6 @@ mod hosts;
 mod inverters;
 mod operating;
 mod provisional;
+mod publish;
 mod run;
 mod support;

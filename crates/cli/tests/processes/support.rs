@@ -175,6 +175,10 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn name(&self) -> &str {
+        self.bundle.trim_start_matches("bundles/")
+    }
+
     fn await_api(&self, node: Running) -> Running {
         wait_until("the node listens", || std::net::TcpStream::connect(&self.address).is_ok());
         node

@@ -1,12 +1,13 @@
 //! A client of the nodes' HTTP API, as plain as curl.
 
 use anyhow::{Result, bail};
-use feederwide_node::{Bundle, NodeStatus, ProvisionalSubmission, Submission, crypto_provider};
-use reqwest::header::CONNECTION;
+use feederwide_node::{Bundle, NodeStatus, ProvisionalSubmission, Submission, crypto_provider, files};
+use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, StatusCode, redirect};
 use rustls::RootCertStore;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -20,21 +21,23 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
 #[derive(Clone)]
-pub(crate) struct Transport {
+pub struct Transport {
     scheme: &'static str,
     http: reqwest::Client,
 }
 
 impl Transport {
-    pub fn http() -> Self {
+    fn http() -> Self {
         static HTTP: LazyLock<Transport> = LazyLock::new(|| {
             Transport::new("http", RootCertStore::empty()).expect("these settings are valid")
         });
         HTTP.clone()
     }
 
-    pub fn https(trusted: RootCertStore) -> Result<Self> {
-        Self::new("https", trusted)
+    /// HTTPS if given a PEM file of certificates to trust, and otherwise HTTP.
+    pub fn trusting(certificates: Option<&Path>) -> Result<Self> {
+        certificates
+            .map_or_else(|| Ok(Self::http()), |path| Self::new("https", files::read_certificates(path)?))
     }
 
     /// A token must reach the node alone, so there is no proxy and no redirect. No connection is kept, because a
@@ -65,15 +68,17 @@ pub struct Client {
 impl Client {
     /// A client of the bundle's node on this machine, with the right to write.
     pub fn of(bundle: &Bundle) -> Self {
-        Self {
-            token: bundle.token.as_str().into(),
-            ..Self::reading(&bundle.config.http.listen.to_string(), Transport::http())
-        }
+        Self::writing(&bundle.config.http.listen.to_string(), &bundle.token, Transport::http())
+    }
+
+    /// A client of `host:port` with the right to write.
+    pub fn writing(address: &str, token: &str, transport: Transport) -> Self {
+        Self { address: address.into(), transport, token: token.into() }
     }
 
     /// A client of `host:port` without the right to write.
     pub(crate) fn reading(address: &str, transport: Transport) -> Self {
-        Self { address: address.into(), transport, token: "".into() }
+        Self::writing(address, "", transport)
     }
 
     /// The node at a glance.
@@ -99,7 +104,7 @@ impl Client {
 
     async fn keep_posting(&self, path: &str, forecast: &impl Serialize, until: Instant) -> Result<()> {
         loop {
-            match self.post(path, forecast).await {
+            match self.post(path, serde_json::to_vec(forecast)?).await {
                 Ok((StatusCode::OK | StatusCode::CONFLICT, _)) => return Ok(()),
                 Ok((status, answer)) if status.is_client_error() => {
                     bail!("{} refused a post to {path}: {status}: {answer}", self.address)
@@ -110,9 +115,16 @@ impl Client {
         }
     }
 
-    async fn post(&self, path: &str, forecast: &impl Serialize) -> Result<(StatusCode, String)> {
+    /// Posts a JSON body once, and returns the answer.
+    pub async fn post(&self, path: &str, json: Vec<u8>) -> Result<(StatusCode, String)> {
         let _seat = SEATS.acquire().await?;
-        let answer = self.request(Method::POST, path).bearer_auth(&self.token).json(forecast).send().await?;
+        let answer = self
+            .request(Method::POST, path)
+            .bearer_auth(&self.token)
+            .header(CONTENT_TYPE, "application/json")
+            .body(json)
+            .send()
+            .await?;
         Ok((answer.status(), answer.text().await?))
     }
 

@@ -1,11 +1,9 @@
 //! Asking running nodes how they are.
 
 use crate::client::{Client, Transport};
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use feederwide_controller::Phase;
 use feederwide_node::{BusStatus, Endpoint, NodeStatus};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use std::path::Path;
 use tokio::sync::Semaphore;
 
@@ -26,8 +24,7 @@ pub struct Snapshot {
 impl Inquiry {
     /// Over HTTPS if given a PEM file of certificates to trust, and otherwise over HTTP.
     pub fn new(trusted: Option<&Path>) -> Result<Self> {
-        let Some(path) = trusted else { return Ok(Self(Transport::http())) };
-        Transport::https(certificates(path).with_context(|| path.display().to_string())?).map(Self)
+        Transport::trusting(trusted).map(Self)
     }
 
     /// Asks all the hosts at once, and gives an answer or an error for each.
@@ -51,6 +48,7 @@ impl Snapshot {
         let of_buses =
             [second_copy, device_trouble, link_trouble, void_proof, session_trouble, missing_forecast];
         self.failover_trouble()
+            .or_else(|| Some(format!("no connection to the broker: {}", self.node.broker_problem.as_ref()?)))
             .or_else(|| of_buses.iter().find_map(|trouble| self.buses.iter().find_map(trouble)))
     }
 
@@ -101,13 +99,4 @@ fn session_trouble(bus: &BusStatus) -> Option<String> {
 fn missing_forecast(bus: &BusStatus) -> Option<String> {
     let session = bus.applied.as_ref().filter(|applied| applied.is_provisional)?.session;
     Some(format!("bus {} had no forecast for session {session}, and used its provisional one", bus.bus))
-}
-
-fn certificates(trusted: &Path) -> Result<rustls::RootCertStore> {
-    let mut roots = rustls::RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(trusted)? {
-        roots.add(certificate?)?;
-    }
-    ensure!(!roots.is_empty(), "it holds no certificate");
-    Ok(roots)
 }

@@ -5,5 +5,5 @@
 mod client;
 mod inquiry;
 
-pub use client::Client;
+pub use client::{Client, Transport};
 pub use inquiry::{Inquiry, Snapshot};

@@ -2,11 +2,14 @@
 
 use crate::engine::{Engine, Handle};
 use crate::extensions::Extensions;
+use crate::forecast::Intake;
+use crate::mqtt::{self, Subscription};
 use crate::wire::Wire;
 use crate::{Bundle, BundleError, StoreError, http};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::fmt::Display;
 use std::path::Path;
+use std::sync::Arc;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{self, SignalKind, signal};
 
@@ -49,6 +52,7 @@ pub fn run(
 /// Checks all that [`run`] would of a bundle that has been read, without touching a port or the store.
 pub fn validate(bundle: &Bundle) -> Result<(), NodeError> {
     bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(bundle, tls)).transpose()?;
+    bundle.broker()?;
     Wire::check(bundle)
 }
 
@@ -77,6 +81,7 @@ async fn serve(
             std::path::absolute(data_dir).map_err(NodeError::while_trying("to find --data-dir"))?;
     }
     let tls = bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(&bundle, tls)).transpose()?;
+    let broker = bundle.broker()?;
     let (engine, handle) = Engine::boot(&bundle, extensions)?;
     let address = bundle.config.http.listen;
     let listener = TcpListener::bind(address).await;
@@ -86,7 +91,12 @@ async fn serve(
     }
     tracing::info!(name = bundle.config.name, buses = bundle.part.sites.len(), http = %address, "started");
 
-    tokio::spawn(http::serve(listener, tls, http::routes(&bundle, handle.clone())));
+    let intake = Arc::new(Intake::new(&bundle.part, handle.clone()));
+    if let Some(broker) = broker {
+        let subscription = Subscription::new(&broker, &bundle.config.name, &bundle.token, intake.bytes_max());
+        tokio::spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake), handle.clone()));
+    }
+    tokio::spawn(http::serve(listener, tls, http::routes(&bundle, handle.clone(), intake)));
     tokio::spawn(reload_on(hangups, handle));
     tokio::select! {
         outcome = engine.run() => outcome.map_err(NodeError::while_trying("to wait for input")),

@@ -1,11 +1,11 @@
 //! The daemon: one process that hosts from one to many controllers on real sockets, disks and clocks.
 //!
-//! A node has two threads. One runs the event loop, the HTTP API and the device driver; the other syncs the
-//! store. It knows only what its [`Bundle`] says.
+//! A node has two threads. One runs the event loop, the HTTP API, the broker's client and the device driver; the
+//! other syncs the store. It knows only what its [`Bundle`] says.
 //!
 //! ```text
 //!  HTTP API ── forecasts, status ──┐         ┌── saves ──── store (SQLite, group commit)
-//!                                  engine ───┼── orders ─── devices (a driver task)
+//!  MQTT broker ── forecasts ────── engine ───┼── orders ─── devices (a driver task)
 //!  wire (UDP) ─────────────────────┘         └── events ─── log and metrics
 //! ```
 //!
@@ -19,14 +19,15 @@ mod engine;
 pub mod extensions;
 mod forecast;
 mod http;
+pub mod mqtt;
 mod status;
 mod store;
 mod wire;
 
 pub use bundle::{
-    BUNDLE_VERSION, BadEndpoint, Bundle, BundleError, CONFIG_FILE, DEFAULT_PORT, DevicesConfig, Endpoint,
-    FailoverPlan, HttpConfig, Keyring, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit, TlsConfig,
-    files,
+    BUNDLE_VERSION, BadEndpoint, BrokerConfig, Bundle, BundleError, CONFIG_FILE, DEFAULT_PORT, DevicesConfig,
+    Endpoint, FailoverPlan, HttpConfig, Keyring, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit,
+    TlsConfig, files,
 };
 pub use clock::unix_micros;
 pub use daemon::{NodeError, die_with_parent, run, validate};

@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub unproved_buses: usize,
     /// How many link ends do not hear their neighbour.
     pub links_down: usize,
+    /// Why no forecast can come from its broker, if it has one and none can.
+    pub broker_problem: Option<String>,
     /// By how much its wall clock is ahead of most of its tree's, once that is known. Less than 3 s shows as 0.
     pub clock_error_s: Option<f64>,
     /// How often its buses have reported each step of a session in this incarnation.

@@ -1,5 +1,6 @@
 //! From a case and a list of hosts to one bundle for each host.
 
+mod broker;
 mod failover;
 mod hosts;
 mod partition;
@@ -7,6 +8,10 @@ mod rotation;
 #[cfg(test)]
 mod tests;
 
+pub use broker::{
+    BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
+    write_access_list,
+};
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
 pub use rotation::{RotationStep, rotate_keys};
@@ -17,12 +22,12 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_node::{
-    BUNDLE_VERSION, Bundle, DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part,
-    ProvisionalSubmission, Row, Submission,
+    BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, Keyring, LinksConfig,
+    NodeConfig, Part, ProvisionalSubmission, Row, Submission,
 };
 use rayon::prelude::*;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// In a bundle: the host's own share of the case's forecasts, one JSON body a line.
 pub const FORECASTS_FILE: &str = "forecasts.jsonl";
@@ -42,6 +47,8 @@ pub struct Settings {
     pub safe_but_unproved: bool,
     /// What each link can carry in each direction, if that is known.
     pub rate_bit_s: Option<u64>,
+    /// The MQTT broker that forecasts come from, if any. Its own files are written by [`provision_broker`].
+    pub broker: Option<Endpoint>,
 }
 
 /// A case divided among hosts.
@@ -160,6 +167,7 @@ impl<'a> Division<'a> {
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         Part {
+            address: Some(self.hosts[host].address.clone()),
             sites: buses.iter().map(|&bus| sites[bus].clone()).collect(),
             failover: self.failover_plan(host),
             peers: foreign
@@ -198,9 +206,27 @@ impl Settings {
             data_dir: DATA_DIR.into(),
             links: LinksConfig { listen: host.links, rate_bit_s: self.rate_bit_s },
             http: HttpConfig { listen: host.http, tls: None },
+            broker: self.broker.as_ref().map(|broker| BrokerConfig {
+                address: broker.to_string(),
+                certificate: BROKER_CERTIFICATE_FILE.into(),
+            }),
             devices: DevicesConfig::Advisory {},
         }
     }
+}
+
+/// The folders of all the bundles in `dir`, by name.
+pub fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut bundles = Vec::new();
+    for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            bundles.push(path);
+        }
+    }
+    ensure!(!bundles.is_empty(), "{} holds no bundles", dir.display());
+    bundles.sort();
+    Ok(bundles)
 }
 
 /// The host of each bus, by bus index.

@@ -9,13 +9,13 @@
 //! | `switch` | new | old |
 //! | `retire` | new | |
 
-use super::fresh_key;
-use anyhow::{Context, Result, bail, ensure};
+use super::{bundles_in, fresh_key};
+use anyhow::{Result, bail};
 use feederwide_controller::LinkKeys;
 use feederwide_node::Keyring;
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// Kept beside the bundles while a rotation is under way, and names its last step.
 const PROGRESS_FILE: &str = "rotation";
@@ -87,16 +87,4 @@ impl RotationStep {
             Self::Retire => current.into(),
         }
     }
-}
-
-fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
-    let mut bundles = Vec::new();
-    for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
-        let path = entry?.path();
-        if path.is_dir() {
-            bundles.push(path);
-        }
-    }
-    ensure!(!bundles.is_empty(), "{} holds no bundles", dir.display());
-    Ok(bundles)
 }

@@ -42,8 +42,20 @@ pub struct NodeConfig {
     /// The HTTP API.
     #[serde(default)]
     pub http: HttpConfig,
+    /// The MQTT broker that it takes forecasts from, besides the HTTP API.
+    pub broker: Option<BrokerConfig>,
     /// How setpoints reach the equipment.
     pub devices: DevicesConfig,
+}
+
+/// An MQTT broker. The node logs in with its name, and a password that follows from its token.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BrokerConfig {
+    /// Its `host` or `host:port`.
+    pub address: String,
+    /// A PEM file with its certificate, or with that of whoever signed it.
+    pub certificate: PathBuf,
 }
 
 /// The links to neighbouring buses.

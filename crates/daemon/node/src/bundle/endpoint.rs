@@ -29,11 +29,23 @@ impl FromStr for Endpoint {
     type Err = BadEndpoint;
 
     fn from_str(text: &str) -> Result<Self, BadEndpoint> {
+        Self::parse(text, DEFAULT_PORT)
+    }
+}
+
+impl Endpoint {
+    /// The host without any brackets.
+    pub fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
+    }
+
+    /// Reads an address with another default port than the node's.
+    pub fn parse(text: &str, default_port: u16) -> Result<Self, BadEndpoint> {
         let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
             Some((host, port)) => {
                 (host, port.parse().ok().filter(|&port| port > 0).ok_or(BadEndpoint::Port)?)
             }
-            None => (text, DEFAULT_PORT),
+            None => (text, default_port),
         };
         let is_host = match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
             Some(inner) => inner.parse::<Ipv6Addr>().is_ok(),

@@ -1,6 +1,9 @@
 //! Reading and writing a bundle's files, with errors that name the file.
 
 use super::{BUNDLE_VERSION, NodeConfig};
+use rustls::RootCertStore;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
@@ -11,7 +14,8 @@ use std::path::{Path, PathBuf};
 
 /// The mode of a file that anyone may read.
 pub const PUBLIC: u32 = 0o644;
-pub(super) const SECRET: u32 = 0o600;
+/// The mode of a file that only its owner may read.
+pub const SECRET: u32 = 0o600;
 
 /// A file of a bundle could not be read or written, or makes no sense.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +40,16 @@ pub fn read_text(path: &Path) -> Result<String, BundleError> {
 /// Reads a JSON file.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, BundleError> {
     serde_json::from_str(&read_text(path)?).map_err(|error| BundleError::new(path, error))
+}
+
+/// Reads a PEM file of one or more certificates to trust.
+pub fn read_certificates(path: &Path) -> Result<RootCertStore, BundleError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(read_text(path)?.as_bytes()) {
+        let certificate = certificate.map_err(|error| BundleError::new(path, error))?;
+        roots.add(certificate).map_err(|error| BundleError::new(path, error))?;
+    }
+    if roots.is_empty() { Err(BundleError::new(path, "it holds no certificate")) } else { Ok(roots) }
 }
 
 /// The version is read first, so that a newer file is reported as newer and not as full of unknown keys.

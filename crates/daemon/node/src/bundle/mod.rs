@@ -16,12 +16,14 @@ mod failover;
 pub mod files;
 
 pub use config::{
-    DEFAULT_PORT, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, SunSpecConfig, SunSpecUnit, TlsConfig,
+    BrokerConfig, DEFAULT_PORT, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, SunSpecConfig,
+    SunSpecUnit, TlsConfig,
 };
 pub use endpoint::{BadEndpoint, Endpoint};
 pub use failover::FailoverPlan;
 pub use files::BundleError;
 
+use crate::mqtt::{self, Broker};
 use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, HostId, Site};
 use serde::{Deserialize, Serialize};
@@ -60,6 +62,9 @@ pub struct Bundle {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
+    /// The `host:port` at which others reach it. Only the operator's tools read this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
     /// The `host:port` of each adjacent bus that another node controls.
@@ -136,13 +141,42 @@ impl Bundle {
         let bundle = Self {
             dir: dir.to_owned(),
             config: files::parse_config(&dir.join(CONFIG_FILE), settings)?,
-            part: files::read_json(&dir.join(SITES_FILE))?,
+            part: Part::read(dir)?,
             keys: Keyring::read(dir)?,
             host_keys: Keyring::read_hosts(dir)?,
-            token: files::read_text(&dir.join(TOKEN_FILE))?.trim().to_owned(),
+            token: Self::read_token(dir)?,
         };
         bundle.check()?;
         Ok(bundle)
+    }
+
+    /// Reads only the name of the node whose bundle is in `dir`.
+    pub fn read_name(dir: &Path) -> Result<String, BundleError> {
+        #[derive(Deserialize)]
+        struct Named {
+            name: String,
+        }
+        let path = dir.join(CONFIG_FILE);
+        let named: Named =
+            toml::from_str(&files::read_text(&path)?).map_err(|error| BundleError::new(path, error))?;
+        Ok(named.name)
+    }
+
+    /// Reads only the token of the bundle in `dir`.
+    pub fn read_token(dir: &Path) -> Result<String, BundleError> {
+        Ok(files::read_text(&dir.join(TOKEN_FILE))?.trim().to_owned())
+    }
+
+    /// Its broker, if it has one.
+    pub fn broker(&self) -> Result<Option<Broker>, BundleError> {
+        let Some(BrokerConfig { address, certificate }) = &self.config.broker else { return Ok(None) };
+        let refuse = |problem: String| BundleError::new(self.dir.join(CONFIG_FILE), problem);
+        if self.config.name.contains(['/', '+', '#']) {
+            return Err(refuse("with a broker, the name cannot hold `/`, `+` or `#`".to_owned()));
+        }
+        let endpoint = Endpoint::parse(address, mqtt::DEFAULT_PORT)
+            .map_err(|error| refuse(format!("broker.address: {error}")))?;
+        Broker::new(endpoint, &self.resolve(certificate)).map(Some)
     }
 
     /// Writes the bundle into its folder.
@@ -178,6 +212,11 @@ impl Bundle {
 }
 
 impl Part {
+    /// Reads that of the bundle in `dir`, without checking it.
+    pub fn read(dir: &Path) -> Result<Self, BundleError> {
+        files::read_json(&dir.join(SITES_FILE))
+    }
+
     /// The buses that were provisioned on this node, without those that it only stands by for.
     pub fn home_buses(&self) -> Vec<BusId> {
         let all = || self.sites.iter().map(|site| site.bus).collect();

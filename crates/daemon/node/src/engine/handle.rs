@@ -16,6 +16,7 @@ pub(super) enum Request {
     Forecast(Vec<(BusId, Forecast)>, ForecastKind, oneshot::Sender<Refusals>),
     Status(oneshot::Sender<NodeStatus>),
     Buses(Option<BusId>, oneshot::Sender<Vec<BusStatus>>),
+    BrokerProblem(Option<String>),
     Reload,
 }
 
@@ -41,6 +42,11 @@ impl Handle {
     /// The status of one bus, if it is here, or of all.
     pub async fn buses(&self, only: Option<BusId>) -> Option<Vec<BusStatus>> {
         self.ask(|answer| Request::Buses(only, answer)).await
+    }
+
+    /// Says why no forecast can come from the broker, or that one can.
+    pub async fn set_broker_problem(&self, problem: Option<String>) -> Option<()> {
+        self.0.send(Request::BrokerProblem(problem)).await.ok()
     }
 
     /// Has the keys read again.

@@ -59,6 +59,7 @@ pub(crate) struct Engine {
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
     actions: Vec<Action>,
+    broker_problem: Option<String>,
 }
 
 impl Engine {
@@ -86,6 +87,7 @@ impl Engine {
             observer: extensions.observer,
             requests,
             actions: Vec::new(),
+            broker_problem: bundle.config.broker.as_ref().map(|_| "not connected yet".to_owned()),
         };
         if let Some(observer) = &mut engine.observer {
             observer.started().map_err(NodeError::while_trying("to start recording events"))?;
@@ -257,6 +259,7 @@ impl Engine {
             }
             Request::Status(answer) => reply(answer, self.status()),
             Request::Buses(only, answer) => reply(answer, self.bus_statuses(only)),
+            Request::BrokerProblem(problem) => self.broker_problem = problem,
             Request::Reload => match self.reload() {
                 Ok(()) => tracing::info!("reloaded"),
                 Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),

@@ -64,6 +64,7 @@ impl Engine {
                 .filter(|applied| applied.is_unproved)
                 .count(),
             links_down: buses.iter().flat_map(|bus| &bus.links).filter(|link| !link.up).count(),
+            broker_problem: self.broker_problem.clone(),
             clock_error_s: buses
                 .iter()
                 .filter_map(|bus| bus.clock_error_s)

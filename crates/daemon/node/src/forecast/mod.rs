@@ -1,11 +1,13 @@
 //! A forecast as a client sends it, and its division among the node's buses.
 
 mod csv;
+mod intake;
 mod provisional;
 #[cfg(test)]
 mod tests;
 
 pub use csv::Heading;
+pub(crate) use intake::{Intake, NotTaken};
 pub(crate) use provisional::ProvisionalHeading;
 pub use provisional::ProvisionalSubmission;
 

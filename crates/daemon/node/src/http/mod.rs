@@ -9,9 +9,10 @@ pub(crate) use server::{serve, tls_acceptor};
 
 use crate::engine::Handle;
 use crate::forecast::{
-    BadForecast, ForecastKind, Heading, ProvisionalHeading, ProvisionalSubmission, Row, Submission,
+    BadForecast, ForecastKind, Heading, Intake, NotTaken, ProvisionalHeading, ProvisionalSubmission,
+    Submission,
 };
-use crate::{Bundle, BusStatus, FailoverPlan, NodeStatus};
+use crate::{Bundle, BusStatus, NodeStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -22,44 +23,19 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use connections::Authenticated;
 use feederwide_controller::ForecastError;
-use feederwide_model::{BusId, HostId, Site};
+use feederwide_model::BusId;
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use subtle::ConstantTimeEq;
 
-/// A body may take this much for each bus and device of the node, and for 64 more.
-const BYTES_PER_ROW_MAX: usize = 512;
-
 struct Api {
     engine: Handle,
-    sites: Vec<Site>,
-    /// The shard of each bus that the node only stands by for.
-    standby_shards: BTreeMap<BusId, HostId>,
+    intake: Arc<Intake>,
     token: String,
 }
 
-impl Api {
-    /// The buses that a forecast is for if it lists none: the node's own, and each shard that it stands by for and has
-    /// a row of. A shard without rows is left alone, or a client that knows nothing of standbys would erase its loads.
-    fn default_buses(&self, rows: &[Row]) -> Vec<BusId> {
-        let named: BTreeSet<_> = rows.iter().filter_map(|row| self.standby_shards.get(&row.bus)).collect();
-        let is_meant = |bus: &BusId| self.standby_shards.get(bus).is_none_or(|shard| named.contains(shard));
-        self.sites.iter().map(|site| site.bus).filter(is_meant).collect()
-    }
-}
-
-pub(crate) fn routes(bundle: &Bundle, engine: Handle) -> Router {
-    let of_others =
-        |plan: &FailoverPlan| plan.shard_of().into_iter().filter(|&(_, home)| home != plan.host).collect();
-    let standby_shards = bundle.part.failover.as_ref().map(of_others).unwrap_or_default();
-    let api = Arc::new(Api {
-        engine,
-        sites: bundle.part.sites.clone(),
-        standby_shards,
-        token: bundle.token.clone(),
-    });
-    let rows: usize = api.sites.iter().map(|site| 1 + site.devices.len()).sum();
+pub(crate) fn routes(bundle: &Bundle, engine: Handle, intake: Arc<Intake>) -> Router {
+    let api = Arc::new(Api { engine, intake, token: bundle.token.clone() });
     Router::new()
         .route("/v1/status", get(node_status))
         .route("/v1/buses", get(all_buses))
@@ -72,7 +48,7 @@ pub(crate) fn routes(bundle: &Bundle, engine: Handle) -> Router {
         )
         .route("/metrics", get(all_metrics))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path; try /v1/status"))
-        .layer(DefaultBodyLimit::max((rows + 64) * BYTES_PER_ROW_MAX))
+        .layer(DefaultBodyLimit::max(api.intake.bytes_max()))
         .layer(middleware::from_fn_with_state(Arc::clone(&api), guard_writes))
         .with_state(api)
 }
@@ -160,23 +136,9 @@ fn read_body(
 }
 
 /// Gives each bus its share, and answers once that is saved.
-async fn hand_over(
-    api: &Api,
-    kind: ForecastKind,
-    mut submission: Submission,
-) -> Result<Json<Value>, Problem> {
-    submission.buses.get_or_insert_with(|| api.default_buses(&submission.rows));
-    let forecasts = submission.forecasts(&api.sites)?;
-    let buses = forecasts.len();
-    let refusals = api.engine.forecast(forecasts, kind).await.ok_or_else(Problem::stopping)?;
-    let Some((bus, refusal)) = refusals.first() else {
-        return Ok(Json(json!({ "session": submission.session, "buses": buses })));
-    };
-    let status = match refusal {
-        ForecastError::Stale { .. } | ForecastError::Conflicting(_) => StatusCode::CONFLICT,
-        _ => StatusCode::UNPROCESSABLE_ENTITY,
-    };
-    Err(Problem::new(status, format!("bus {bus}: {refusal} ({} of {buses} buses refused)", refusals.len())))
+async fn hand_over(api: &Api, kind: ForecastKind, submission: Submission) -> Result<Json<Value>, Problem> {
+    let session = submission.session;
+    Ok(Json(json!({ "session": session, "buses": api.intake.take(submission, kind).await? })))
 }
 
 /// Any answer but success.
@@ -191,13 +153,27 @@ impl Problem {
     }
 
     fn stopping() -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "the node is stopping")
+        NotTaken::Stopping.into()
     }
 }
 
 impl From<BadForecast> for Problem {
     fn from(bad: BadForecast) -> Self {
         Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad.to_string())
+    }
+}
+
+impl From<NotTaken> for Problem {
+    fn from(error: NotTaken) -> Self {
+        let status = match error {
+            NotTaken::Refused {
+                refusal: ForecastError::Stale { .. } | ForecastError::Conflicting(_),
+                ..
+            } => StatusCode::CONFLICT,
+            NotTaken::Refused { .. } | NotTaken::Bad(_) => StatusCode::UNPROCESSABLE_ENTITY,
+            NotTaken::Stopping => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error.to_string())
     }
 }
 

@@ -149,7 +149,7 @@ components:
         tap_pu: { type: number, minimum: 0.7, maximum: 1.3, description: "The position of the regulator that feeds that phase, as a factor on its ratio." }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, clock_error_s, events, reason, failover, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, broker_problem, clock_error_s, events, reason, failover, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
@@ -163,6 +163,7 @@ components:
         provisional_buses: { type: integer, description: How many apply setpoints that rest on a provisional forecast. }
         phases: { type: object, propertyNames: { $ref: "#/components/schemas/Phase" }, additionalProperties: { type: integer } }
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
+        broker_problem: { type: [string, "null"], description: "Why no forecast can come from its MQTT broker, if it has one and none can." }
         left_out_devices: { type: integer, description: Devices that the setpoints in force leave out. }
         proof_void_buses: { type: integer, description: Buses whose proof_void is set. }
         unproved_buses: { type: integer, description: "Buses that apply setpoints proved safe, at an unproved cost." }

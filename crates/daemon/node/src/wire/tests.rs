@@ -21,6 +21,7 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         wiring: None,
     };
     let config = NodeConfig {
+        broker: None,
         version: crate::BUNDLE_VERSION,
         name: "test".into(),
         solver: Default::default(),
@@ -32,7 +33,7 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         devices: DevicesConfig::Advisory {},
     };
     let peers = [(BusId(3), peer.local_addr().unwrap().to_string())].into();
-    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, failover: None };
+    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, ..Part::default() };
     let bundle = Bundle {
         dir: ".".into(),
         config,

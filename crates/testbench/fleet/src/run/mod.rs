@@ -163,8 +163,10 @@ impl<'a> Run<'a> {
         let loses_devices = strikes.iter().any(|strike| strike.device.is_some());
         let plant =
             if loses_devices { PlantPlace::SharedAndFaulty(address) } else { PlantPlace::Shared(address) };
-        let bundles = division
-            .write_bundles(dir, &Settings { solver, safe_but_unproved, rate_bit_s: links.rate_bit_s() })?;
+        let bundles = division.write_bundles(
+            dir,
+            &Settings { solver, safe_but_unproved, rate_bit_s: links.rate_bit_s(), broker: None },
+        )?;
         fit_for_bench(&bundles, Some(plant), Some(EmulationConfig { profile: links, seed }))?;
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));

@@ -1,0 +1,108 @@
+//! `feederwide publish`
+
+use crate::exit::{Exit, bad_input};
+use anyhow::{Context, Result};
+use feederwide_model::Session;
+use feederwide_node::mqtt::Topic;
+use feederwide_node::{Heading, Submission};
+use feederwide_publish::{Batch, Fleet, Outcome, over_http, through_broker};
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+/// Of the hosts that lack a forecast, this many are named.
+const NAMED_HOSTS_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder of all the bundles. Their keys are not needed, and their tokens only without a broker.
+    bundles: PathBuf,
+    /// The session's rows for the whole network, with the columns of `forecast.csv`.
+    table: PathBuf,
+    /// The session's number.
+    #[arg(long, value_name = "N")]
+    session: u32,
+    /// The price of energy drawn from the source, per MWh.
+    #[arg(long, value_name = "PRICE", allow_negative_numbers = true)]
+    energy_price: f64,
+    /// The further price of energy lost in lines, per MWh.
+    #[arg(long, value_name = "PRICE", allow_negative_numbers = true)]
+    loss_price: f64,
+    /// A table for the next session, which a host falls back on if the real one does not reach it.
+    #[arg(long, value_name = "TABLE")]
+    provisional: Option<PathBuf>,
+    /// Publish through the MQTT broker whose files `provision` wrote into this folder, and not over HTTP.
+    #[arg(long, value_name = "DIR")]
+    broker: Option<PathBuf>,
+    /// Over HTTP: speak HTTPS, and trust the certificates in this PEM file.
+    #[arg(long, value_name = "FILE", conflicts_with = "broker")]
+    trust: Option<PathBuf>,
+    /// To publish a session again: the time of issue that was printed the first time. The default is now.
+    #[arg(long, value_name = "SECONDS")]
+    issued_unix_s: Option<f64>,
+    /// How long to keep trying hosts that have not answered.
+    #[arg(long, value_name = "SECONDS", default_value_t = 40)]
+    wait_s: u16,
+}
+
+pub fn run(args: &Args) -> Result<Exit> {
+    let fleet = Fleet::read(&args.bundles).map_err(bad_input)?;
+    let batches = args.batches(&fleet).map_err(bad_input)?;
+    let issued = batches[0].id.issued_unix_s.unwrap_or_default();
+    writeln!(io::stdout(), "Session {} is issued at {issued}.", args.session)?;
+    let wait = Duration::from_secs(args.wait_s.into());
+    let outcomes = match &args.broker {
+        Some(dir) => through_broker(dir, &fleet, &batches, wait)?,
+        None => over_http(args.trust.as_deref(), &fleet, &batches, wait).map_err(bad_input)?,
+    };
+    for (batch, outcomes) in batches.iter().zip(&outcomes) {
+        io::stdout().write_all(describe(&fleet, batch, outcomes).as_bytes())?;
+    }
+    let is_complete = outcomes.iter().flatten().all(|outcome| matches!(outcome, Outcome::Saved(_)));
+    Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
+}
+
+impl Args {
+    /// The real forecast comes first. Its 60 seconds begin only after both tables have been checked.
+    fn batches(&self, fleet: &Fleet) -> Result<Vec<Batch>> {
+        let mut real = self.read(fleet, &self.table, self.session)?;
+        let next = self.session.saturating_add(1);
+        let provisional = self.provisional.as_ref().map(|path| self.read(fleet, path, next)).transpose()?;
+        let now_s = UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3;
+        real.issued_unix_s = self.issued_unix_s.or(Some(now_s));
+        real.issued()?;
+        Ok([real].iter().chain(&provisional).map(|whole| fleet.cut(whole)).collect())
+    }
+
+    fn read(&self, fleet: &Fleet, table: &Path, session: u32) -> Result<Submission> {
+        let (session, energy_price, loss_price) = (Session(session), self.energy_price, self.loss_price);
+        let heading = Heading { session, energy_price, loss_price, issued_unix_s: None, buses: None };
+        let read = || -> Result<_> {
+            let whole = Submission::from_csv(&heading, &fs::read(table)?)?;
+            fleet.check(&whole)?;
+            Ok(whole)
+        };
+        read().with_context(|| table.display().to_string())
+    }
+}
+
+fn describe(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> String {
+    let (mut times, mut problems) = (Vec::new(), Vec::new());
+    for (name, outcome) in fleet.names().zip(outcomes) {
+        match outcome {
+            Outcome::Saved(time) => times.push(time.as_secs_f64()),
+            Outcome::Refused(reason) => problems.push(format!("  {name} refused it: {reason}\n")),
+            Outcome::Unanswered => problems.push(format!("  {name} did not answer\n")),
+        }
+    }
+    if problems.len() > NAMED_HOSTS_MAX {
+        let others = problems.drain(NAMED_HOSTS_MAX..).count();
+        problems.push(format!("  and {others} more\n"));
+    }
+    let kind = if batch.id.topic == Topic::Provisional { "provisional forecast" } else { "forecast" };
+    let last = times.iter().copied().reduce(f64::max).map(|last| format!(", the last after {last:.2} s"));
+    let (saved, hosts, session) = (times.len(), outcomes.len(), batch.id.session);
+    format!("{saved} of {hosts} hosts have the {kind} for session {session}{}.\n", last.unwrap_or_default())
+        + &problems.concat()
+}

@@ -1,0 +1,167 @@
+//! `feederwide publish`, over HTTP and through a real broker.
+
+use crate::broker::Broker;
+use crate::support::{Bench, Host, Running, unix_s, wait_until};
+use std::fs;
+
+/// The command for one of the case's sessions, whose table it writes.
+pub fn publish(bench: &Bench, session: usize) -> String {
+    format!("publish bundles {} --session {session} --energy-price 80 --loss-price 50", table(bench, session))
+}
+
+fn table(bench: &Bench, session: usize) -> String {
+    let (all, name) = (bench.read("case/forecast.csv"), format!("session-{session}.csv"));
+    let is_wanted = |line: &&str| line.starts_with("session,") || line.starts_with(&format!("{session},"));
+    bench.write(&name, &Vec::from_iter(all.lines().filter(is_wanted)).join("\n"));
+    name
+}
+
+fn start_all(bench: &Bench, hosts: &[Host]) -> Vec<Running> {
+    let nodes = hosts.iter().map(|host| bench.start_node(host)).collect();
+    hosts.iter().for_each(Host::wait_until_ready);
+    nodes
+}
+
+fn failure(bench: &Bench, line: &str, code: i32) -> String {
+    let output = bench.output(line);
+    assert_eq!(output.status.code(), Some(code), "{output:?}");
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
+#[test]
+fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
+    let bench = Bench::new(3);
+    let hosts = bench.provision(3, "--links lan --failover");
+    let mut nodes = start_all(&bench, &hosts);
+
+    let first = publish(&bench, 1);
+    let good = bench.read("session-1.csv");
+    bench.write("session-1.csv", &format!("{good}\n1,999,,1,1,,"));
+    assert!(bench.refusal(&first).contains("bus 999"));
+    assert!(hosts.iter().all(|host| host.get("/v1/status")["session"] == 0), "nothing was sent");
+
+    bench.write("session-1.csv", &good);
+    let said = bench.succeed(&format!("{first} --provisional {}", table(&bench, 2)));
+    assert!(said.contains("3 of 3 hosts have the provisional forecast for session 2"), "{said}");
+    for host in &hosts {
+        host.wait_until_applied(1);
+        let status = host.get("/v1/status");
+        assert!(status["oldest_session"] == 1 && status["provisional_session"] == 2, "{status}");
+    }
+
+    let issued = said.lines().next().unwrap().rsplit(' ').next().unwrap().trim_end_matches('.');
+    bench.succeed(&format!("{first} --issued-unix-s {issued}"));
+    assert!(failure(&bench, &first, 1).contains("refused it: bus"), "another time of issue is a conflict");
+
+    nodes.pop();
+    let said = failure(&bench, &format!("{} --wait-s 2", publish(&bench, 2)), 1);
+    assert!(said.contains(&format!("{} did not answer", hosts[2].name())), "{said}");
+}
+
+#[test]
+fn a_node_that_comes_back_empty_gets_the_current_forecast_from_the_broker() {
+    let (bench, broker) = (Bench::new(3), Broker::new());
+    let hosts = bench.provision(3, &format!("--links lan --broker {}", broker.address()));
+    let _broker = broker.start(&bench);
+    let mut nodes = start_all(&bench, &hosts);
+    bench.succeed(&format!("{} --broker broker", publish(&bench, 1)));
+    hosts.iter().for_each(|host| host.wait_until_applied(1));
+
+    nodes.pop();
+    fs::remove_dir_all(bench.path(&hosts[2].bundle).join("data")).unwrap();
+    let line =
+        format!("{} --broker broker --wait-s 3 --provisional {}", publish(&bench, 2), table(&bench, 3));
+    assert!(failure(&bench, &line, 1).contains(&format!("{} did not answer", hosts[2].name())));
+    nodes.push(bench.start_node(&hosts[2]));
+    hosts.iter().for_each(|host| host.wait_until_applied(2));
+    assert_eq!(hosts[2].get("/v1/status")["provisional_session"], 3);
+}
+
+#[test]
+fn a_retained_forecast_keeps_its_age() {
+    let (bench, broker) = (Bench::new(2), Broker::new());
+    let hosts = bench.provision(2, &format!("--links lan --broker {}", broker.address()));
+    let _broker = broker.start(&bench);
+    let old =
+        format!("{} --broker broker --wait-s 3 --issued-unix-s {}", publish(&bench, 1), unix_s() - 100.0);
+    assert!(failure(&bench, &old, 1).contains("0 of 2 hosts"));
+
+    let _nodes = start_all(&bench, &hosts);
+    for host in &hosts {
+        let is_over = |bus: &serde_json::Value| bus["phase"] == "failed" || bus["phase"] == "in_doubt";
+        wait_until("it is past its deadline", || {
+            host.get("/v1/buses").as_array().unwrap().iter().all(is_over)
+        });
+        assert_eq!(host.metrics()[r#"feederwide_events_total{kind="apply"}"#], 0.0);
+    }
+    bench.succeed(&format!("{} --broker broker", publish(&bench, 2)));
+    hosts.iter().for_each(|host| host.wait_until_applied(2));
+}
+
+#[test]
+fn a_broker_that_restarts_mid_session_does_not_even_cost_that_session() {
+    let (bench, broker) = (Bench::new(2), Broker::new());
+    let hosts = bench.provision(3, &format!("--links lan --broker {}", broker.address()));
+    let first_broker = broker.start(&bench);
+    let mut nodes = start_all(&bench, &hosts);
+    nodes.pop();
+    let mut publisher = bench.start(&format!("{} --broker broker", publish(&bench, 1)));
+    wait_until("the session has begun", || hosts[0].get("/v1/status")["session"] == 1);
+
+    drop(first_broker);
+    wait_until("the loss shows", || hosts[0].metrics()["feederwide_broker_lost"] == 1.0);
+    assert!(
+        failure(&bench, &format!("status {}", hosts[0].address), 1).contains("no connection to the broker")
+    );
+    nodes.push(bench.start_node(&hosts[2]));
+    let _broker = broker.start(&bench);
+    assert!(publisher.0.wait().unwrap().success());
+    hosts.iter().for_each(|host| host.wait_until_applied(1));
+    bench.succeed(&format!("{} --broker broker", publish(&bench, 2)));
+    hosts.iter().for_each(|host| host.wait_until_applied(2));
+}
+
+#[test]
+fn at_the_broker_a_host_reads_only_its_own_rows_and_writes_no_forecast() {
+    let (bench, broker) = (Bench::new(1), Broker::new());
+    let hosts = bench.provision(3, &format!("--broker {}", broker.address()));
+    let line = format!("{} --broker broker --wait-s 3", publish(&bench, 1));
+    assert!(failure(&bench, &line, 3).contains("3 messages were not published"));
+    let _broker = broker.start(&bench);
+    failure(&bench, &line, 1);
+
+    let (own, read_all) = (format!("feederwide/{}/forecast", hosts[0].name()), "mosquitto_sub -t # -v -W 2");
+    assert!(
+        broker
+            .client(&bench, Some(&hosts[1]), &format!("mosquitto_pub -q 1 -r -t {own} -m forged"))
+            .status
+            .success()
+    );
+    broker.client(&bench, Some(&hosts[0]), &format!("mosquitto_pub -q 1 -r -t {own} -m forged"));
+    let seen = String::from_utf8(broker.client(&bench, Some(&hosts[0]), read_all).stdout).unwrap();
+    assert!(seen.lines().count() == 1 && seen.starts_with(&format!("{own} {{")), "{seen}");
+    let rows = |json: &str| serde_json::from_str::<serde_json::Value>(json).unwrap()["buses"].clone();
+    assert_eq!(rows(seen.split_once(' ').unwrap().1), rows(&hosts[0].forecast(1)));
+
+    let mut thief = hosts[0].clone();
+    thief.token = hosts[1].token.clone();
+    for login in [None, Some(&thief)] {
+        let refusal = String::from_utf8(broker.client(&bench, login, read_all).stderr).unwrap();
+        assert!(refusal.contains("not authorised"), "{refusal}");
+    }
+}
+
+#[test]
+fn a_new_token_works_once_the_broker_has_the_new_access_list() {
+    let (bench, broker) = (Bench::new(1), Broker::new());
+    let hosts = bench.provision(1, &format!("--links lan --broker {}", broker.address()));
+    let broker = broker.start(&bench);
+    bench.write(&format!("{}/token", hosts[0].bundle), "a new and long enough token");
+    let _node = bench.start_node(&hosts[0]);
+    let problem = || hosts[0].get("/v1/status")["broker_problem"].to_string();
+    wait_until("it is refused", || problem().contains("NotAuthorized"));
+    bench.succeed("access-list bundles");
+    broker.signal(rustix::process::Signal::HUP);
+    bench.succeed(&format!("{} --broker broker", publish(&bench, 1)));
+    assert_eq!(problem(), "null");
+}

@@ -1,0 +1,64 @@
+//! The way from a client's forecast to the controllers, whether it came over HTTP or from the broker.
+
+use super::{BadForecast, ForecastKind, Row, Submission};
+use crate::engine::Handle;
+use crate::{FailoverPlan, Part};
+use feederwide_controller::ForecastError;
+use feederwide_model::{BusId, HostId, Site};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A forecast may take this much for each bus and device of the node, and for 64 more.
+const BYTES_PER_ROW_MAX: usize = 512;
+
+/// Why a forecast was not taken by all of its buses.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum NotTaken {
+    #[error(transparent)]
+    Bad(#[from] BadForecast),
+    #[error("bus {bus}: {refusal} ({refused} of {buses} buses refused)")]
+    Refused { bus: BusId, refusal: ForecastError, refused: usize, buses: usize },
+    #[error("the node is stopping")]
+    Stopping,
+}
+
+pub(crate) struct Intake {
+    engine: Handle,
+    sites: Vec<Site>,
+    /// The shard of each bus that the node only stands by for.
+    standby_shards: BTreeMap<BusId, HostId>,
+}
+
+impl Intake {
+    pub fn new(part: &Part, engine: Handle) -> Self {
+        let of_others = |plan: &FailoverPlan| {
+            plan.shard_of().into_iter().filter(|&(_, home)| home != plan.host).collect()
+        };
+        let standby_shards = part.failover.as_ref().map(of_others).unwrap_or_default();
+        Self { engine, sites: part.sites.clone(), standby_shards }
+    }
+
+    /// The size of the largest forecast that is read.
+    pub fn bytes_max(&self) -> usize {
+        let rows: usize = self.sites.iter().map(|site| 1 + site.devices.len()).sum();
+        (rows + 64) * BYTES_PER_ROW_MAX
+    }
+
+    /// Gives each bus its share. Returns how many buses there were, once all have saved it.
+    pub async fn take(&self, mut submission: Submission, kind: ForecastKind) -> Result<usize, NotTaken> {
+        submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
+        let forecasts = submission.forecasts(&self.sites)?;
+        let buses = forecasts.len();
+        let refusals = self.engine.forecast(forecasts, kind).await.ok_or(NotTaken::Stopping)?;
+        let refused = refusals.len();
+        let first = refusals.into_iter().next();
+        first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))
+    }
+
+    /// The buses that a forecast is for if it lists none: the node's own, and each shard that it stands by for and has
+    /// a row of. A shard without rows is left alone, or a client that knows nothing of standbys would erase its loads.
+    fn default_buses(&self, rows: &[Row]) -> Vec<BusId> {
+        let named: BTreeSet<_> = rows.iter().filter_map(|row| self.standby_shards.get(&row.bus)).collect();
+        let is_meant = |bus: &BusId| self.standby_shards.get(bus).is_none_or(|shard| named.contains(shard));
+        self.sites.iter().map(|site| site.bus).filter(is_meant).collect()
+    }
+}

@@ -1,0 +1,121 @@
+//! Forecasts through an MQTT broker: what a node and a publisher must agree on. `docs/publishing.md` explains it.
+
+mod subscription;
+
+pub(crate) use subscription::take_forecasts;
+pub use subscription::{Arrival, Subscription};
+
+use crate::{BundleError, Endpoint, crypto_provider, files};
+use feederwide_model::Session;
+use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The port of MQTT over TLS.
+pub const DEFAULT_PORT: u16 = 8883;
+
+/// A connection that has died without a word is noticed within twice this time.
+const KEEP_ALIVE: Duration = Duration::from_secs(10);
+
+/// After a broker's restart the whole fleet queues for its handshakes, and a client that gave up would queue again.
+const CONNECTION_TIME_S: u64 = 30;
+
+/// The three topics that each host has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Topic {
+    /// Its newest [`Submission`](crate::Submission), which the broker retains.
+    Forecast,
+    /// Its newest [`ProvisionalSubmission`](crate::ProvisionalSubmission), likewise.
+    Provisional,
+    /// Its [`Receipt`] for each of those.
+    Receipt,
+}
+
+impl Topic {
+    /// Its full name for this host. The host `+` stands for all.
+    pub fn of(self, host: &str) -> String {
+        format!("feederwide/{host}/{self}")
+    }
+
+    /// The host in a topic's full name.
+    pub fn host_in(name: &str) -> Option<&str> {
+        name.split('/').nth(1)
+    }
+}
+
+/// Tells one message from another, so that the receipt for an old one is not taken for that of a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MessageId {
+    /// Where it was published.
+    pub topic: Topic,
+    /// Its session.
+    pub session: Session,
+    /// Its time of issue, unless it is provisional.
+    pub issued_unix_s: Option<f64>,
+}
+
+/// A node's answer to a forecast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The forecast.
+    #[serde(flatten)]
+    pub id: MessageId,
+    /// Why it was refused. Without this, it is on the node's disk.
+    pub error: Option<String>,
+}
+
+/// A host's password at the broker. It follows from the host's token, which the broker cannot work out from it.
+pub fn password_of(token: &str) -> String {
+    let key = blake3::derive_key("feederwide 1 broker password", token.as_bytes());
+    blake3::Hash::from(key).to_string()
+}
+
+/// Where a broker is, and how to be sure that it is the right one.
+#[derive(Clone)]
+pub struct Broker {
+    endpoint: Endpoint,
+    tls: Arc<rustls::ClientConfig>,
+}
+
+impl Broker {
+    /// The broker at `endpoint`, which must show one of the certificates in the PEM file, or one that they signed.
+    pub fn new(endpoint: Endpoint, certificate: &Path) -> Result<Self, BundleError> {
+        let tls = rustls::ClientConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has the default versions")
+            .with_root_certificates(files::read_certificates(certificate)?)
+            .with_no_client_auth();
+        Ok(Self { endpoint, tls: Arc::new(tls) })
+    }
+
+    /// A client that connects, and connects again, whenever its event loop is polled. It can queue `requests`, and
+    /// takes messages of up to `bytes_max`.
+    pub fn client(
+        &self,
+        user: &str,
+        password: &str,
+        requests: usize,
+        bytes_max: usize,
+    ) -> (AsyncClient, EventLoop) {
+        // A broker drops a client when another shows the same identifier, so none may be able to guess it.
+        let id = format!("{user}-{:016x}", random());
+        let mut options = MqttOptions::new(id, self.endpoint.bare_host(), self.endpoint.port);
+        options
+            .set_credentials(user, password)
+            .set_transport(Transport::Tls(TlsConfiguration::Rustls(Arc::clone(&self.tls))))
+            .set_keep_alive(KEEP_ALIVE)
+            .set_inflight(u16::try_from(requests).unwrap_or(u16::MAX))
+            .set_max_packet_size(bytes_max, usize::MAX);
+        let (client, mut events) = AsyncClient::new(options, requests);
+        events.network_options.set_connection_timeout(CONNECTION_TIME_S).set_tcp_nodelay(true);
+        (client, events)
+    }
+}
+
+fn random() -> u64 {
+    getrandom::u64().expect("the kernel has random bytes")
+}

@@ -1,0 +1,142 @@
+//! A node's end: it subscribes to its own forecasts, and answers each with a receipt.
+//!
+//! Nothing is queued for a node that is away. The broker retains the newest message of each topic and hands it to
+//! every new subscription, and the time of issue is inside the message, so its age is always the true one.
+
+use super::{Broker, MessageId, Receipt, Topic, password_of, random};
+use crate::engine::Handle;
+use crate::forecast::{BadForecast, ForecastKind, Intake, NotTaken};
+use crate::{ProvisionalSubmission, Submission};
+use rumqttc::{
+    AsyncClient, ConnectionError, Event, EventLoop, Packet, QoS, StateError, SubscribeFilter,
+    SubscribeReasonCode,
+};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// After a failure, the next attempt comes within this time. It is drawn at random, to spread a fleet's handshakes.
+const RETRY_WITHIN: Duration = Duration::from_secs(2);
+
+/// One for a subscription, and the rest for receipts.
+const QUEUED_REQUESTS_MAX: usize = 16;
+
+/// One host's connection to the broker.
+pub struct Subscription {
+    host: String,
+    client: AsyncClient,
+    events: EventLoop,
+    has_failed: bool,
+}
+
+/// What comes from the broker.
+pub enum Arrival {
+    /// Forecasts will arrive from now on, beginning with the newest one.
+    Subscribed,
+    /// The connection has ended or could not be made, for this reason. It will be tried again.
+    Failure(String),
+    /// A forecast. A provisional one has no prices.
+    Forecast(MessageId, Submission),
+    /// A message that is no forecast.
+    Unreadable(BadForecast),
+}
+
+impl Subscription {
+    /// Nothing happens before [`next`](Self::next) is called.
+    pub fn new(broker: &Broker, host: &str, token: &str, bytes_max: usize) -> Self {
+        let (client, events) = broker.client(host, &password_of(token), QUEUED_REQUESTS_MAX, bytes_max);
+        Self { host: host.to_owned(), client, events, has_failed: false }
+    }
+
+    /// Keeps the connection up until something arrives.
+    pub async fn next(&mut self) -> Arrival {
+        if std::mem::take(&mut self.has_failed) {
+            tokio::time::sleep(RETRY_WITHIN.mul_f64(random() as f64 / u64::MAX as f64)).await;
+        }
+        loop {
+            match self.events.poll().await {
+                Ok(Event::Incoming(Packet::ConnAck(_))) => self.subscribe(),
+                Ok(Event::Incoming(Packet::SubAck(answer))) => {
+                    if answer.return_codes.contains(&SubscribeReasonCode::Failure) {
+                        return self.fail("the broker refused the subscription".to_owned());
+                    }
+                    return Arrival::Subscribed;
+                }
+                Ok(Event::Incoming(Packet::Publish(message))) => {
+                    return self.read(&message.topic, &message.payload).unwrap_or_else(Arrival::Unreadable);
+                }
+                Ok(_) => {}
+                Err(ConnectionError::MqttState(StateError::Deserialization(rumqttc::Error::Io(_)))) => {
+                    return self.fail("the connection was closed".to_owned());
+                }
+                Err(error) => return self.fail(error.to_string()),
+            }
+        }
+    }
+
+    /// Sends a receipt if it can. One that is lost only makes the publisher report this host.
+    pub fn confirm(&self, receipt: &Receipt) {
+        let payload = serde_json::to_vec(receipt).expect("plain data always serialises");
+        let _ = self.client.try_publish(Topic::Receipt.of(&self.host), QoS::AtMostOnce, false, payload);
+    }
+
+    /// The broker need not repeat anything: a message is only ever lost with its connection, and then comes again.
+    fn subscribe(&self) {
+        let filters = [Topic::Forecast, Topic::Provisional]
+            .map(|topic| SubscribeFilter::new(topic.of(&self.host), QoS::AtMostOnce));
+        self.client.try_subscribe_many(filters).expect("a new connection has an empty queue");
+    }
+
+    fn fail(&mut self, problem: String) -> Arrival {
+        self.events.clean();
+        self.has_failed = true;
+        Arrival::Failure(problem)
+    }
+
+    fn read(&self, topic: &str, payload: &[u8]) -> Result<Arrival, BadForecast> {
+        let (topic, submission) = if topic == Topic::Provisional.of(&self.host) {
+            (Topic::Provisional, ProvisionalSubmission::from_json(payload)?.into())
+        } else {
+            (Topic::Forecast, Submission::from_json(payload)?)
+        };
+        let id = MessageId { topic, session: submission.session, issued_unix_s: submission.issued_unix_s };
+        Ok(Arrival::Forecast(id, submission))
+    }
+}
+
+/// Hands the broker's forecasts to the controllers for ever. A problem that lasts is logged once.
+pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>, engine: Handle) {
+    let mut last_failure = None;
+    loop {
+        match subscription.next().await {
+            Arrival::Subscribed => {
+                tracing::info!("subscribed to the broker's forecasts");
+                last_failure = None;
+                engine.set_broker_problem(None).await;
+            }
+            Arrival::Failure(problem) => {
+                if last_failure.replace(problem.clone()).is_none() {
+                    tracing::warn!(problem, "no connection to the broker; trying again");
+                }
+                engine.set_broker_problem(Some(problem)).await;
+            }
+            Arrival::Forecast(id, submission) => {
+                let error = take(&intake, id.topic, submission).await.err().map(|error| error.to_string());
+                if let Some(error) = &error {
+                    tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker");
+                }
+                subscription.confirm(&Receipt { id, error });
+            }
+            Arrival::Unreadable(error) => {
+                tracing::warn!(%error, "the broker sent something that is no forecast")
+            }
+        }
+    }
+}
+
+async fn take(intake: &Intake, topic: Topic, submission: Submission) -> Result<usize, NotTaken> {
+    let kind = match topic {
+        Topic::Provisional => ForecastKind::Provisional,
+        _ => ForecastKind::Real(submission.issued()?),
+    };
+    intake.take(submission, kind).await
+}

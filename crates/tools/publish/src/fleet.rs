@@ -1,0 +1,90 @@
+//! Which host needs which rows.
+
+use anyhow::Result;
+use feederwide_model::{BusId, Site};
+use feederwide_node::mqtt::{MessageId, Topic};
+use feederwide_node::{BadForecast, Bundle, Part, ProvisionalSubmission, Row, Submission};
+use feederwide_provision::bundles_in;
+use rayon::prelude::*;
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+
+/// The hosts that forecasts go to. It is read from each bundle's `node.toml` and `sites.json`, and needs no keys.
+pub struct Fleet {
+    pub(crate) hosts: Vec<Recipient>,
+    /// Every bus, once.
+    sites: Vec<Site>,
+}
+
+pub(crate) struct Recipient {
+    pub name: String,
+    pub bundle: PathBuf,
+    /// Its `host:port`, unless its bundle is too old to say.
+    pub address: Option<String>,
+    /// Its own buses, and those that it stands by for.
+    buses: Vec<BusId>,
+}
+
+/// One forecast, cut up.
+pub struct Batch {
+    /// What all its messages have in common.
+    pub id: MessageId,
+    /// The JSON body for each host.
+    pub(crate) bodies: Vec<Vec<u8>>,
+}
+
+impl Fleet {
+    /// Reads all the bundles in `dir`.
+    pub fn read(dir: &Path) -> Result<Self> {
+        let read: Vec<_> = bundles_in(dir)?.into_par_iter().map(Recipient::read).collect::<Result<_>>()?;
+        let (hosts, sites): (Vec<_>, Vec<_>) = read.into_iter().unzip();
+        let sites: BTreeMap<_, _> = sites.into_iter().flatten().map(|site| (site.bus, site)).collect();
+        Ok(Self { hosts, sites: sites.into_values().collect() })
+    }
+
+    /// The hosts' names, in the order of the outcomes.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.hosts.iter().map(|host| host.name.as_str())
+    }
+
+    /// Checks a forecast for the whole network as the nodes would, so that a bad row starts no session anywhere.
+    pub fn check(&self, whole: &Submission) -> Result<(), BadForecast> {
+        whole.forecasts(&self.sites).map(drop)
+    }
+
+    /// Gives each host the rows of its buses. A forecast without a time of issue is a provisional one.
+    pub fn cut(&self, whole: &Submission) -> Batch {
+        let &Submission { session, issued_unix_s, energy_price, loss_price, .. } = whole;
+        let topic = if issued_unix_s.is_some() { Topic::Forecast } else { Topic::Provisional };
+        let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
+        whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));
+        let body = |host: &Recipient| {
+            let rows = host.buses.iter().filter_map(|bus| rows_of.get(bus)).flatten().copied().collect();
+            let buses = Some(host.buses.clone());
+            let json = match topic {
+                Topic::Provisional => serde_json::to_vec(&ProvisionalSubmission { session, buses, rows }),
+                _ => serde_json::to_vec(&Submission {
+                    session,
+                    energy_price,
+                    loss_price,
+                    issued_unix_s,
+                    buses,
+                    rows,
+                }),
+            };
+            json.expect("plain data always serialises")
+        };
+        Batch {
+            id: MessageId { topic, session, issued_unix_s },
+            bodies: self.hosts.par_iter().map(body).collect(),
+        }
+    }
+}
+
+impl Recipient {
+    fn read(bundle: PathBuf) -> Result<(Self, Vec<Site>)> {
+        let name = Bundle::read_name(&bundle)?;
+        let Part { sites, address, .. } = Part::read(&bundle)?;
+        Ok((Self { name, bundle, address, buses: sites.iter().map(|site| site.bus).collect() }, sites))
+    }
+}

@@ -1,0 +1,68 @@
+//! Delivery without a broker: a post to each host, with that host's token.
+
+use crate::fleet::Recipient;
+use crate::{Batch, Fleet, Outcome, Outcomes};
+use anyhow::{Context, Result};
+use feederwide_client::{Client, Transport};
+use feederwide_node::Bundle;
+use feederwide_node::mqtt::Topic;
+use std::path::Path;
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// Within the usual limit of 1,024 open files.
+static POSTS_IN_FLIGHT: Semaphore = Semaphore::const_new(512);
+
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// Posts to every host until it answers, but at most for `wait`. With a PEM file to trust, it speaks HTTPS.
+pub fn over_http(
+    trusted: Option<&Path>,
+    fleet: &Fleet,
+    batches: &[Batch],
+    wait: Duration,
+) -> Result<Outcomes> {
+    let transport = Transport::trusting(trusted)?;
+    let clients: Vec<_> =
+        fleet.hosts.iter().map(|host| client_of(host, &transport)).collect::<Result<_>>()?;
+    let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
+    let start = |batch: &Batch| -> Vec<_> {
+        let path = match batch.id.topic {
+            Topic::Provisional => "/v1/provisional-forecasts",
+            _ => "/v1/forecasts",
+        };
+        let start = |(client, body): (&Client, &Vec<u8>)| {
+            let posting = post(client.clone(), path, body.clone(), began);
+            runtime
+                .spawn(async move { timeout_at(began + wait, posting).await.unwrap_or(Outcome::Unanswered) })
+        };
+        clients.iter().zip(&batch.bodies).map(start).collect()
+    };
+    let started: Vec<_> = batches.iter().map(start).collect();
+    let finish = |posts: Vec<_>| posts.into_iter().map(|post| Ok(runtime.block_on(post)?)).collect();
+    started.into_iter().map(finish).collect()
+}
+
+fn client_of(host: &Recipient, transport: &Transport) -> Result<Client> {
+    let address =
+        host.address.as_ref().with_context(|| format!("the bundle of {} has no address", host.name))?;
+    Ok(Client::writing(address, &Bundle::read_token(&host.bundle)?, transport.clone()))
+}
+
+async fn post(client: Client, path: &str, body: Vec<u8>, began: Instant) -> Outcome {
+    loop {
+        let permit = POSTS_IN_FLIGHT.acquire().await;
+        match client.post(path, body.clone()).await {
+            Ok((status, _)) if status.is_success() => return Outcome::Saved(began.elapsed()),
+            Ok((status, answer)) if status.is_client_error() => return Outcome::Refused(error_in(answer)),
+            _ => drop(permit),
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+fn error_in(answer: String) -> String {
+    let json: Option<serde_json::Value> = serde_json::from_str(&answer).ok();
+    json.and_then(|json| Some(json["error"].as_str()?.to_owned())).unwrap_or(answer)
+}

@@ -1,0 +1,28 @@
+//! From one table for a session to each host's own rows, at that host. `docs/publishing.md` is the manual.
+//!
+//! A [`Fleet`] is read from the bundles. It checks a table as the nodes would, and cuts it into a [`Batch`] of one
+//! message for each host. [`through_broker`] or [`over_http`] then delivers the batches, and says what each host answered.
+
+mod fleet;
+mod http;
+mod mqtt;
+
+pub use fleet::{Batch, Fleet};
+pub use http::over_http;
+pub use mqtt::through_broker;
+
+use std::time::Duration;
+
+/// What became of one message.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Outcome {
+    /// The host had it on disk, this long after the delivery began.
+    Saved(Duration),
+    /// The host refused it, for this reason.
+    Refused(String),
+    /// The host did not answer in time.
+    Unanswered,
+}
+
+/// By batch, and then by host.
+pub type Outcomes = Vec<Vec<Outcome>>;

@@ -1,0 +1,47 @@
+# Getting a forecast to 12,000 hosts
+
+**Problem.** An operator had to write a client that cut a table into 12,000 bodies, held 12,000 tokens, gave all the same time of
+issue, and noticed when a node came back with an empty disk and needed its forecast again. Every host also had to open a port for it.
+
+**Choice.** `feederwide publish` does the cutting, and delivers through MQTT or HTTP. Only the design below was built. The others were
+set aside for the reasons given, without measurement.
+
+| question | chosen | set aside |
+| --- | --- | --- |
+| How does a node that was away catch up? | The broker retains the newest message of each topic. | A persistent session queues every forecast that the node missed, and all but the last are useless. |
+| How does the publisher know? | Each node answers with a receipt once the forecast is on its disk. | The broker's own acknowledgement says nothing about the host, nor about a refusal. |
+| How does a host log in? | With a password derived from its token. | Client certificates need one more secret in each bundle, an authority's key to guard, and a revocation list. |
+| What does the access list look like? | Three explicit rules for each host. | One pattern with `%u` is shorter, but would also let in any user that an operator adds for another purpose. |
+| Which client identifier? | A random one. | A broker drops a client when another shows its identifier. With names as identifiers any host could cut off any other. |
+
+The client library is `rumqttc`, which is pure Rust and takes our own `rustls` settings.
+
+**Measurement.** `crates/tools/publish/examples/many_hosts.rs` opens one TLS connection for each bundle, with the node's own
+subscription code. Each connection checks its rows against its buses and sends a receipt. **It saves and solves nothing**, so a real host adds
+one sync of its own disk, and the network's delay.
+
+```sh
+feederwide generate case --sessions 6
+feederwide provision case --nodes 12000 --broker 127.0.0.1:18883       # then install the broker as the runbook says
+cargo run --example many_hosts bundles &
+feederwide publish bundles session-1.csv --session 1 --energy-price 80 --loss-price 50 --broker broker
+```
+
+It ran on loopback with Mosquitto 2.0.11 and the development build, on 32 cores whose load average was 31 to 34 from other work.
+
+| session | last receipt for the forecast | and for the provisional one | the whole command | the broker's CPU time |
+| --- | --- | --- | --- | --- |
+| 1 | 0.73 s | | 0.85 s | 0.73 s |
+| 2 | 0.78 s | | 0.91 s | 0.78 s |
+| 3 | 0.55 s | 1.25 s | 1.38 s | 1.23 s |
+| 4 | 0.59 s | 1.34 s | 1.50 s | 1.32 s |
+| 5 | 0.74 s | 1.53 s | 1.71 s | 1.51 s |
+
+The broker's one thread is the limit, at about 60 µs for a message and its receipt. The real forecasts are all sent before the first
+provisional one, so those do not delay them. The broker held 277 MB.
+
+**A wrong guess.** The delivery was expected to be the hard part, and it was the connecting. All 12,000 were subscribed 64 s after the
+broker's first start, and 73 s after a SIGKILL and restart, with the broker's thread busy throughout at about 4 ms for each connection.
+A `publish` that was started at that moment got only 2 messages through in its 40 s, and exited with 3. So at this size a restart can cost one
+session. In a fleet of three it costs none, which `a_broker_that_restarts_mid_session_does_not_even_cost_that_session` shows. A broker with
+more threads, or a TLS proxy in front of this one, should shorten that minute. Neither was tried.
