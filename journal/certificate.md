@@ -109,3 +109,10 @@ voltage limits bound what the relaxation can burn.
 Of 31 inexact family sessions that had right setpoints, 21 were proved, and of 3 on real networks (MATPOWER's `case1197`) none.
 The solver keeps to the physics, so where much loss could be invented on unrated lines its multipliers are not the relaxation's,
 and no bound near the optimum follows from them. Such sessions fail as `Inexact`.
+
+[A later entry](substations.md) mends the bound for real substations, and [another](safe-but-unproved.md) commits without it.
+
+## One linear algebra crate
+
+The certificate used `glam`, and the solver `nalgebra`. The solver needs matrices that are not square, so the certificate moved. On 12 networks, one of 24 files of the records
+then differed, in the 14th digit of one gap: `nalgebra` divides by the determinant, where `glam` multiplied by its reciprocal. With the inverse written the old way, all 24 were identical.

@@ -51,7 +51,7 @@ ideas that might save the round trip are still untried: a piecewise response in 
 limit in the downward one.
 
 At `8684cb6`, with [walls that retreat](wall-retreat.md), the fresh family applies 1,181 of 1,197 (98.7%) and 100 of 122 (82%). Of the 16
-misses under a diameter of 500, eight are on three shallow members (1017, 1106 and 1131) whose cost is not proved. We have not traced those.
+misses under a diameter of 500, eight are on three shallow members (1017, 1106 and 1131) whose cost is not proved. [They were traced later](substations.md).
 
 **Beyond a diameter of 600.** The twin case at noon, four warm sessions each: at a diameter of 680 all applied (median 44.1 s),
 and at 800 too (52.5 s, worst 54.9 s). At 900 all failed safely, because the votes could not reach the centre in time.
