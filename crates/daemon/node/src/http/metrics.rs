@@ -57,8 +57,8 @@ impl Page {
 
     fn sessions(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
         self.gauge("session", "The newest session of which any bus has a forecast", [node.session.0.into()]);
-        let is_lost = f64::from(u8::from(node.broker_problem.is_some()));
-        self.gauge("broker_lost", "1 if the node has a broker and is not subscribed at it", [is_lost]);
+        let lost = node.broker_problem.as_ref().map(|_| 1.0);
+        self.gauge("broker_lost", "1 while the node has a broker and is not subscribed at it", lost);
         let provisional = node.provisional_buses as f64;
         self.gauge(
             "provisional_buses",
