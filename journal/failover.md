@@ -1,0 +1,104 @@
+# Carrying on when a machine dies
+
+[Standbys](../docs/failover.md) describes the design as it is. This page says why it is that way. A *shard* is one host's share
+of the buses, its *home* is that host, and a *lease* is the right to run the shard for the next few seconds.
+
+## The problem
+The first promise needs a vote from every bus, so one dead machine failed every session of its tree. On 60 real machines, one that was down
+for two sessions failed both, at all 12,000 buses. If each of 1,000 machines is up 99.9% of the time, all are up in 37% of sessions.
+
+There is not much time to do anything about it. A warm session on the reference case takes 30 s of its 60, and a failure
+can come at any moment of those.
+
+## What is taken over
+| option | verdict |
+| --- | --- |
+| Leave the dead bus out of the session | Not built. Its subtree is cut off with it, and nobody knows its load, so nothing could be proved. |
+| Let a neighbouring *bus* speak for it | Not built. Adjacent buses mostly share a machine, and die together. |
+| Replicate each controller with a consensus log | Not built. Every vote would wait for a majority at each of 225 hops, and a hop takes 50 ms of a budget of 133. |
+| **Restart the shard on another host, from a copy of its disk** | Built. To the neighbours this is a restart with an old disk, which [recovery](recovery.md) already handles and the model checker already covers. |
+
+The last option has a useful consequence: no promise depends on the copies. They decide only whether the session in which the
+host died is still applied at its buses. Safety rests on the lease alone, which is about 400 lines.
+
+## The lease
+We looked for a crate. The Raft crates need a durable log, and our members may come back with an old or empty disk. `paxakos` is asynchronous and
+under the GPL, and the simulator and the model checker need a pure state machine. We read their documentation and did not try them. What we
+need is also less than consensus: nothing has to be remembered for longer than one lease. So the lease is our own, in the manner of PaxosLease. A member saves
+nothing, and grants nothing for one lease period after it starts.
+
+- **Five seconds.** The links are specified to delay a datagram by up to 2 s, so a round trip can take 4 s, and renewals are half a second apart.
+  A shorter lease would be lost by a healthy host within the specification. A longer one delays every takeover by as much.
+- **A holder that is cut off one way says so.** If it can be heard but cannot hear, it announces that its lease has ended, and its standby need not wait.
+  A host that cannot hear a majority does not ask for a lease either, because it would bind the members that hear it, to no purpose.
+- **Two rounds.** Neighbours and devices tell holders apart by an *epoch*, which must rise. The first round learns the highest epoch from a majority,
+  and the second tells a majority the new one. The model checker finds a falling epoch in 4,451 states if the first is left out.
+
+[The groups](failover-groups.md) that grant leases have a page of their own.
+
+### The model check
+`crates/core/failover/tests/model_check.rs` runs the shipped lease with three members, two of them candidates. It checks that two hosts
+never hold a lease at once, and that epochs rise. Every search covers every pause and every loss.
+
+| search | also covers | states |
+| --- | --- | --- |
+| `pauses_and_loss` | | 67,483 |
+| `a_late_message` | a message delivered any number of times, at any time | 85,369 |
+| `a_handback` | a holder that gives its lease up | 194,202 |
+| `a_restart_beside_the_former_process` | a member that loses its memory while its former process lives on | 1,411,245 |
+| `deep_pauses_and_loss` | twice as long a time | 11,742,971 |
+| `deep_restart` | a restart, with the two candidates in touch | 3,705,235 |
+| `deep_two_late_messages` | | 812,532 |
+| `deep_late_message_and_handback` | | 6,330,132 |
+| `deep_late_message_and_restart` | | 4,460,981 |
+| `deep_two_restarts` | | 3,510,555 |
+
+The first four run with the tests. All ten pass. Three bugs are planted, and each is found: granting straight after a restart, counting a lease from when the grant arrived, and not asking
+for the epoch. Groups of seven are not searched.
+
+The [agreement's model check](model-check.md) covers the other half: a controller that is replaced from an old or empty disk (three searches, of 69,937, 1,008,056 and 1,322,108 states), and
+[two live copies](fencing.md) of one.
+
+## The copies
+A standby can apply a session only if it has the very vote that the commit names. The dead host's last vote is the likeliest to be that one, since it is never
+replaced. So the copies have to be fresh, and they must not slow the votes down.
+
+We built four ways to send them (`591ad9e`; the losers were removed in `5c70f4e`). The case has 480 buses on 40 machines and `field` links. In each of its 120
+sessions one machine is killed in the first 4 s, which is when all the votes are cast, and it stays down for 62 s.
+
+| the copy of a vote | sessions applied everywhere in 60 s | leases and copies, for each bus and session |
+| --- | --- | --- |
+| is not made | 40 | 9 kB |
+| goes with the next heartbeat | 88 | 21 kB |
+| leaves before the vote does, once | 109 | 18 kB |
+| **leaves before the vote does, twice to the host that would take over** | **118** | 23 kB |
+
+Nothing waits for an acknowledgement. A datagram that has left arrives whether or not its sender dies, so only loss can leave the standby without the vote. We
+did not build the variant that waits. It would add a round trip to every hop between machines, to save at most the few sessions that are left.
+
+Two things keep the bytes down. Only the vote of a bus that has a neighbour on another host is sent at once, and it takes the waiting ones along. And a copy leaves
+out the vote's summary, the part for the certificate, which a restarted bus works out again.
+
+**A misleading first comparison.** We first let the killed machine return after 25 s. Then no copies at all scored 118 of 120, against 116, 105 and 85 for the others,
+because the home came back with its own disk in time to apply the commit. Only its median of 44 s, against 11 s, gave that away.
+
+**A fault in our own test rig.** On real processes, two of six sessions with a kill were applied only in part, where the simulator had almost none. The emulation of link delay held
+datagrams in the *sending* process, so killing it destroyed datagrams that a real network would have delivered. Datagrams between hosts are now delayed where they arrive.
+
+## What a takeover still costs
+**The centre's host.** The two sessions that the chosen design lost above are those in which the centre's machine was killed, and the same happened on
+[100 real machines](many-machines.md). If the buses on every side of that machine have voted by the time the standby starts, it cannot know that the former centre did
+not commit, because a copy proves nothing about what did not happen. It closes the session as forgotten, and the next one goes ahead.
+
+This could be closed. Before deciding, the centre would tell a majority of its group that it is about to, and a standby would learn that with its lease.
+That puts one more round trip into every session, to save one in *N* of the sessions in which one of *N* machines dies. We judged it a bad trade for 1,000 machines, and did not build it.
+For a fleet of ten it would be a good one.
+
+**Modbus devices.** They cannot check an epoch, so the new holder waits out a write that the former may still have under way; see [fencing](fencing.md). The simulator
+does not model that wait, so its takeovers are those of devices behind a gateway that checks epochs.
+
+## Seen and left alone
+- A host whose disk is full, or which has lost one link but still hears its group, keeps its lease. Its sessions fail as they would without standbys.
+- Two running copies of one *host* would vote twice in its groups. The guarantees list this as an assumption.
+
+The figures are in [the results](../docs/results.md#when-machines-fail).
