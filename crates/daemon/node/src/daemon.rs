@@ -10,7 +10,6 @@ use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{self, SignalKind, signal};
 
 /// Why a node could not start or go on.
@@ -84,7 +83,7 @@ async fn serve(
     let broker = bundle.broker()?;
     let (engine, handle) = Engine::boot(&bundle, extensions)?;
     let address = bundle.config.http.listen;
-    let listener = TcpListener::bind(address).await;
+    let listener = http::listen(address);
     let listener = listener.map_err(NodeError::while_trying(format!("to bind HTTP {address}")))?;
     if tls.is_none() && !address.ip().is_loopback() {
         tracing::warn!(%address, "the HTTP API is open to the network without TLS, so its token can be overheard");

@@ -1,16 +1,21 @@
 //! The open connections, and which of them to close when there is no room for another.
 //!
 //! If new clients had to wait for a free place, a stranger could keep a forecast out just by holding every place.
-//! So every client is accepted at once, and one that has not shown the token makes room for it.
+//! So one that has not shown the token is closed to make room, as soon as it has had a moment to speak.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 
 const CONNECTIONS_MAX: usize = 128;
+
+/// No connection is closed sooner than this. Otherwise strangers that reconnect at once would turn the places over so
+/// fast that a client is closed between connecting and sending its request.
+const GRACE: Duration = Duration::from_millis(250);
 
 /// Whether a connection has shown the token. Each of its requests carries this as an extension.
 #[derive(Clone, Default)]
@@ -28,6 +33,7 @@ impl Authenticated {
 
 pub(super) struct Connection {
     pub client: IpAddr,
+    pub opened: Instant,
     pub authenticated: Authenticated,
     pub task: JoinHandle<()>,
 }
@@ -37,13 +43,18 @@ pub(super) struct Connection {
 pub(super) struct Connections(Vec<Connection>);
 
 impl Connections {
-    pub fn admit(&mut self, connection: Connection) {
+    /// Closes a connection if that is needed and allowed. Returns whether there is room for another.
+    pub fn make_room(&mut self, now: Instant) -> bool {
         self.0.retain(|open| !open.task.is_finished());
         if self.0.len() >= CONNECTIONS_MAX
-            && let Some(index) = self.least_deserving()
+            && let Some(index) = self.least_deserving().filter(|&index| self.0[index].opened + GRACE <= now)
         {
             self.0.remove(index).task.abort();
         }
+        self.0.len() < CONNECTIONS_MAX
+    }
+
+    pub fn add(&mut self, connection: Connection) {
         self.0.push(connection);
     }
 
@@ -61,23 +72,33 @@ impl Connections {
 mod tests {
     use super::*;
 
-    fn from(address: u8) -> Connection {
+    fn from(address: u8, opened: Instant) -> Connection {
         let (client, task) = ([10, 0, 0, address].into(), tokio::spawn(std::future::pending()));
-        Connection { client, authenticated: Authenticated::default(), task }
+        Connection { client, opened, authenticated: Authenticated::default(), task }
     }
 
     #[tokio::test]
     async fn a_flood_displaces_neither_another_address_nor_a_client_with_the_token() {
-        let (slow, with_token, stranger) = (from(1), from(2), from(2));
+        let start = Instant::now();
+        let (slow, with_token, stranger) = (from(1, start), from(2, start), from(2, start));
         with_token.authenticated.set();
         let tasks = [&slow, &with_token, &stranger].map(|connection| connection.task.abort_handle());
-        let mut connections = Connections::default();
-        let flood = (0..1000).map(|_| from(2));
-        [slow, with_token, stranger].into_iter().chain(flood).for_each(|next| connections.admit(next));
+        let mut connections = Connections(vec![slow, with_token, stranger]);
+        for _ in 0..1000 {
+            assert!(connections.make_room(start + GRACE));
+            connections.add(from(2, start));
+        }
         while !tasks[2].is_finished() {
             tokio::task::yield_now().await;
         }
         assert_eq!(tasks.map(|task| task.is_finished()), [false, false, true]);
         assert_eq!(connections.0.len(), CONNECTIONS_MAX);
+    }
+
+    #[tokio::test]
+    async fn a_client_is_not_closed_before_it_has_had_time_to_speak() {
+        let start = Instant::now();
+        let mut connections = Connections((0..CONNECTIONS_MAX).map(|_| from(1, start)).collect());
+        assert_eq!([GRACE / 2, GRACE].map(|later| connections.make_room(start + later)), [false, true]);
     }
 }

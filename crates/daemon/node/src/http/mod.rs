@@ -5,7 +5,7 @@ mod metrics;
 mod server;
 
 pub use server::crypto_provider;
-pub(crate) use server::{serve, tls_acceptor};
+pub(crate) use server::{listen, serve, tls_acceptor};
 
 use crate::engine::Handle;
 use crate::forecast::{

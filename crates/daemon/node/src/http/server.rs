@@ -11,10 +11,12 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -22,6 +24,8 @@ use tokio_rustls::TlsAcceptor;
 const GREETING_TIME: Duration = Duration::from_secs(5);
 const CONNECTION_TIME: Duration = Duration::from_secs(60);
 const BUFFER_BYTES_MAX: usize = 16 * 1024;
+/// This many clients can wait in the kernel's queue, which is served in order. One that finds it full must try again.
+const WAITING_MAX: u32 = 4096;
 
 /// The cryptography for TLS, at both ends.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, and is far lighter to build and run")]
@@ -42,6 +46,13 @@ pub(crate) fn tls_acceptor(bundle: &Bundle, tls: &TlsConfig) -> Result<TlsAccept
         .map_err(|error| BundleError::new(&chain_path, error))
 }
 
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(WAITING_MAX)
+}
+
 /// Serves clients for ever. Their mistakes are not logged, so that they cannot fill a log.
 pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, routes: Router) {
     let mut connections = Connections::default();
@@ -50,12 +61,13 @@ pub(crate) async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, route
             sleep(Duration::from_millis(10)).await;
             continue;
         };
+        while !connections.make_room(Instant::now()) {
+            sleep(Duration::from_millis(10)).await;
+        }
         let authenticated = Authenticated::default();
         let conversation = greet(stream, tls.clone(), routes.clone(), authenticated.clone());
         let task = tokio::spawn(async { timeout(CONNECTION_TIME, conversation).await.unwrap_or_default() });
-        connections.admit(Connection { client: client.ip(), authenticated, task });
-        // Lets this client be heard before a burst of later ones can displace it.
-        tokio::task::yield_now().await;
+        connections.add(Connection { client: client.ip(), opened: Instant::now(), authenticated, task });
     }
 }
 
