@@ -35,5 +35,13 @@ first 3,000 seeds broke a promise in three ways.
   an hour old" look exactly the same to both hosts. We believe the later clock, because that can never commit twice. The
   guarantees say so, and the sweep now sets a clock ahead only in trees of three or more.
 
+**On real processes.** Eight nodes ran 120 buses on `field`, and one node's wall clock was shifted by a preloaded library.
+
+| that clock | before (`e2e055f`) | now |
+| --- | --- | --- |
+| 55 s ahead: a session, once the nodes have been up for a minute | not applied | applied in 2.1 s |
+| 55 s behind: every disk is wiped, and the last session is posted again with other rows | committed a second time, at all 120 buses | not committed |
+| either: a forecast reaches every node 55 s late | not committed | not committed |
+
 **The client's clock** is the remaining single point. One that is ahead makes forecasts look new for that long, so a
 forecast from more than 10 s in the future is refused. One that is behind shortens the sessions, which is safe.
