@@ -1,10 +1,11 @@
 //! The arguments that `sim` and `run` share.
 
 use crate::exit::bad_input;
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_faults::Script;
+use feederwide_grid::Case;
 use feederwide_model::DeviceTiming;
 use feederwide_sim::Faults;
 use std::path::{Path, PathBuf};
@@ -56,6 +57,18 @@ impl Scenario {
             Some(path) => Faults::Scripted(Script::read(path).map_err(bad_input)?),
         })
     }
+}
+
+/// Reads a case that the controllers are to solve with this `solver`.
+pub fn read_case(folder: &Path, solver: Method) -> Result<Case> {
+    let case = Case::read(folder)?;
+    if solver == Method::Plain && case.network().is_unbalanced() {
+        return Err(bad_input(anyhow!(
+            "{} is unbalanced, and `--solver plain` is only for balanced cases",
+            folder.display()
+        )));
+    }
+    Ok(case)
 }
 
 pub fn period(text: &str) -> Result<Duration, &'static str> {

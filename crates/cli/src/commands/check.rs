@@ -49,6 +49,10 @@ typical_s          an estimate of the median warm session (`feederwide sim` meas
 deadline_needed_s  an estimate of the deadline that these links allow 99% of warm sessions to meet
 within_reach       whether that is within 60 s: yes, marginal, no, or impossible for any method";
 
+const UNBALANCED_ADVICE: &str = "\
+these estimates were fitted to balanced networks. An unbalanced one sends longer messages, and can take
+up to twice as long. Measure it with `feederwide sim`.";
+
 const REACTANCE_ADVICE: &str = "\
 The relaxation can waste reactive power in such a line for nothing, so sessions in which an upper voltage limit binds
 may fail as inexact. Set its `i_max_pu`, or let `feederwide tighten CASE OUT --rate-reactances` set all of them.";
@@ -60,6 +64,9 @@ pub fn run(args: &Args) -> anyhow::Result<Exit> {
     output::print(&rows.collect::<Vec<_>>(), args.format)?;
     if hops.is_some() && args.format == Format::Table {
         writeln!(io::stdout(), "{LEGEND}")?;
+    }
+    if hops.is_some() && case.network().is_unbalanced() {
+        eprintln!("\nwarning: {UNBALANCED_ADVICE}");
     }
     warn_of(case.unrated_reactances());
     Ok(Exit::Success)

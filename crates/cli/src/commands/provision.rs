@@ -1,11 +1,11 @@
 //! `feederwide provision`
 
 use crate::exit::{Exit, bad_input};
+use crate::scenario::read_case;
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{PlantPlace, fit_for_bench};
-use feederwide_grid::Case;
 use feederwide_node::{DEFAULT_PORT, Endpoint, mqtt};
 use feederwide_provision::{Division, Host, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
@@ -61,7 +61,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read(&args.case)?;
+    let case = read_case(&args.case, args.solver)?;
     let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let plant = args.plant_place().map_err(bad_input)?;

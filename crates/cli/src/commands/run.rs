@@ -2,11 +2,10 @@
 
 use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, read_case};
 use anyhow::{Context, Result, anyhow};
 use feederwide_faults::{Script, Strike};
 use feederwide_fleet::run::{Options, Run, Summary, Usage, can_inflict};
-use feederwide_grid::Case;
 use feederwide_plant::StageTotal;
 use feederwide_sim::Faults;
 use std::io::{self, Write};
@@ -27,7 +26,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     let Scenario { links, solver, safe_but_unproved, period_s: period, seed, failover, ref out, .. } =
         args.scenario;
-    let (faults, case) = (args.scenario.faults()?, Case::read(&args.scenario.case)?);
+    let (faults, case) = (args.scenario.faults()?, read_case(&args.scenario.case, solver)?);
     let cores = std::thread::available_parallelism()?.get();
     let processes = args.processes.map_or(cores.min(case.sites().len()), |count| count as usize);
     let program = std::env::current_exe()?;

@@ -2,9 +2,8 @@
 
 use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, read_case};
 use anyhow::Result;
-use feederwide_grid::Case;
 use feederwide_grid::statistics::percentile;
 use feederwide_model::Resolution;
 use feederwide_sim::{DeviceOptions, Error, Options, Summary};
@@ -46,7 +45,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         failover,
         bug: None,
     };
-    let case = Case::read(&args.case)?;
+    let case = read_case(&args.case, method)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
     let bar = ProgressBar::new((period * sessions as u32).as_secs()).with_style(style);

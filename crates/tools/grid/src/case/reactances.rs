@@ -37,10 +37,10 @@ fn is_unrated_reactance(line: &Line) -> bool {
 }
 
 impl Case {
-    /// Those of a balanced case, with parents before their children.
+    /// Those of the balanced trees, with parents before their children. An unbalanced tree has no relaxation.
     pub fn unrated_reactances(&self) -> Vec<UnratedReactance> {
         let lines = self.sites().iter().zip(self.greatest_currents()).filter_map(|(site, current)| {
-            let line = site.line.filter(is_unrated_reactance)?;
+            let line = site.line.filter(|line| site.wiring.is_none() && is_unrated_reactance(line))?;
             Some(UnratedReactance {
                 bus: site.bus,
                 x_pu: line.x_pu,
