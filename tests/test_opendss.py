@@ -1,8 +1,12 @@
 """A circuit goes from OpenDSS through the controllers and back."""
 
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
+
+sys.path.insert(0, str(Path(__file__).parent.parent / "python"))
 from feederwide import OpenDssPlant, UnsupportedElement, from_opendss
 
 CIRCUIT = """

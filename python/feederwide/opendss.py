@@ -4,6 +4,7 @@ No DSS text is parsed here. The real engine compiles and solves the circuit, and
 admittance matrices. So every line code, geometry and winding means just what it means to OpenDSS.
 """
 
+import csv
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,12 +12,20 @@ from pathlib import Path
 import numpy as np
 from opendssdirect import dss
 
-from .case_files import UnsupportedElement, cell, device_columns, write_case
-
 NETWORK = {"line", "transformer", "capacitor", "reactor"}
-DEVICES = {"pvsystem", "generator", "storage"}
+# The kind of each device, the property that holds its rating, and its costs. The quadratic one is for a rating of 1 MVA.
+DEVICES = {
+    "pvsystem": ("solar", "kVA", -15, 10),
+    "generator": ("solar", "kVA", -15, 10),
+    "storage": ("battery", "kVA", 95, 60),
+}
+COST_QQ = 2
 # Controls act while the circuit is first solved, and are then held. Meters and protection do nothing.
 PASSIVE = {"regcontrol", "capcontrol", "swtcontrol", "invcontrol", "storagecontroller", "monitor", "energymeter", "sensor", "fuse", "recloser", "relay"}
+
+
+class UnsupportedElement(ValueError):
+    """The circuit has something that a case cannot express. The message names it."""
 
 
 @dataclass
@@ -63,7 +72,7 @@ def from_opendss(master, out, *, load_scale=1.0, v_min_pu=0.95, v_max_pu=1.05, r
     for bus, parent in walk(head, buses):
         rows.append(describe(bus) | describe_branch(bus, parent, ratings) | band)
     numbers = {bus.name: bus.number for bus in buses.values() if bus.number}
-    write_case(out, rows, numbers, [part for load in loads for part in one_for_each_connection(load)], devices)
+    write_case(Path(out), rows, numbers, loads, devices)
     return numbers
 
 
@@ -140,17 +149,17 @@ def place(engine, name):
     raise UnsupportedElement(f"{name} is connected to the nodes {nodes}, which is not supported")
 
 
-def one_for_each_connection(load):
-    connections = load["connection"] if isinstance(load["connection"], list) else [load["connection"]]
-    share = {key: load[key] / len(connections) for key in ("p_kw", "q_kvar")}
-    return [load | share | {"connection": connection} for connection in connections]
-
-
 def describe_device(kind, name, number):
+    device_kind, rating, cost_p, cost_pp = DEVICES[kind]
+    kva = number(rating)
     if kind == "storage":
-        return device_columns("battery", name, number("kVA"), number("kWrated"))
-    available_kw = number("Pmpp") * number("irradiance") if kind == "pvsystem" else number("kW")
-    return device_columns("solar", name, number("kVA"), available_kw)
+        most_kw = min(kva, number("kWrated"))
+        available = {"p_kw": 0, "p_min_kw": -most_kw, "p_max_kw": most_kw}
+    else:
+        most_kw = min(kva, number("Pmpp") * number("irradiance") if kind == "pvsystem" else number("kW"))
+        available = {"p_kw": most_kw, "p_min_kw": 0, "p_max_kw": most_kw}
+    costs = {"cost_p": cost_p, "cost_pp": 1000 * cost_pp / kva, "cost_qq": 1000 * COST_QQ / kva}
+    return {"kind": device_kind, "s_max_kva": kva, "name": name} | costs | available
 
 
 def read_source(engine, buses):
@@ -242,3 +251,32 @@ def describe_branch(bus, parent, ratings):
         "ratio": "" if is_line else cell(ratio.real.round(12)),
         "i_max_pu": amps * bus.kv / 1000 if ratings and 0 < amps < np.inf else "",
     }
+
+
+def cell(matrix):
+    return " ".join(f"{number + 0.0:.12g}" for number in np.ravel(matrix)) if np.any(matrix) else ""
+
+
+def write_case(out, buses, numbers, loads, devices):
+    """Customers at buses that nothing feeds are left out, with those buses."""
+    fed = lambda rows: [row | {"bus": numbers[row["bus"]], "session": 1} for row in rows if row["bus"] in numbers]
+    devices = [row | {"device": number} for number, row in enumerate(fed(devices))]
+    out.mkdir(parents=True, exist_ok=True)
+    write(out / "buses.csv", "bus parent phases r_pu x_pu ratio g_pu b_pu i_max_pu v_min_pu v_max_pu angle_deg name", buses)
+    write(out / "devices.csv", "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq name", devices)
+    write(out / "sessions.csv", "session energy_price loss_price", [{"session": 1, "energy_price": 70, "loss_price": 50}])
+    rows = [part for row in fed(loads) for part in one_for_each_connection(row)] + devices
+    write(out / "forecast.csv", "session bus device connection p_kw q_kvar p_min_kw p_max_kw", rows)
+
+
+def one_for_each_connection(load):
+    connections = load["connection"] if isinstance(load["connection"], list) else [load["connection"]]
+    share = {key: load[key] / len(connections) for key in ("p_kw", "q_kvar")}
+    return [load | share | {"connection": connection} for connection in connections]
+
+
+def write(path, columns, rows):
+    with open(path, "w", newline="") as file:
+        writer = csv.DictWriter(file, columns.split(), extrasaction="ignore", lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)
