@@ -58,7 +58,7 @@ struct Voltage {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let Imported { case, voltages_pu, notes } = import(&args.file, &args.options())?;
+    let Imported { case, voltages_pu, notes, .. } = import(&args.file, &args.options())?;
     notes.iter().for_each(|note| eprintln!("note: {note}"));
     let case = args.fallback_kw.map(|kw| kw / KW_PER_MW).into_iter().fold(case, Case::with_solar_fallback);
     case.write(&args.out).with_context(|| format!("writing {}", args.out.display()))?;

@@ -1,8 +1,8 @@
 //! Making a case of a radial network: limits, devices, prices and a forecast.
 
-use crate::Imported;
 use crate::circuit::Unit;
 use crate::radial::{Bus, Radial};
+use crate::{Element, Imported};
 use feederwide_grid::generate::{Day, Dice, draw_device};
 use feederwide_grid::{BusSpec, Case, Conditions, LARGEST_NUMBER, Network, Problem};
 use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
@@ -74,7 +74,7 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
     let shunts: Vec<Complex64> = shunts.collect();
     let loads: Vec<Power> = buses.iter().map(|bus| power(bus.node.load * options.load_scale)).collect();
 
-    let (network, ranges) = equip(&bare, &buses, options);
+    let (network, ranges, elements) = equip(&bare, &buses, options);
     let loss_price = options.loss_price;
     let mut conditions = match options.schedule {
         Schedule::Snapshot { energy_price } => {
@@ -109,7 +109,7 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
     let every_node = radial.buses.keys().map(|id| (id, id)).chain(&radial.fused);
     let voltages_pu =
         every_node.filter_map(|(&node, &bus)| Some((BusId(node), voltages[bare.bus_index(BusId(bus))?]?)));
-    Ok(Imported { voltages_pu: voltages_pu.collect(), case: case.with_rated_reactances(), notes })
+    Ok(Imported { voltages_pu: voltages_pu.collect(), case: case.with_rated_reactances(), elements, notes })
 }
 
 /// Numbers that are sound one by one can still overflow or vanish when they are multiplied, and no case may hold the result.
@@ -176,13 +176,20 @@ fn base_voltages(bare: &Network, buses: &[&Bus]) -> Vec<Option<f64>> {
     voltages
 }
 
-/// The network with the file's units and the added ones as devices, and their ranges in the file's own state.
-fn equip(bare: &Network, buses: &[&Bus], options: &Options) -> (Network, Vec<DeviceRange>) {
+/// The network with the file's units and the added ones as devices, their ranges in the file's own state, and
+/// the elements that they stand for.
+fn equip(
+    bare: &Network,
+    buses: &[&Bus],
+    options: &Options,
+) -> (Network, Vec<DeviceRange>, Vec<(DeviceId, Element)>) {
+    let mut elements = Vec::new();
     let (mut specs, mut ranges, mut dice) = (bare.specs(), Vec::new(), Dice::new(options.seed, 0));
     for (spec, bus) in specs.iter_mut().zip(buses) {
         for unit in bus.node.units.iter().filter(|unit| unit.rating > 0.0 || unit.output != Complex64::ZERO) {
             let device = adopt(DeviceId(ranges.len() as u64), unit);
             ranges.push(range(&device, unit.output.re));
+            elements.extend(unit.element.map(|element| (device.id, element)));
             spec.devices.push(device);
         }
         // A drawn device is rated at 2.3 typical loads on average, and three loaded buses in four get one.
@@ -198,7 +205,7 @@ fn equip(bare: &Network, buses: &[&Bus], options: &Options) -> (Network, Vec<Dev
             spec.devices.push(device);
         }
     }
-    (Network::new(specs).expect("adding devices keeps a network radial"), ranges)
+    (Network::new(specs).expect("adding devices keeps a network radial"), ranges, elements)
 }
 
 /// A unit as a device, with the typical costs of its kind.

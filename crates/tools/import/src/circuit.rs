@@ -1,6 +1,7 @@
 //! A network as other tools describe it. Powers are in MW and Mvar; all else is per unit on 1 MVA and on each
 //! node's own nominal voltage.
 
+use crate::Element;
 use feederwide_model::DeviceKind;
 use num_complex::Complex64;
 use std::collections::BTreeMap;
@@ -35,6 +36,8 @@ pub struct Unit {
     pub output: Complex64,
     /// Its rating; 0 if the file gives none.
     pub rating: f64,
+    /// Where a pandapower network has it.
+    pub element: Option<Element>,
 }
 
 /// An ideal transformer of `ratio` to 1 at the `from` end, followed by an impedance.

@@ -12,7 +12,7 @@ mod radial;
 pub use build_case::{Options, Schedule};
 
 use feederwide_grid::{Case, InputError};
-use feederwide_model::BusId;
+use feederwide_model::{BusId, DeviceId};
 use std::path::Path;
 
 /// A network from another tool.
@@ -23,8 +23,19 @@ pub struct Imported {
     /// The voltage of each of the file's supplied buses in the file's own state and per-unit bases, for comparing
     /// with the other tool's power flow. A tree whose voltage collapses has none.
     pub voltages_pu: Vec<(BusId, f64)>,
+    /// The element of a pandapower network that each device stands for. Added devices have none.
+    pub elements: Vec<(DeviceId, Element)>,
     /// What had to be approximated or left out.
     pub notes: Vec<String>,
+}
+
+/// A row of one of pandapower's tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Element {
+    /// Such as `sgen`.
+    pub table: &'static str,
+    /// The row's index.
+    pub index: u64,
 }
 
 /// Reads a file, whose name must end in `.m` or `.json`.

@@ -74,7 +74,7 @@ fn read_generators(workspace: &Workspace, circuit: &mut Circuit) -> Result<(), S
             _ if status <= 0.0 => {}
             Some(source) => *source = v,
             None if output.is_finite() => {
-                node.units.push(Unit { kind: DeviceKind::Solar, output, rating });
+                node.units.push(Unit { kind: DeviceKind::Solar, output, rating, element: None });
                 circuit
                     .notes
                     .push(format!("{name} became a curtailable device, which does not hold its voltage"));

@@ -3,6 +3,7 @@
 mod branches;
 mod frames;
 
+use crate::Element;
 use crate::circuit::{Circuit, Node, Unit};
 use feederwide_model::DeviceKind;
 use frames::{Net, Row};
@@ -83,10 +84,12 @@ impl Reader {
     }
 
     /// Adds an element that is connected to one bus.
-    fn attach(&mut self, table: &str, row: Row) -> Result<(), String> {
+    fn attach(&mut self, table: &'static str, row: Row) -> Result<(), String> {
         let terminal = self.terminal(row, "bus")?;
         let Some(node) = self.circuit.nodes.get_mut(&terminal.bus) else { return Ok(()) };
-        let unit = |kind, output| Unit { kind, output, rating: row.optional("sn_mva").unwrap_or(0.0) };
+        let (rating, element) =
+            (row.optional("sn_mva").unwrap_or(0.0), Some(Element { table, index: row.id }));
+        let unit = |kind, output| Unit { kind, output, rating, element };
         let mut note = |what: &str| {
             if !self.circuit.notes.iter().any(|earlier| earlier == what) {
                 self.circuit.notes.push(what.to_owned());
