@@ -2,10 +2,9 @@
 
 use crate::exit::Exit;
 use crate::output::{self, Format};
-use feederwide_bench::prediction::{Hops, Prediction, Verdict};
+use feederwide_bench::outline::outline;
 use feederwide_channel::Profile;
-use feederwide_grid::{Case, Tree, UnratedReactance};
-use feederwide_model::BusId;
+use feederwide_grid::{Case, UnratedReactance};
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -19,27 +18,6 @@ pub struct Args {
     /// How to print the result.
     #[arg(long, value_enum, default_value_t)]
     format: Format,
-}
-
-#[derive(serde::Serialize)]
-struct Row {
-    source: BusId,
-    buses: usize,
-    devices: usize,
-    sessions: usize,
-    depth: usize,
-    diameter: usize,
-    centre: BusId,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    floor_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    fastest_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    typical_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    deadline_needed_s: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    within_reach: Option<Verdict>,
 }
 
 const LEGEND: &str = "
@@ -58,14 +36,12 @@ The relaxation can waste reactive power in such a line for nothing, so sessions 
 may fail as inexact. Set its `i_max_pu`, or let `feederwide tighten CASE OUT --rate-reactances` set all of them.";
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
-    let (case, hops) = (Case::read(&args.case)?, args.links.map(Hops::of));
-    let prediction = |tree| hops.as_ref().map(|hops| hops.predict(case.network(), tree));
-    let rows = case.network().trees().iter().map(|tree| describe(&case, tree, prediction(tree)));
-    output::print(&rows.collect::<Vec<_>>(), args.format)?;
-    if hops.is_some() && args.format == Format::Table {
+    let case = Case::read(&args.case)?;
+    output::print(&outline(&case, args.links), args.format)?;
+    if args.links.is_some() && args.format == Format::Table {
         writeln!(io::stdout(), "{LEGEND}")?;
     }
-    if hops.is_some() && case.network().is_unbalanced() {
+    if args.links.is_some() && case.network().is_unbalanced() {
         eprintln!("\nwarning: {UNBALANCED_ADVICE}");
     }
     warn_of(case.unrated_reactances());
@@ -88,21 +64,4 @@ fn warn_of(mut lines: Vec<UnratedReactance>) {
         eprintln!("  and {} with less reactance", lines.len() - NAMED);
     }
     eprintln!("{REACTANCE_ADVICE}");
-}
-
-fn describe(case: &Case, tree: &Tree, prediction: Option<Prediction>) -> Row {
-    Row {
-        source: tree.source,
-        buses: tree.buses.len(),
-        devices: tree.devices.len(),
-        sessions: case.sessions().len(),
-        depth: tree.depth,
-        diameter: tree.diameter,
-        centre: case.sites()[tree.centre].bus,
-        floor_s: prediction.map(|prediction| prediction.floor_s),
-        fastest_s: prediction.map(|prediction| prediction.fastest_s),
-        typical_s: prediction.map(|prediction| prediction.typical_s),
-        deadline_needed_s: prediction.map(|prediction| prediction.deadline_needed_s),
-        within_reach: prediction.map(|prediction| prediction.within_reach),
-    }
 }

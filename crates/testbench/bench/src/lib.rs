@@ -6,6 +6,7 @@
 //! [`prediction`] needs no run: it estimates what a network's links allow.
 
 mod job;
+pub mod outline;
 pub mod plot;
 pub mod prediction;
 pub mod report;
