@@ -3,6 +3,7 @@
 use crate::exit::Exit;
 use anyhow::Result;
 use feederwide_grid::Case;
+use feederwide_grid::progress::UNWATCHED;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -21,6 +22,6 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 pub fn write_page(case: &Case, record: &Path, title: &str) -> Result<()> {
-    let page = feederwide_record::report::write(case, record, title)?;
+    let page = feederwide_record::report::write(case, record, title, UNWATCHED)?;
     Ok(writeln!(io::stdout(), "To see it, open {} in a browser.", page.display())?)
 }

@@ -48,8 +48,13 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = read_case(&args.case, method)?;
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
-    let bar = ProgressBar::new((period * sessions as u32).as_secs()).with_style(style);
-    let summary = feederwide_sim::record(&case, &options, &args.out, |time| bar.set_position(time.as_secs()));
+    let span = period * sessions as u32;
+    let bar = ProgressBar::new(span.as_secs()).with_style(style);
+    let progress = |share| {
+        bar.set_position(span.mul_f64(share).as_secs());
+        Ok(())
+    };
+    let summary = feederwide_sim::record(&case, &options, &args.out, &progress);
     bar.finish_and_clear();
     let summary = summary.map_err(|error| match error {
         Error::Script(_) | Error::Machines { .. } => bad_input(error),

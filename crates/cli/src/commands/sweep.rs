@@ -5,6 +5,7 @@ use crate::output::{self, Format};
 use anyhow::Result;
 use feederwide_channel::Profile;
 use feederwide_grid::Case;
+use feederwide_grid::progress::UNWATCHED;
 use feederwide_sim::{
     Error, Faults, Options, record, seed_of_this_thread, shrink, small_failover_scenario, small_scenario,
     sweep, trial,
@@ -90,7 +91,7 @@ pub fn run(args: &Args) -> Result<Exit> {
 fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
     let (folder, options) = (folder.join(options.seed.to_string()), shrink(case, options)?);
     case.write(&folder)?;
-    record(case, &options, &folder, |_| {})?;
+    record(case, &options, &folder, UNWATCHED)?;
     let (Options { links, seed, .. }, period_s, at) = (&options, options.period.as_secs(), folder.display());
     eprintln!(
         "  kept: feederwide sim {at} --out {at} --faults {at}/faults.toml --links {links} --period-s {period_s} --seed {seed}{}",

@@ -22,4 +22,5 @@ pub use recorder::Recorder;
 pub use rows::{AssumedRow, ChargeRow, DeviceRow, EventRow, FallbackRow, Kind, Record, SetpointRow, Sink};
 pub use verify::{
     Allowances, Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder,
+    verify_with_progress,
 };

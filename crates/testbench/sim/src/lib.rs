@@ -61,4 +61,7 @@ pub enum Error {
     /// The record could not be written.
     #[error("cannot write the record")]
     Write(#[from] std::io::Error),
+    /// The caller stopped it.
+    #[error(transparent)]
+    Cancelled(#[from] feederwide_grid::progress::Cancelled),
 }

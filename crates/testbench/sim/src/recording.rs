@@ -7,6 +7,7 @@ use crate::{Error, Faults, Options, Summary};
 use feederwide_controller::Order;
 use feederwide_faults::{list_unforecast, list_unreachable};
 use feederwide_grid::Case;
+use feederwide_grid::progress::{Cancelled, Progress};
 use feederwide_model::Instant;
 use feederwide_plant::{Mode, Plant, totals, write_excursions};
 use feederwide_record::Files;
@@ -20,13 +21,8 @@ const NEWS_IN_FLIGHT: usize = 1;
 
 /// Runs `case`, and writes its record, `excursions.csv`, `summary.json` and any `faults.toml` into `folder`.
 ///
-/// `progress` is told the virtual time since the first forecast, now and then.
-pub fn record(
-    case: &Case,
-    options: &Options,
-    folder: &Path,
-    progress: impl Fn(Duration) + Send,
-) -> Result<Summary, Error> {
+/// `progress` is told the share of the sessions' virtual time that has passed. A cancelled run leaves an incomplete record.
+pub fn record(case: &Case, options: &Options, folder: &Path, progress: Progress) -> Result<Summary, Error> {
     let files = Files::create(folder)?;
     if options.faults != Faults::None {
         fs::write(folder.join("faults.toml"), options.script(case)?.to_string())?;
@@ -40,6 +36,8 @@ pub fn record(
         fs::write(folder.join("machines.csv"), format!("bus,machine\n{rows}"))?;
     }
     let observer = Observer::new(case, options, files)?;
+    let span = options.period * case.sessions().len() as u32;
+    let progress = move |passed: Duration| progress(passed.div_duration_f64(span).min(1.0));
     let (sender, receiver) = sync_channel(NEWS_IN_FLIGHT);
     let (costs, written) = thread::scope(|scope| {
         let writer = scope.spawn(move || write(case, observer, folder, receiver, progress));
@@ -59,8 +57,8 @@ fn write(
     mut observer: Observer<Files>,
     folder: &Path,
     news: Receiver<News>,
-    progress: impl Fn(Duration),
-) -> io::Result<Summary> {
+    progress: impl Fn(Duration) -> Result<(), Cancelled>,
+) -> Result<Summary, Error> {
     let mut plant = Plant::new(case);
     let mut end = Instant::default();
     for news in news {
@@ -72,7 +70,7 @@ fn write(
                     observer.see(entry)?;
                 }
                 end = until;
-                progress(end - Instant::default());
+                progress(end - Instant::default())?;
             }
         }
     }

@@ -14,7 +14,10 @@
 
 mod conic;
 mod relaxation;
+mod sessions;
 mod unbalanced;
+
+pub use sessions::{OptimalSetpoint, OptimumRow, SolveError, solve_sessions};
 
 use feederwide_grid::{Assessment, Problem};
 use feederwide_model::{Power, tolerance};

@@ -27,6 +27,7 @@ mod network;
 mod phase_flow;
 mod phase_spec;
 mod problem;
+pub mod progress;
 pub mod statistics;
 
 pub use assess::{Assessment, Excess};

@@ -15,8 +15,9 @@ mod history;
 mod layout;
 mod page;
 
-use crate::{Allowances, SessionRow, VerifyError, verify_folder};
+use crate::{Allowances, SessionRow, VerifyError, verify_with_progress};
 use excursions::Excursions;
+use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, Network, Tree};
 use feederwide_model::{Site, tolerance};
 use frame::{Frame, TreeTotals};
@@ -42,12 +43,19 @@ pub enum Error {
 }
 
 /// Writes `report.html` into the folder of a record of `case`, and returns its path.
-pub fn write(case: &Case, folder: &Path, title: &str) -> Result<PathBuf, Error> {
-    let verdict = verify_folder(case, folder, &LENIENT)?;
+pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Result<PathBuf, Error> {
+    // Verifying counts as the first half of the work, and the frames as the second.
+    let (first_half, second_half) = (|share| progress(share / 2.0), |share| progress(0.5 + share / 2.0));
+    let verdict = verify_with_progress(case, folder, &LENIENT, &first_half)?;
     let history = History::read(case, folder).map_err(VerifyError::Input)?;
     let excursions = Excursions::read(folder).map_err(VerifyError::Input)?;
     let sessions: Vec<_> = case.sessions().collect();
-    let frames: Vec<Frame> = sessions.par_iter().map(|&session| Frame::of(case, &history, session)).collect();
+    let counter = JobCounter::new(&second_half, sessions.len());
+    let frames = sessions.par_iter().map(|&session| {
+        let frame = Frame::of(case, &history, session);
+        counter.count().map(|()| frame)
+    });
+    let frames: Vec<Frame> = frames.collect::<Result<_, _>>().map_err(VerifyError::Cancelled)?;
     let network = case.network();
     let rows = verdict.sessions.chunks(sessions.len().max(1));
     let describe =

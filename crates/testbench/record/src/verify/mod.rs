@@ -14,6 +14,7 @@ pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};
 
 use crate::{ChargeRow, DeviceRow, Record, files};
 use feederwide_central::Stalled;
+use feederwide_grid::progress::{Cancelled, JobCounter, Progress, UNWATCHED};
 use feederwide_grid::{Case, InputError};
 use feederwide_model::{BusId, Charge, Session};
 use rayon::prelude::*;
@@ -55,6 +56,9 @@ pub enum VerifyError {
     /// There is no optimum to measure the cost against.
     #[error("source {0}, session {1}: {2}")]
     Central(BusId, Session, Stalled),
+    /// The caller stopped it.
+    #[error(transparent)]
+    Cancelled(#[from] Cancelled),
 }
 
 /// Checks a record in memory.
@@ -65,11 +69,21 @@ pub fn verify(case: &Case, record: &Record, allowances: &Allowances) -> Result<V
     record.setpoints.iter().try_for_each(|row| timeline.add_setpoint(row)).map_err(VerifyError::Foreign)?;
     record.fallbacks.iter().try_for_each(|row| timeline.add_fallback(row)).map_err(VerifyError::Foreign)?;
     record.assumed.iter().try_for_each(|row| timeline.add_assumed(row)).map_err(VerifyError::Foreign)?;
-    judge(case, timeline, allowances)
+    judge(case, timeline, allowances, UNWATCHED)
 }
 
 /// Checks the record in a folder.
 pub fn verify_folder(case: &Case, folder: &Path, allowances: &Allowances) -> Result<Verdict, VerifyError> {
+    verify_with_progress(case, folder, allowances, UNWATCHED)
+}
+
+/// Checks the record in a folder, and tells `progress` of each session that has been judged.
+pub fn verify_with_progress(
+    case: &Case,
+    folder: &Path,
+    allowances: &Allowances,
+    progress: Progress,
+) -> Result<Verdict, VerifyError> {
     let case = &as_posed(case, &files::read_charges(folder)?)?;
     let mut timeline = Timeline::new(case);
     files::read_events(folder, |row| timeline.add_event(&row))?;
@@ -79,7 +93,7 @@ pub fn verify_folder(case: &Case, folder: &Path, allowances: &Allowances) -> Res
     })?;
     let assumed = files::read_assumed(folder)?;
     assumed.iter().try_for_each(|row| timeline.add_assumed(row)).map_err(VerifyError::Foreign)?;
-    judge(case, timeline, allowances)
+    judge(case, timeline, allowances, progress)
 }
 
 /// The case with each battery's range narrowed by the charge that it had in each session.
@@ -99,7 +113,12 @@ fn as_posed<'a>(case: &'a Case, readings: &[ChargeRow]) -> Result<Cow<'a, Case>,
     Ok(posed)
 }
 
-fn judge(case: &Case, timeline: Timeline, allowances: &Allowances) -> Result<Verdict, VerifyError> {
+fn judge(
+    case: &Case,
+    timeline: Timeline,
+    allowances: &Allowances,
+    progress: Progress,
+) -> Result<Verdict, VerifyError> {
     let mut verdict = Verdict::default();
     let histories = timeline.finish();
     for history in &histories {
@@ -109,8 +128,13 @@ fn judge(case: &Case, timeline: Timeline, allowances: &Allowances) -> Result<Ver
     }
     let jobs: Vec<_> =
         histories.iter().flat_map(|history| case.sessions().map(move |n| (history, n))).collect();
-    let judged = jobs.into_par_iter().map(|(history, number)| session::judge(history, number, allowances));
-    for (row, breaches) in judged.collect::<Result<Vec<_>, _>>()? {
+    let counter = JobCounter::new(progress, jobs.len());
+    let judged = jobs.into_par_iter().map(|(history, number)| {
+        let judged = session::judge(history, number, allowances)?;
+        counter.count()?;
+        Ok(judged)
+    });
+    for (row, breaches) in judged.collect::<Result<Vec<_>, VerifyError>>()? {
         verdict.sessions.push(row);
         verdict.breaches.extend(breaches);
     }

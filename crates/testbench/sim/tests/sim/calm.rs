@@ -2,6 +2,7 @@
 
 use crate::{checked, sunny, verdicts};
 use feederwide_channel::Profile;
+use feederwide_grid::progress::UNWATCHED;
 use feederwide_grid::statistics::percentile;
 use feederwide_record::{Allowances, Kind, Record, verify_folder};
 use feederwide_sim::{Faults, Options, Verdict, record, run};
@@ -35,7 +36,7 @@ fn one_seed_gives_one_record_on_any_number_of_threads() {
 #[test]
 fn the_files_agree_with_the_summary() {
     let (case, folder) = (sunny(100, 10, 2), tempfile::tempdir().unwrap());
-    let summary = record(&case, &Options::default(), folder.path(), |_| {}).unwrap();
+    let summary = record(&case, &Options::default(), folder.path(), UNWATCHED).unwrap();
     let verdict = verify_folder(&case, folder.path(), &Allowances::default()).unwrap();
     assert_eq!(verdict.breaches, []);
     for (ours, theirs) in summary.sessions.iter().zip(&verdict.sessions) {

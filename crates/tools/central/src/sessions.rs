@@ -1,0 +1,106 @@
+//! The optima of many sessions of a case, as tables.
+
+use crate::{Optimum, Stalled, optimum};
+use feederwide_grid::progress::{Cancelled, JobCounter, Progress};
+use feederwide_grid::{Case, Tree};
+use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session};
+use rayon::prelude::*;
+use serde::Serialize;
+use std::time::Instant;
+
+/// The optimum of one session in one tree.
+#[derive(Clone, Debug, Serialize)]
+pub struct OptimumRow {
+    /// The tree's source.
+    pub source: BusId,
+    /// The session.
+    pub session: Session,
+    /// Whether there is an optimum.
+    pub feasible: bool,
+    /// Whether its setpoints are right in the AC power flow.
+    pub exact: bool,
+    /// The kinds of limit that bind, such as `v_max+i_max`; empty if none.
+    pub binding: String,
+    /// The least cost an hour.
+    pub cost: Option<f64>,
+    /// How long it took to solve.
+    pub solve_s: f64,
+}
+
+/// What one device injects at the optimum of one session.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct OptimalSetpoint {
+    /// The session.
+    pub session: Session,
+    /// The device.
+    pub device: DeviceId,
+    /// Its real power.
+    pub p_kw: f64,
+    /// Its reactive power.
+    pub q_kvar: f64,
+}
+
+/// Why [`solve_sessions`] has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum SolveError {
+    /// A session was asked for that the case lacks.
+    #[error("the case has no session {0}")]
+    UnknownSession(Session),
+    /// The solver gave up on a session in the tree of this source.
+    #[error("source {0}, session {1}: {2}")]
+    Stalled(BusId, Session, Stalled),
+    /// The caller stopped it.
+    #[error(transparent)]
+    Cancelled(#[from] Cancelled),
+}
+
+/// Solves every tree of `case` in parallel, in every session or in `only` that one.
+pub fn solve_sessions(
+    case: &Case,
+    only: Option<Session>,
+    progress: Progress,
+) -> Result<(Vec<OptimumRow>, Vec<OptimalSetpoint>), SolveError> {
+    let sessions: Vec<Session> = match only {
+        Some(session) if case.has_session(session) => vec![session],
+        Some(session) => return Err(SolveError::UnknownSession(session)),
+        None => case.sessions().collect(),
+    };
+    let trees = case.network().trees().iter();
+    let jobs: Vec<_> = trees.flat_map(|tree| sessions.iter().map(move |&session| (tree, session))).collect();
+    let counter = JobCounter::new(progress, jobs.len());
+    let solved = jobs.into_par_iter().map(|(tree, session)| {
+        let solved = solve(case, tree, session)?;
+        counter.count()?;
+        Ok(solved)
+    });
+    let (rows, setpoints): (_, Vec<Vec<_>>) = solved.collect::<Result<_, SolveError>>()?;
+    Ok((rows, setpoints.concat()))
+}
+
+fn solve(
+    case: &Case,
+    tree: &Tree,
+    session: Session,
+) -> Result<(OptimumRow, Vec<OptimalSetpoint>), SolveError> {
+    let (source, problem) = (tree.source, case.problem(tree, session));
+    let started = Instant::now();
+    let optimum = optimum(&problem).map_err(|stalled| SolveError::Stalled(source, session, stalled))?;
+    let row = OptimumRow {
+        source,
+        session,
+        feasible: optimum.is_some(),
+        exact: optimum.as_ref().is_some_and(|optimum| optimum.is_exact),
+        binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
+        cost: optimum.as_ref().map(|optimum| optimum.cost),
+        solve_s: started.elapsed().as_secs_f64(),
+    };
+    let setpoints =
+        problem.devices().zip(optimum.into_iter().flat_map(|Optimum { setpoints, .. }| setpoints));
+    let setpoints = setpoints.map(|((_, device, _), Power { p, q })| OptimalSetpoint {
+        session,
+        device: device.id,
+        p_kw: KW_PER_MW * p,
+        q_kvar: KW_PER_MW * q,
+    });
+    Ok((row, setpoints.collect()))
+}
