@@ -1,18 +1,38 @@
-"""Tests of the built program against other people's software: a browser, pandapower and OpenDSS."""
+"""Tests of the Python package, and of the built program against other people's software: a browser, pandapower and OpenDSS."""
 
 import json
+import os
+import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 
 ROOT = Path(__file__).parent.parent
+PROGRAM = pytest.StashKey[Path]()
+
+
+def pytest_sessionstart(session):
+    """Builds the workspace, and makes the package importable here and in child processes.
+
+    `pip install ./python` would compile everything once more. Instead, the package is put together in target/debug/python
+    from its sources and the library that the workspace's build has just made.
+    """
+    command = ["cargo", "build", "--workspace", "--locked", "--message-format=json-render-diagnostics"]
+    messages = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout.splitlines()
+    built = {Path(name).name: Path(name) for message in messages for name in json.loads(message).get("filenames", [])}
+    session.config.stash[PROGRAM] = built["feederwide"]
+
+    site = built["feederwide"].parent / "python"
+    shutil.rmtree(site, ignore_errors=True)
+    shutil.copytree(ROOT / "python/feederwide", site / "feederwide")
+    (site / "feederwide/_native.abi3.so").symlink_to(built["libfeederwide_python.so"])
+    sys.path.insert(0, str(site))
+    os.environ["PYTHONPATH"] = str(site)
 
 
 @pytest.fixture(scope="session")
-def program():
+def program(pytestconfig):
     """The `feederwide` executable, freshly built."""
-    command = ["cargo", "build", "--workspace", "--locked", "--message-format=json-render-diagnostics"]
-    messages = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE).stdout.splitlines()
-    built = (Path(json.loads(message).get("executable") or "") for message in messages)
-    return next(path for path in built if path.name == "feederwide")
+    return pytestconfig.stash[PROGRAM]

@@ -1,12 +1,8 @@
 """A circuit goes from OpenDSS through the controllers and back."""
 
 import subprocess
-import sys
-from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).parent.parent / "python"))
 from feederwide import OpenDssPlant, UnsupportedElement, from_opendss
 
 CIRCUIT = """
@@ -39,7 +35,9 @@ def master(folder, more=""):
 
 def test_applied_setpoints_keep_every_node_within_its_limits_in_opendss(program, tmp_path):
     circuit, case, record = master(tmp_path), tmp_path / "case", tmp_path / "record"
-    assert from_opendss(circuit, case).keys() == {"sourcebus", *"abcdef"}
+    imported = from_opendss(circuit)
+    assert set(imported.buses["name"]) == {"(ideal source)", "sourcebus", *"abcdef"}
+    imported.write(case)
     subprocess.run([program, "sim", case, "--out", record], check=True)
     subprocess.run([program, "verify", case, record, "--share", "1"], check=True)
     plant = OpenDssPlant(circuit, case)
@@ -60,4 +58,4 @@ def test_applied_setpoints_keep_every_node_within_its_limits_in_opendss(program,
 )
 def test_what_is_not_supported_is_named(tmp_path, more, message):
     with pytest.raises(UnsupportedElement, match=message):
-        from_opendss(master(tmp_path, more), tmp_path / "case")
+        from_opendss(master(tmp_path, more))

@@ -1,6 +1,33 @@
-"""Feederwide's bridge to OpenDSS. `docs/import.md` explains it."""
+"""Distributed optimal power flow for radial networks.
 
-from .opendss import UnsupportedElement, from_opendss
+    import feederwide
+
+    case = feederwide.from_pandapower(net)  # the network, its devices and a forecast
+    record = case.simulate()                # one controller for each bus, in virtual time
+    record.verify().breaches                # the promises that they broke: none
+    record.to_pandapower(net)               # their setpoints, back in the network
+
+See docs/python.md in the repository.
+"""
+
+from ._case import Case, Optimum, generate
+from ._errors import InputError, UnsupportedElement
+from ._importers import from_opendss, from_pandapower
+from ._native import VERSION as __version__
+from ._record import Record, Report, Verdict
 from .opendss_plant import OpenDssPlant
 
-__all__ = ["OpenDssPlant", "UnsupportedElement", "from_opendss"]
+__all__ = [
+    "Case",
+    "InputError",
+    "OpenDssPlant",
+    "Optimum",
+    "Record",
+    "Report",
+    "UnsupportedElement",
+    "Verdict",
+    "__version__",
+    "from_opendss",
+    "from_pandapower",
+    "generate",
+]

@@ -10,7 +10,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
-from opendssdirect import dss
+
+from ._errors import UnsupportedElement
 
 NETWORK = {"line", "transformer", "capacitor", "reactor"}
 # The kind of each device, the property that holds its rating, and its costs. The quadratic one is for a rating of 1 MVA.
@@ -22,10 +23,6 @@ DEVICES = {
 COST_QQ = 2
 # Controls act while the circuit is first solved, and are then held. Meters and protection do nothing.
 PASSIVE = {"regcontrol", "capcontrol", "swtcontrol", "invcontrol", "storagecontroller", "monitor", "energymeter", "sensor", "fuse", "recloser", "relay"}
-
-
-class UnsupportedElement(ValueError):
-    """The circuit has something that a case cannot express. The message names it."""
 
 
 @dataclass
@@ -56,12 +53,8 @@ class Bus:
     links: dict[str, list[Element]] = field(default_factory=lambda: defaultdict(list))
 
 
-def from_opendss(master, out, *, load_scale=1.0, v_min_pu=0.95, v_max_pu=1.05, ratings=False) -> dict[str, int]:
-    """Writes the circuit of the file `master` as a case of one session, into the folder `out`. Returns each bus's number.
-
-    Regulators and capacitors are taken in the positions in which OpenDSS's own controls leave them at `load_scale`.
-    With `ratings`, each line's normal ampacity is its current limit.
-    """
+def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings):
+    """Writes the circuit of the file `master` as a case into the folder `out`. `feederwide.from_opendss` explains the options."""
     engine = solved_circuit(master, load_scale)
     buses = read_buses(engine)
     loads, devices = read_customers(engine, load_scale)
@@ -73,11 +66,12 @@ def from_opendss(master, out, *, load_scale=1.0, v_min_pu=0.95, v_max_pu=1.05, r
         rows.append(describe(bus) | describe_branch(bus, parent, ratings) | band)
     numbers = {bus.name: bus.number for bus in buses.values() if bus.number}
     write_case(Path(out), rows, numbers, loads, devices)
-    return numbers
 
 
 def solved_circuit(master, load_scale):
     """An engine of its own with the circuit solved, its loads at constant power, and its controls then switched off."""
+    from opendssdirect import dss  # an optional dependency
+
     engine = dss.NewContext()
     engine.Basic.AllowChangeDir(False)
     engine.Basic.AllowEditor(False)

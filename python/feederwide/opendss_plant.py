@@ -14,12 +14,12 @@ LEGS = {"123": ["1", "2", "3"], "1231": ["12", "23", "13"]}
 class OpenDssPlant:
     """The circuit of the file `master`, with the customers of a `case` that was made from it at this `load_scale`."""
 
-    def __init__(self, master, case, *, load_scale=1.0):
+    def __init__(self, master: str | Path, case: str | Path, *, load_scale: float = 1.0) -> None:
         self.master, self.case, self.load_scale = master, Path(case), load_scale
         self.buses = {row["bus"]: row for row in read(self.case / "buses.csv") if row["parent"]}
         self.devices = {row["device"]: row for row in read(self.case / "devices.csv")}
 
-    def excesses(self, session, record=None, *, controls=False) -> dict[str, float]:
+    def excesses(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, float]:
         """How far each node's voltage is outside its limits, per unit. It is negative where there is room.
 
         The devices follow the setpoints in the folder `record`, or without one inject what they prefer. Regulators and

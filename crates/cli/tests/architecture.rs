@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;
 
 /// A crate may depend on crates of its own layer and of those before it.
-const LAYERS: [&str; 5] = ["core", "daemon", "tools", "testbench", "cli"];
+const LAYERS: [&str; 6] = ["core", "daemon", "tools", "testbench", "cli", "python"];
 
 /// Other people's crates that only the tools and the test bench have a use for: the conic solver, plots, the
 /// thread pool, and seeded random numbers.

@@ -1,0 +1,150 @@
+//! What can be done with a case. In each method, `show` and `threads` are those of [`worker::run`].
+
+use crate::errors::{bad_argument, exception, parse};
+use crate::worker;
+use feederwide_bench::outline::outline;
+use feederwide_central::solve_sessions;
+use feederwide_faults::Script;
+use feederwide_grid::Case;
+use feederwide_model::Session;
+use feederwide_record::{Allowances, report, verify_with_progress};
+use feederwide_sim::{Faults, Options};
+use pyo3::prelude::*;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A case that has been read and found sound.
+#[pyclass(frozen, module = "feederwide._native")]
+pub struct CheckedCase(Arc<Case>);
+
+/// The arguments of `Case.simulate`.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct SimulationSettings {
+    links: String,
+    seed: u64,
+    period_s: f64,
+    faults: Option<PathBuf>,
+    machines: Option<usize>,
+    failover: bool,
+    safe_but_unproved: bool,
+}
+
+/// The arguments of `Record.verify`.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct Circumstances {
+    links: String,
+    period_s: f64,
+    faults: bool,
+    withheld: Vec<u32>,
+}
+
+/// The columns `session`, `device`, `p_kw` and `q_kvar`.
+type SetpointColumns = (Vec<u32>, Vec<u64>, Vec<f64>, Vec<f64>);
+
+#[pymethods]
+impl CheckedCase {
+    #[new]
+    fn read(py: Python, folder: PathBuf) -> PyResult<Self> {
+        py.detach(|| Case::read(&folder)).map(|case| Self(Arc::new(case))).map_err(exception)
+    }
+
+    /// A row for each tree as JSON, and the buses whose lines have no rating and next to no resistance.
+    fn check(&self, py: Python, links: Option<&str>) -> PyResult<(String, Vec<u64>)> {
+        let links = links.map(|links| parse("links", links)).transpose()?;
+        let unrated = self.0.unrated_reactances().iter().map(|line| line.bus.0).collect();
+        let trees = py.detach(|| outline(&self.0, links));
+        Ok((serde_json::to_string(&trees).map_err(exception)?, unrated))
+    }
+
+    /// A row for each tree and session as JSON, and the setpoints.
+    fn solve(
+        &self,
+        session: Option<u32>,
+        show: &Bound<PyAny>,
+        threads: Option<usize>,
+    ) -> PyResult<(String, SetpointColumns)> {
+        let case = self.0.clone();
+        worker::run(show, threads, move |progress| {
+            let (rows, setpoints) = solve_sessions(&case, session.map(Session), progress)?;
+            let columns = setpoints.iter().map(|row| (row.session.0, row.device.0, row.p_kw, row.q_kvar));
+            Ok((serde_json::to_string(&rows)?, columns.collect()))
+        })
+    }
+
+    /// Writes a record into `folder`.
+    fn simulate(
+        &self,
+        folder: PathBuf,
+        settings: SimulationSettings,
+        show: &Bound<PyAny>,
+        threads: Option<usize>,
+    ) -> PyResult<()> {
+        let (case, options) = (self.0.clone(), settings.options()?);
+        worker::run(show, threads, move |progress| {
+            feederwide_sim::record(&case, &options, &folder, progress)?;
+            Ok(())
+        })
+    }
+
+    /// The verdict on the record in `folder`, as JSON.
+    fn verify(
+        &self,
+        folder: PathBuf,
+        circumstances: Circumstances,
+        show: &Bound<PyAny>,
+        threads: Option<usize>,
+    ) -> PyResult<String> {
+        let (case, allowances) = (self.0.clone(), circumstances.allowances()?);
+        worker::run(show, threads, move |progress| {
+            Ok(serde_json::to_string(&verify_with_progress(&case, &folder, &allowances, progress)?)?)
+        })
+    }
+
+    /// Writes the web page of the record in `folder`, and returns its path.
+    fn report(
+        &self,
+        folder: PathBuf,
+        title: String,
+        show: &Bound<PyAny>,
+        threads: Option<usize>,
+    ) -> PyResult<PathBuf> {
+        let case = self.0.clone();
+        worker::run(show, threads, move |progress| Ok(report::write(&case, &folder, &title, progress)?))
+    }
+}
+
+impl SimulationSettings {
+    fn options(self) -> PyResult<Options> {
+        let Self { links, seed, period_s, faults, machines, failover, safe_but_unproved } = self;
+        let faults = match faults.as_deref() {
+            None => Faults::None,
+            Some(word) if word == Path::new("random") => Faults::Random,
+            Some(path) => {
+                Faults::Scripted(Script::read(path).map_err(|error| bad_argument("faults", error))?)
+            }
+        };
+        let (links, period) = (parse("links", &links)?, Duration::from_secs_f64(period_s));
+        Ok(Options {
+            links,
+            seed,
+            period,
+            faults,
+            machines,
+            failover,
+            safe_but_unproved,
+            ..Options::default()
+        })
+    }
+}
+
+impl Circumstances {
+    fn allowances(self) -> PyResult<Allowances> {
+        let Self { links, period_s, faults, withheld } = self;
+        let hop_floor_s = parse::<feederwide_channel::Profile>("links", &links)?.floor().as_secs_f64();
+        let withheld = withheld.into_iter().map(Session).collect();
+        Ok(Allowances { faults, hop_floor_s, period_s, withheld, ..Allowances::default() })
+    }
+}

@@ -1,0 +1,59 @@
+//! Long work runs on other threads, while Python's own thread shows its progress and listens for Ctrl-C.
+
+use crate::errors::exception;
+use feederwide_grid::progress::{Cancelled, Progress};
+use pyo3::prelude::*;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::thread;
+use std::time::Duration;
+
+/// How often progress is shown and signals are looked for.
+const POLL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct Shared {
+    /// The bits of an `f64` from 0 to 1. Such numbers are in the same order as their bits.
+    share_done: AtomicU64,
+    is_cancelled: AtomicBool,
+}
+
+/// Runs `work` on this many `threads`, or by default on one for each core, and calls `show` with the share that is done.
+///
+/// On Ctrl-C, or if `show` raises an exception, this returns at once. The central solver cannot be stopped in the
+/// middle of a session, so the work may go on in the background until it next reports its progress.
+pub fn run<T: Send + 'static>(
+    show: &Bound<PyAny>,
+    threads: Option<usize>,
+    work: impl FnOnce(Progress) -> anyhow::Result<T> + Send + 'static,
+) -> PyResult<T> {
+    // The pool is not the global one, whose threads a process made by `fork` would wait for in vain.
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build().map_err(exception)?;
+    let (shared, (sender, mut receiver)) = (Arc::new(Shared::default()), channel());
+    let theirs = shared.clone();
+    let worker = thread::Builder::new().spawn(move || {
+        let progress = |share: f64| {
+            theirs.share_done.fetch_max(share.to_bits(), Relaxed);
+            if theirs.is_cancelled.load(Relaxed) { Err(Cancelled) } else { Ok(()) }
+        };
+        _ = sender.send(pool.install(|| work(&progress)));
+    })?;
+    let py = show.py();
+    loop {
+        let waiting = &mut receiver;
+        match py.detach(move || waiting.recv_timeout(POLL)) {
+            Ok(result) => return result.map_err(exception),
+            Err(RecvTimeoutError::Disconnected) => {
+                std::panic::resume_unwind(worker.join().expect_err("only a panic leaves no result"))
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+        }
+        let share = f64::from_bits(shared.share_done.load(Relaxed));
+        if let Err(interruption) = py.check_signals().and_then(|()| show.call1((share,))) {
+            shared.is_cancelled.store(true, Relaxed);
+            return Err(interruption);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+"""A case, and its central optimum."""
+
+import json
+import warnings
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from os import PathLike
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import pandas as pd
+
+from . import _native, _pandapower, _tables
+from ._errors import FileError, require
+from ._progress import progress_bar
+from ._record import Links, Record, RecordFolder
+
+REQUIRED_TABLES = ["buses", "devices", "sessions", "forecast"]
+OPTIONAL_TABLES = ["provisional"]
+
+
+@dataclass(frozen=True, eq=False)
+class Optimum:
+    """What a central solver finds, which is what the controllers' cost is measured against."""
+
+    sessions: pd.DataFrame
+    """One row for each tree and session: whether it is `feasible` and `exact`, the `binding` limits, and the `cost` an hour."""
+    setpoints: pd.DataFrame = field(repr=False)
+    """`session`, `device`, `p_kw` and `q_kvar`, positive into the network. An infeasible session has no rows."""
+    _devices: pd.DataFrame = field(repr=False)
+
+    def to_pandapower(self, net: Any, session: int | None = None) -> None:
+        """Puts one session's optimal setpoints into `net`, as `Record.to_pandapower` does."""
+        _pandapower.apply(net, self._devices, self.setpoints, session)
+
+
+@dataclass(eq=False, repr=False)
+class Case:
+    """A radial network, its controllable devices, and a forecast for each session.
+
+    The tables have the columns that docs/case-format.md describes. They may be edited in place: each method checks
+    them again if they have changed, and raises an `InputError` that names the first faulty row.
+    """
+
+    buses: pd.DataFrame
+    """Each bus, with its voltage limits and the line that feeds it."""
+    devices: pd.DataFrame
+    """Each controllable device, with its rating and costs."""
+    sessions: pd.DataFrame
+    """The prices of each session."""
+    forecast: pd.DataFrame
+    """For each session, the load of each bus and the range of each device."""
+    provisional: pd.DataFrame | None = None
+    """The forecast that a bus uses if the real one does not reach it."""
+    notes: Sequence[str] = ()
+    """What an importer had to approximate or leave out."""
+    _last_checked: tuple[bytes, _native.CheckedCase] | None = field(default=None, init=False)
+
+    def __post_init__(self) -> None:
+        self._checked()
+
+    @classmethod
+    def read(cls, folder: str | PathLike[str]) -> "Case":
+        """Reads a case from its CSV files. An error names the file and the line."""
+        checked = _native.CheckedCase(Path(folder))
+        paths = {name: Path(folder, f"{name}.csv") for name in REQUIRED_TABLES + OPTIONAL_TABLES}
+        # Without __init__, which would write the tables out only to check them a second time.
+        case = cls.__new__(cls)
+        vars(case).update({name: _tables.read(path) for name, path in paths.items() if path.exists()})
+        case._last_checked = _tables.fingerprint(case._tables()), checked
+        return case
+
+    def write(self, folder: str | PathLike[str]) -> None:
+        """Writes the CSV files that the `feederwide` command reads."""
+        self._checked()
+        Path(folder).mkdir(parents=True, exist_ok=True)
+        for name in OPTIONAL_TABLES:
+            Path(folder, f"{name}.csv").unlink(missing_ok=True)
+        _tables.write(self._tables(), Path(folder))
+
+    def check(self, links: Links | None = None) -> pd.DataFrame:
+        """Checks the tables, and returns the size and shape of each tree.
+
+        With `links`, further columns estimate whether the 60 s deadline is within reach over such links.
+        """
+        trees, unrated = self._checked().check(links)
+        if unrated:
+            warnings.warn(
+                f"{len(unrated)} lines have no rating and next to no resistance, such as the one that feeds bus {unrated[0]}. "
+                "Sessions in which an upper voltage limit binds may fail until i_max_pu is set for them.",
+                stacklevel=2,
+            )
+        return pd.DataFrame(json.loads(trees))
+
+    def solve(self, session: int | None = None, *, threads: int | None = None, progress: bool | None = None) -> Optimum:
+        """Finds the central optimum of every session, or of one. `threads` and `progress` are as for `simulate`."""
+        require("session", session, 1)
+        require("threads", threads, 1)
+        checked = self._checked()
+        with progress_bar("solving", progress) as show:
+            rows, columns = checked.solve(session, show, threads)
+        setpoints = pd.DataFrame(dict(zip(["session", "device", "p_kw", "q_kvar"], columns)))
+        return Optimum(pd.DataFrame(json.loads(rows)), setpoints, self.devices.copy())
+
+    def simulate(
+        self,
+        out: str | PathLike[str] | None = None,
+        *,
+        links: Links = "field",
+        seed: int = 1,
+        period_s: float = 300.0,
+        faults: str | PathLike[str] | None = None,
+        machines: int | None = None,
+        failover: bool = False,
+        safe_but_unproved: bool = False,
+        threads: int | None = None,
+        progress: bool | None = None,
+    ) -> Record:
+        """Runs one controller for each bus, in virtual time. The same arguments give the same record.
+
+        Args:
+            out: The folder for the record's files. By default it is a temporary one, which is deleted with the `Record`.
+            links: How the links between controllers lose and delay datagrams. `field` loses 2% and takes 50 ms to 2 s.
+            seed: The seed of every random choice.
+            period_s: The time from one forecast to the next.
+            faults: The path of a fault script (docs/simulation.md), or "random" to draw faults from the seed.
+            machines: The number of machines that the buses are shared among.
+            failover: Whether each machine has standbys, which run its controllers while it is down.
+            safe_but_unproved: Whether to commit setpoints that are proved safe, if time runs out before their cost is proved.
+            threads: By default, one for each core.
+            progress: Whether to show a progress bar. By default, terminals and notebooks get one.
+        """
+        require("seed", seed, 0)
+        require("period_s", period_s, 0.01, 86_400)
+        require("machines", machines, 1)
+        require("threads", threads, 1)
+        settings = {
+            "links": links,
+            "seed": seed,
+            "period_s": period_s,
+            "faults": faults,
+            "machines": machines,
+            "failover": failover,
+            "safe_but_unproved": safe_but_unproved,
+        }
+        checked, folder = self._checked(), RecordFolder(out)
+        with progress_bar("simulating", progress) as show:
+            checked.simulate(folder.path, settings, show, threads)
+        return Record(checked, self.devices.copy(), folder, links, period_s, had_faults=faults is not None)
+
+    def __repr__(self) -> str:
+        counts = f"<Case: {len(self.buses)} buses, {len(self.devices)} devices, {len(self.sessions)} sessions>"
+        return "\n".join([counts, *(f"note: {note}" for note in self.notes)])
+
+    def __getstate__(self) -> dict[str, Any]:
+        """For `copy` and `pickle`, which cannot take the compiled module's objects."""
+        return vars(self) | {"_last_checked": None}
+
+    def _tables(self) -> dict[str, pd.DataFrame]:
+        names = REQUIRED_TABLES + [name for name in OPTIONAL_TABLES if getattr(self, name) is not None]
+        for name in names:
+            if not isinstance(getattr(self, name), pd.DataFrame):
+                raise TypeError(f"{name} must be a DataFrame, not {type(getattr(self, name)).__name__}")
+        return {name: getattr(self, name) for name in names}
+
+    def _checked(self) -> _native.CheckedCase:
+        """The tables as they are now, read by the same code as the command's files."""
+        tables = self._tables()
+        fingerprint = _tables.fingerprint(tables)
+        if self._last_checked is None or self._last_checked[0] != fingerprint:
+            with TemporaryDirectory(prefix="feederwide-") as folder:
+                _tables.write(tables, Path(folder))
+                try:
+                    self._last_checked = fingerprint, _native.CheckedCase(Path(folder))
+                except FileError as error:
+                    raise _tables.blame_row(error, tables) from None
+        return self._last_checked[1]
+
+
+def generate(
+    buses: int, depth: int, *, sessions: int = 12, start_hour: float = 11.0, unbalanced: bool = False, seed: int = 1
+) -> Case:
+    """Makes a synthetic case, with so much solar power that it would break the limits at noon.
+
+    `depth` is the number of lines between the source and the farthest bus. Sessions are five minutes apart.
+    """
+    for name, value in [("buses", buses), ("depth", depth), ("sessions", sessions), ("seed", seed)]:
+        require(name, value, 0)
+    settings = {"buses": buses, "depth": depth, "sessions": sessions, "start_hour": start_hour, "unbalanced": unbalanced, "seed": seed}
+    with TemporaryDirectory(prefix="feederwide-") as folder:
+        _native.generate(Path(folder), settings)
+        return Case.read(folder)

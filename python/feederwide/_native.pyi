@@ -1,0 +1,26 @@
+"""The types of the compiled module, whose source is in crates/python."""
+
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import TypeAlias, final
+
+__all__ = ["VERSION", "CheckedCase", "generate", "import_network"]
+
+_Show: TypeAlias = Callable[[float], None]
+_Settings: TypeAlias = Mapping[str, object]
+
+VERSION: str
+
+@final
+class CheckedCase:
+    def __new__(cls, folder: Path) -> CheckedCase: ...
+    def check(self, links: str | None) -> tuple[str, list[int]]: ...
+    def solve(
+        self, session: int | None, show: _Show, threads: int | None
+    ) -> tuple[str, tuple[list[int], list[int], list[float], list[float]]]: ...
+    def simulate(self, folder: Path, settings: _Settings, show: _Show, threads: int | None) -> None: ...
+    def verify(self, folder: Path, circumstances: _Settings, show: _Show, threads: int | None) -> str: ...
+    def report(self, folder: Path, title: str, show: _Show, threads: int | None) -> Path: ...
+
+def import_network(file: Path, folder: Path, settings: _Settings) -> tuple[list[tuple[int, str, int]], list[str]]: ...
+def generate(folder: Path, settings: _Settings) -> None: ...

@@ -1,0 +1,62 @@
+"""Putting setpoints into a pandapower network."""
+
+import warnings
+from typing import Any
+
+import pandas as pd
+
+from ._errors import InputError
+
+KW_PER_MW = 1000.0
+
+
+def apply(net: Any, devices: pd.DataFrame, setpoints: pd.DataFrame, session: int | None) -> None:
+    """Checks everything first, so that an error leaves `net` as it was."""
+    chosen = setpoints[setpoints["session"] == (setpoints["session"].max() if session is None else session)]
+    if chosen.empty:
+        which = "no session has" if session is None else f"session {session} has no"
+        raise ValueError(f"{which} setpoints; the table `sessions` says why")
+    if "device" not in devices.columns:
+        devices = devices.reset_index()
+    rows = devices.reindex(columns=["device", "bus", "element_type", "element"]).merge(chosen, on="device")
+    check_elements(net, rows)
+    if len(rows) < len(devices):
+        example = devices["device"][~devices["device"].isin(rows["device"])].iloc[0]
+        warnings.warn(
+            f"{len(devices) - len(rows)} devices, such as device {example}, have no setpoint in this session and were not changed",
+            stacklevel=3,
+        )
+    for row in rows.to_dict("records"):
+        set_power(net, row, row["p_kw"] / KW_PER_MW, row["q_kvar"] / KW_PER_MW)
+
+
+def check_elements(net: Any, rows: pd.DataFrame) -> None:
+    for row in rows.to_dict("records"):
+        table, index = ("bus", row["bus"]) if pd.isna(row["element"]) else (row["element_type"], row["element"])
+        if table not in net or index not in net[table].index:
+            raise InputError(None, None, f"device {row['device']} belongs to {table} {index}, which this network lacks")
+
+
+def set_power(net: Any, device: dict[Any, Any], p_mw: float, q_mvar: float) -> None:
+    table, index = (None, None) if pd.isna(device["element"]) else (device["element_type"], int(device["element"]))
+    if table in ("sgen", "storage"):
+        # pandapower counts the power of storage as consumption.
+        sign = -1 if table == "storage" else 1
+        net[table].loc[index, ["p_mw", "q_mvar", "scaling"]] = sign * p_mw, sign * q_mvar, 1.0
+    elif table == "asymmetric_sgen":
+        for phase in "abc":
+            net[table].loc[index, [f"p_{phase}_mw", f"q_{phase}_mvar", "scaling"]] = p_mw / 3, q_mvar / 3, 1.0
+    else:
+        if table == "gen":
+            # A `gen` holds its voltage, so it cannot be given a reactive power.
+            net.gen.loc[index, "in_service"] = False
+        net.sgen.loc[stand_in(net, device), ["p_mw", "q_mvar"]] = p_mw, q_mvar
+
+
+def stand_in(net: Any, device: dict[Any, Any]) -> Any:
+    """The index of the `sgen` that stands for a device without a row of its own. It is made when first needed."""
+    import pandapower
+
+    name = f"feederwide device {device['device']}"
+    found = net.sgen.index[(net.sgen["name"] == name) & (net.sgen["bus"] == device["bus"])]
+    return found[0] if len(found) else pandapower.create_sgen(net, int(device["bus"]), p_mw=0.0, name=name)

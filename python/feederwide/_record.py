@@ -1,0 +1,141 @@
+"""What happened when the controllers ran a case."""
+
+import html
+import json
+import shutil
+import tempfile
+import weakref
+from dataclasses import dataclass, field
+from functools import cached_property
+from os import PathLike
+from pathlib import Path
+from typing import Any, Literal
+
+import pandas as pd
+
+from . import _native, _pandapower, _tables
+from ._errors import require
+from ._progress import progress_bar
+
+Links = Literal["lan", "field", "uniform", "bursty", "radio"]
+
+
+@dataclass(frozen=True, eq=False)
+class Verdict:
+    """The result of checking a record against the promises."""
+
+    sessions: pd.DataFrame
+    """One row for each tree and session. `gap_percent` is how much more it cost than the central optimum."""
+    breaches: pd.DataFrame
+    """One row for each broken promise: `promise`, `source`, `session` and `detail`."""
+
+    @property
+    def ok(self) -> bool:
+        """Whether every promise was kept. A session that fails safely breaks none."""
+        return self.breaches.empty
+
+    def __bool__(self) -> bool:
+        return self.ok
+
+
+@dataclass(frozen=True)
+class Report:
+    """A self-contained web page. A notebook shows it when it is the last value of a cell."""
+
+    html: str = field(repr=False)
+
+    def _repr_html_(self) -> str:
+        return f'<iframe srcdoc="{html.escape(self.html)}" style="width: 100%; height: 900px; border: 0"></iframe>'
+
+
+class RecordFolder:
+    """The folder that the caller named, or else a temporary one that is deleted with this object."""
+
+    def __init__(self, path: str | PathLike[str] | None) -> None:
+        self.path = Path(tempfile.mkdtemp(prefix="feederwide-") if path is None else path).absolute()
+        if path is None:
+            weakref.finalize(self, shutil.rmtree, self.path, ignore_errors=True)
+
+
+class Record:
+    """The result of `Case.simulate`. Later edits of the case do not affect it."""
+
+    def __init__(
+        self,
+        case: _native.CheckedCase,
+        devices: pd.DataFrame,
+        folder: RecordFolder,
+        links: Links,
+        period_s: float,
+        had_faults: bool,
+    ) -> None:
+        self._case, self._devices, self._folder = case, devices, folder
+        summary = json.loads((self.folder / "summary.json").read_text(encoding="utf-8"))
+        self.sessions = pd.DataFrame(summary["sessions"])
+        """One row for each tree and session: its `outcome`, when the last bus applied it (`applied_s`), and the `reason` for a failure."""
+        self._breaches_seen = summary["breaches"]
+        withheld = [row["session"] for row in summary["sessions"] if row["outcome"] == "withheld"]
+        self._circumstances = {"links": links, "period_s": period_s, "faults": had_faults, "withheld": withheld}
+
+    @property
+    def folder(self) -> Path:
+        """Where the record's files are. docs/case-format.md describes them."""
+        return self._folder.path
+
+    @cached_property
+    def setpoints(self) -> pd.DataFrame:
+        """`session`, `device`, `p_kw` and `q_kvar`, positive into the network. A failed session has no rows.
+
+        `time_s` is when the device first got the setpoint. It is missing if a fault kept it from the device.
+        """
+        rows = _tables.read(self.folder / "setpoints.csv").dropna(subset="session").astype({"session": "int64", "device": "int64"})
+        first = rows.sort_values(["session", "device", "time_s"]).drop_duplicates(["session", "device"], ignore_index=True)
+        return first[["session", "device", "p_kw", "q_kvar", "time_s"]]
+
+    @cached_property
+    def events(self) -> pd.DataFrame:
+        """What each bus did and when, such as `forecast`, `converged` and `apply`."""
+        return _tables.read(self.folder / "events.csv").sort_values("time_s", kind="stable", ignore_index=True)
+
+    @cached_property
+    def excursions(self) -> pd.DataFrame:
+        """How far and for how long the simulated network was beyond its limits, in each stage of each session."""
+        return _tables.read(self.folder / "excursions.csv")
+
+    def verify(self, *, threads: int | None = None, progress: bool | None = None) -> Verdict:
+        """Checks every promise, with an AC power flow and a central solver that the controllers never saw."""
+        require("threads", threads, 1)
+        with progress_bar("verifying", progress) as show:
+            verdict = json.loads(self._case.verify(self.folder, self._circumstances, show, threads))
+        # The simulator also watches disks and links, which the record's files do not show.
+        breaches = pd.DataFrame(verdict["breaches"] + self._breaches_seen, columns=["promise", "source", "session", "detail"])
+        return Verdict(pd.DataFrame(verdict["sessions"]), breaches)
+
+    def report(
+        self,
+        path: str | PathLike[str] | None = None,
+        *,
+        title: str = "Feederwide",
+        threads: int | None = None,
+        progress: bool | None = None,
+    ) -> Report:
+        """Draws the record as a web page, and saves it as `path` if that is given."""
+        require("threads", threads, 1)
+        with progress_bar("drawing", progress) as show:
+            page = Path(self._case.report(self.folder, title, show, threads)).read_text(encoding="utf-8")
+        if path is not None:
+            Path(path).write_text(page, encoding="utf-8")
+        return Report(page)
+
+    def to_pandapower(self, net: Any, session: int | None = None) -> None:
+        """Puts the setpoints of one session into the pandapower network that the case was made from.
+
+        `session` is by default the last one that has setpoints. Each device's own `sgen` or `storage` row gets its powers.
+        A device without such a row, for example a `gen` or one that was added to the case, becomes a new `sgen`.
+        The network's loads are not changed.
+        """
+        _pandapower.apply(net, self._devices, self.setpoints, session)
+
+    def __repr__(self) -> str:
+        applied = (self.sessions["outcome"] == "applied").sum()
+        return f"<Record: {applied} of {len(self.sessions)} sessions applied everywhere in 60 s>"

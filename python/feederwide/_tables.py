@@ -1,0 +1,55 @@
+"""DataFrames to and from the CSV files of a case or a record."""
+
+import csv
+import hashlib
+import re
+from collections.abc import Hashable, Mapping
+from pathlib import Path
+
+import pandas as pd
+
+from ._errors import FileError, InputError
+
+# These look like numbers in some rows, but `12` is a pair of phases and `1 -1` is a matrix.
+TEXT_COLUMNS = ["phases", "connection", "ratio", "angle_deg"]
+# Integers that may be missing. As floats they would lose digits above 2**53.
+OPTIONAL_ID_COLUMNS = ["parent", "device", "element", "candidate", "vote"]
+
+
+def read(path: Path) -> pd.DataFrame:
+    types = dict.fromkeys(TEXT_COLUMNS, "str") | dict.fromkeys(OPTIONAL_ID_COLUMNS, "Int64")
+    return pd.read_csv(path, dtype=types, float_precision="round_trip", skipinitialspace=True, low_memory=False)
+
+
+def write(tables: Mapping[str, pd.DataFrame], folder: Path) -> None:
+    """An index that has a name, such as `bus`, counts as a column."""
+    for name, table in tables.items():
+        index_is_data = all(level is not None and level not in table.columns for level in table.index.names)
+        table.to_csv(folder / f"{name}.csv", index=index_is_data)
+
+
+def fingerprint(tables: Mapping[str, pd.DataFrame]) -> bytes:
+    """Changes whenever the tables do."""
+    digest = hashlib.blake2b()
+    for name, table in tables.items():
+        digest.update(repr((name, table.index.names, list(table.dtypes.items()))).encode())
+        digest.update(pd.util.hash_pandas_object(table).to_numpy().tobytes())
+    return digest.digest()
+
+
+def blame_row(error: FileError, tables: Mapping[str, pd.DataFrame]) -> InputError:
+    """Turns an error in a file that `write` made into one that names the DataFrame, and the row by its index label."""
+    file = Path(error.table)
+    if file.stem not in tables:
+        return InputError(None, None, error.problem)
+
+    def label(line: int) -> Hashable | None:
+        """None for the header. A row takes several lines if one of its cells has a line break."""
+        with file.open(newline="", encoding="utf-8") as text:
+            reader = csv.reader(text)
+            position = next(position for position, _ in enumerate(reader) if reader.line_num >= line)
+        return tables[file.stem].index[position - 1 : position].tolist()[0] if position else None
+
+    problem = re.sub(r"\brow (\d+)", lambda other: f"row {label(int(other[1]))!r}", error.problem)
+    problem = re.sub(r"(\w)\.csv\b", r"\1", problem)
+    return InputError(file.stem, label(error.row) if error.row else None, problem)
