@@ -1,8 +1,5 @@
-// What the page was given (see `Data` in ../src/lib.rs), and the unpacking of one session's frame.
-"use strict";
+// The unpacking of one session's frame. `DATA` is described by `Data` in ../src/report/mod.rs.
 
-const $ = (id) => document.getElementById(id);
-const DATA = JSON.parse($("data").textContent);
 const SESSION_HOURS = 5 / 60;
 
 /** A session's columns by name, each by bus index with NaN for a missing value, and its `crashes`. */
@@ -19,21 +16,6 @@ async function unpackFrame(position) {
     });
   }
   return frame;
-}
-
-/** The indices of a tree's buses. */
-function busesOf({ buses: [first, end] }) {
-  return Array.from({ length: end - first }, (_, nth) => first + nth);
-}
-
-/** The least and greatest of the values that are not missing. */
-function extent(values) {
-  let [least, most] = [Infinity, -Infinity];
-  for (const value of values) {
-    if (value < least) least = value;
-    if (value > most) most = value;
-  }
-  return least <= most ? [least, most] : [0, 0];
 }
 
 /** How much less of `cost_per_hour` or `losses_mw` there is with control. NaN if a voltage collapses. */

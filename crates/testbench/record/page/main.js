@@ -4,7 +4,7 @@ const view = { tree: null, position: 0, mappedTree: null };
 
 function chooseTree(tree, position) {
   view.tree = tree;
-  showTable(tree.sessions, chooseSession);
+  showRows("table", TABLE, tree.sessions, (_, position) => chooseSession(position));
   return chooseSession(position);
 }
 
@@ -29,14 +29,7 @@ async function chooseSession(position) {
   history.replaceState(null, "", `#session=${session.session}`);
 }
 
-function showHeading() {
-  const devices = DATA.buses.reduce((total, bus) => total + bus.devices, 0);
-  const [, depth] = extent(DATA.buses.map((bus) => bus.depth));
-  document.title = `Feederwide: ${DATA.title}`;
-  $("title").textContent = DATA.title;
-  $("subtitle").textContent = [
-    count(DATA.buses.length, "bus", "buses"), `${count(depth, "hop")} deep`, count(devices, "device"), count(DATA.frames.length, "session"),
-  ].join(" · ");
+function showBreaches() {
   $("breaches").hidden = DATA.breaches.length === 0;
   $("breaches").append(...DATA.breaches.map((breach) => make("li", {}, `Broken: ${breach}`)));
 }
@@ -49,19 +42,15 @@ function firstPosition({ sessions }) {
 }
 
 function start() {
-  showHeading();
+  showHeading([count(DATA.frames.length, "session")]);
+  showBreaches();
   showTotals();
-  const size = ({ buses: [first, end] }) => end - first;
-  const trees = [...DATA.trees].sort((a, b) => size(b) - size(a));
-  if (trees.length === 0) return;
-  const label = (tree) => `Source ${DATA.buses[tree.buses[0]].id}, ${count(size(tree), "bus", "buses")}`;
-  $("tree").append(...trees.map((tree) => make("option", {}, label(tree))));
-  $("tree").hidden = trees.length === 1;
-  $("tree").onchange = () => chooseTree(trees[$("tree").selectedIndex], view.position);
+  const largest = offerTrees((tree) => chooseTree(tree, view.position));
+  if (!largest) return;
   $("session").max = DATA.frames.length;
   $("session").oninput = () => chooseSession($("session").value - 1);
   document.getElementsByName("colour").forEach((radio) => (radio.onchange = () => chooseSession(view.position)));
-  chooseTree(trees[0], firstPosition(trees[0]));
+  chooseTree(largest, firstPosition(largest));
 }
 
 start();

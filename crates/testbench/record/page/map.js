@@ -2,7 +2,6 @@
 
 const MAP_HEIGHT = 400;
 const OUT_OF_LIMITS = "#d4145a";
-const UNKNOWN = "#c5ccd4";
 
 /** Each way to colour a map. `share` places a bus on the ramp, from 0 to 1. */
 const COLOURINGS = {
@@ -27,22 +26,12 @@ const MAPS = ["without", "with"].map((side) => ({
 
 function showMaps(tree, session, frame, quantity, keepsZoom) {
   const colouring = COLOURINGS[quantity];
-  const points = busesOf(tree).map((bus) => ({ bus, x: DATA.buses[bus].place[0], y: DATA.buses[bus].place[1] }));
-  const pointAt = (bus) => points[bus - tree.buses[0]];
-  const blamed = points.find(({ bus }) => DATA.buses[bus].id === session.reason?.match(/bus (\d+)/)?.[1]);
-  const [x, y] = ["x", "y"].map((axis) => padded(extent(points.map((point) => point[axis])), 0.06));
+  const colours = [UNKNOWN, ...colouring.ramp, OUT_OF_LIMITS];
+  const blamed = session.reason?.match(/bus (\d+)/)?.[1];
+  const marks = [{ bus: DATA.buses.findIndex(({ id }) => id === blamed), label: `bus ${blamed}`, colour: COLOURS.failed }];
   for (const { side, show } of MAPS) {
-    const linesByColour = new Map([UNKNOWN, ...colouring.ramp, OUT_OF_LIMITS].map((colour) => [colour, []]));
-    for (const point of points.slice(1)) {
-      const bus = DATA.buses[point.bus];
-      linesByColour.get(colourOf(colouring, frame[`${quantity}_${side}`][point.bus], bus)).push([pointAt(bus.parent), point]);
-    }
-    const paint = (brush) => {
-      linesByColour.forEach((lines, colour) => brush.lines(lines, colour, boldness(points)));
-      brush.landmark(points[0], "source");
-      if (blamed) brush.landmark(blamed, `bus ${DATA.buses[blamed.bus].id}`, COLOURS.failed);
-    };
-    show({ x, y, paint, points, describe: ({ bus }) => busState(frame, bus) }, { keepsZoom });
+    const colourOf = (bus) => colourOnRamp(colouring, frame[`${quantity}_${side}`][bus], DATA.buses[bus]);
+    show(mapScene(tree, { colours, colourOf, marks, describe: (bus) => busState(frame, bus) }), { keepsZoom });
     $(`${side}-note`).textContent = `· ${limitsNote(session[side])}`;
   }
   showKey("colours", [["beyond a limit", OUT_OF_LIMITS], ...(quantity === "loading" ? [["no rating", UNKNOWN]] : [])]);
@@ -50,7 +39,7 @@ function showMaps(tree, session, frame, quantity, keepsZoom) {
   $("colours").prepend(colouring.ends[0], ramp, colouring.ends[1]);
 }
 
-function colourOf({ ramp, share, isOut }, value, bus) {
+function colourOnRamp({ ramp, share, isOut }, value, bus) {
   if (isOut(value, bus)) return OUT_OF_LIMITS;
   return ramp[Math.min(Math.max(Math.floor(ramp.length * share(value, bus)), 0), ramp.length - 1)] ?? UNKNOWN;
 }

@@ -15,7 +15,7 @@ function showTotals() {
     const excuse = broken("without") > broken("with") ? ", to hold the limits" : "";
     return [amount + unit, less < 0 ? `more ${noun} (${share}%) than without control${excuse}` : `${noun} saved (${share}%) against no control`];
   };
-  const tiles = [
+  showTiles([
     [`${figure(applied.length)} of ${figure(all.length)}`, `sessions applied everywhere in ${DATA.deadline_s} s`],
     [`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`],
     [`${figure(gaps.some(Number.isFinite) ? extent(gaps)[1] : NaN)}%`, "largest certified cost gap"],
@@ -23,9 +23,7 @@ function showTotals() {
     [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "out of tolerance along the way, with control"],
     saving("cost_per_hour", 1, "", "cost"),
     saving("losses_mw", 1000, " kWh", "losses"),
-  ];
-  const tile = ([value, meaning]) => make("div", { className: "tile" }, make("b", {}, value), make("span", {}, meaning));
-  $("tiles").replaceChildren(...tiles.map(tile));
+  ]);
 }
 
 /** A failed session's bar in the first chart reaches the deadline. */
@@ -67,10 +65,3 @@ const TABLE = {
   "Out of tolerance, s": (session) => figure(session.out_of_tolerance_s),
   "Remark": remark,
 };
-
-function showTable(sessions, choose) {
-  const row = (session, position) =>
-    make("tr", { onclick: () => choose(position) }, ...Object.values(TABLE).map((cell) => make("td", {}, cell(session))));
-  const head = make("tr", {}, ...Object.keys(TABLE).map((name) => make("th", {}, name)));
-  $("table").replaceChildren(make("thead", {}, head), make("tbody", {}, ...sessions.map(row)));
-}

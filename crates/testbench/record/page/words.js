@@ -1,15 +1,4 @@
-// Numbers and outcomes in words.
-
-/** Three significant digits, or all those before the point. */
-function figure(value) {
-  if (!Number.isFinite(value)) return "–";
-  const digits = Math.abs(value) < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 };
-  return (Math.abs(value) < 1e-6 ? 0 : value).toLocaleString("en", digits).replace("-", "−");
-}
-
-function count(number, one, many = `${one}s`) {
-  return `${figure(number)} ${number === 1 ? one : many}`;
-}
+// Outcomes in words.
 
 const LIMITS = { v_max: "high voltage", v_min: "low voltage", i_max: "current" };
 
@@ -60,11 +49,6 @@ function limitsNote(totals) {
   if (totals === null) return "the voltage collapses";
   const number = totals.buses_out_of_limits;
   return number ? `${count(number, "bus", "buses")} out of limits` : "every limit holds";
-}
-
-function busName(bus) {
-  const { id, depth, devices } = DATA.buses[bus];
-  return `Bus ${id}, ${count(depth, "hop")} deep, ${count(devices, "device")}`;
 }
 
 /** The voltage and loading of a bus on both sides. */

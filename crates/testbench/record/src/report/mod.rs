@@ -1,7 +1,7 @@
 //! The record of a run as one web page that needs no server and no network.
 //!
 //! ```text
-//! case ----> layout (a place for each bus) -----------------------------------.
+//! case ----> feederwide_page (the map) ---------------------------------------.
 //! record --> history (who did what, when) --> frame (one for each session) ---+--> JSON in page/index.html
 //!        `-> verify (outcomes, and the central optimum) ----------------------'
 //! ```
@@ -12,19 +12,30 @@
 mod excursions;
 mod frame;
 mod history;
-mod layout;
-mod page;
 
 use crate::{Allowances, SessionRow, VerifyError, verify_with_progress};
 use excursions::Excursions;
 use feederwide_grid::progress::{JobCounter, Progress};
-use feederwide_grid::{Case, Network, Tree};
-use feederwide_model::{Site, tolerance};
+use feederwide_grid::{Case, Tree};
+use feederwide_model::tolerance;
+use feederwide_page::{BusData, Page};
 use frame::{Frame, TreeTotals};
 use history::History;
 use rayon::prelude::*;
 use serde::Serialize;
 use std::path::{Path, PathBuf};
+
+const PAGE: Page = Page {
+    html: include_str!("../../page/index.html"),
+    scripts: &[
+        include_str!("../../page/data.js"),
+        include_str!("../../page/words.js"),
+        include_str!("../../page/sessions.js"),
+        include_str!("../../page/map.js"),
+        include_str!("../../page/depth.js"),
+        include_str!("../../page/main.js"),
+    ],
+};
 
 /// A record does not say what its links and faults were, so the page names only those breaches that nothing
 /// would excuse.
@@ -66,13 +77,13 @@ pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Res
         voltage_tolerance_pu: tolerance::VOLTAGE_PU,
         current_tolerance_share: tolerance::CURRENT_SHARE,
         cost_tolerance_share: tolerance::COST_SHARE,
-        buses: buses(network),
+        buses: BusData::all_of(case),
         trees: network.trees().iter().zip(rows).enumerate().map(describe).collect(),
         breaches: verdict.breaches.iter().map(ToString::to_string).collect(),
         frames: frames.iter().map(|frame| frame.packed.as_str()).collect(),
     };
     let path = folder.join("report.html");
-    std::fs::write(&path, page::render(&data)).map_err(|error| Error::Write(path.clone(), error))?;
+    std::fs::write(&path, PAGE.render(&data)).map_err(|error| Error::Write(path.clone(), error))?;
     Ok(path)
 }
 
@@ -91,17 +102,6 @@ struct Data<'a> {
 }
 
 #[derive(Serialize)]
-struct BusData {
-    /// As text, since JavaScript would round a large number.
-    id: String,
-    parent: Option<usize>,
-    depth: usize,
-    place: [f32; 2],
-    band: [f64; 2],
-    devices: usize,
-}
-
-#[derive(Serialize)]
 struct TreeData<'a> {
     buses: [usize; 2],
     centre: usize,
@@ -116,19 +116,6 @@ struct SessionData<'a> {
     totals: TreeTotals,
     /// From this forecast until the next, with the devices as they really were at each moment.
     out_of_tolerance_s: Option<f64>,
-}
-
-fn buses(network: &Network) -> Vec<BusData> {
-    let places = layout::places(network);
-    let describe = |(bus, site): (usize, &Site)| BusData {
-        id: site.bus.to_string(),
-        parent: network.parent(bus),
-        depth: network.depth(bus),
-        place: places[bus].map(|coordinate| coordinate as f32),
-        band: [site.v_min_pu, site.v_max_pu],
-        devices: site.devices.len(),
-    };
-    network.sites().iter().enumerate().map(describe).collect()
 }
 
 impl<'a> TreeData<'a> {

@@ -149,15 +149,3 @@ function padded([least, most], share) {
 function boldness(buses) {
   return Math.min(Math.max(30 / buses.length ** 0.4, 1), 2.5);
 }
-
-function make(tag, properties = {}, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-/** Fills a legend with a dot for each `[label, colour]`. */
-function showKey(id, entries) {
-  const entry = ([label, colour]) => [make("i", { style: `background: ${colour}` }), label];
-  $(id).replaceChildren(...entries.flatMap(entry));
-}
