@@ -31,7 +31,7 @@ pub mod progress;
 pub mod statistics;
 
 pub use assess::{Assessment, Excess};
-pub use case::{Case, Conditions, Margin, MarginTooWide, UnratedReactance};
+pub use case::{Case, Conditions, Coordinates, Margin, MarginTooWide, UnratedReactance};
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};

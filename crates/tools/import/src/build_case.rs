@@ -96,7 +96,7 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
             "shunts and line charging became fixed loads, at the voltages of the file's own state".to_owned(),
         );
     }
-    let case = Case::new(network, conditions);
+    let case = Case::new(network, conditions).with_coordinates(radial.coordinates);
     if let [first, others @ ..] = &case.unrated_reactances()[..] {
         notes.push(format!(
             "unrated lines with next to no resistance got a rating that their current cannot reach: {} in all, such \

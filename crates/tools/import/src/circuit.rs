@@ -2,6 +2,7 @@
 //! node's own nominal voltage.
 
 use crate::Element;
+use feederwide_grid::Coordinates;
 use feederwide_model::DeviceKind;
 use num_complex::Complex64;
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ pub struct Circuit {
     pub branches: Vec<Branch>,
     /// Pairs of nodes that a closed switch makes one.
     pub couplers: Vec<(u64, u64)>,
+    pub coordinates: Coordinates,
     pub notes: Vec<String>,
 }
 

@@ -5,6 +5,7 @@
 //! are `k` times the real ones, its impedances `k²` times and its currents `1 / k` times. Powers do not change.
 
 use crate::circuit::{Branch, Circuit, Node};
+use feederwide_grid::Coordinates;
 use feederwide_grid::statistics::upper_median;
 use num_complex::Complex64;
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ pub struct Radial {
     pub buses: BTreeMap<u64, Bus>,
     /// Each node that a switch joins to another, and the bus that stands for both.
     pub fused: BTreeMap<u64, u64>,
+    pub coordinates: Coordinates,
     pub notes: Vec<String>,
 }
 
@@ -31,7 +33,9 @@ pub struct Feed {
     pub i_max: Option<f64>,
 }
 
-pub fn reduce(Circuit { mut nodes, branches, couplers, mut notes }: Circuit) -> Result<Radial, String> {
+pub fn reduce(
+    Circuit { mut nodes, branches, couplers, coordinates, mut notes }: Circuit,
+) -> Result<Radial, String> {
     let fused = fuse(&mut nodes, &couplers);
     // A meshed network is refused as such, whatever else is wrong with it.
     let impedances = branches.iter().try_for_each(check_impedance);
@@ -69,7 +73,7 @@ pub fn reduce(Circuit { mut nodes, branches, couplers, mut notes }: Circuit) -> 
             "{referred} buses have their voltages and limits referred through off-nominal ratios"
         ));
     }
-    Ok(Radial { buses, fused, notes })
+    Ok(Radial { coordinates, buses, fused, notes })
 }
 
 fn check_impedance(Branch { name, impedance, .. }: &Branch) -> Result<(), String> {

@@ -8,6 +8,7 @@ const REACH_PX = 14;
 /**
  * Returns a function that shows a scene in the element `id`. A scene has:
  *   x, y      the ranges in view before any zoom
+ *   isToScale if true, one of the ranges is widened so that a unit is equally long on both axes
  *   paint     draws with a `Brush`
  *   points    those that can be pointed at, each with x and y, and `describe` to put one into words
  *   choose    if given, is called with the point that is clicked; only x then counts, and there is no zoom
@@ -30,7 +31,7 @@ function makePlot(id, { height, xLabel, yLabel, hasAxes = true, zooms = true }) 
   }, [null, [[0], [0]]], element);
 
   function reset() {
-    const [[xMin, xMax], [yMin, yMax]] = [scene.x, scene.y];
+    const [[xMin, xMax], [yMin, yMax]] = scene.isToScale ? toScale(scene, element.clientWidth / height) : [scene.x, scene.y];
     plot.setScale("x", { min: xMin, max: xMax });
     plot.setScale("y", { min: yMin, max: yMax });
   }
@@ -44,6 +45,13 @@ function makePlot(id, { height, xLabel, yLabel, hasAxes = true, zooms = true }) 
     if (!keepsZoom) reset();
     plot.redraw(false);
   };
+}
+
+/** The ranges of a scene, widened about their middles to fill a plot of this ratio of width to height. */
+function toScale({ x, y }, ratio) {
+  const height = Math.max(y[1] - y[0], (x[1] - x[0]) / ratio);
+  const around = ([least, most], length) => [(least + most - length) / 2, (least + most + length) / 2];
+  return [around(x, ratio * height), around(y, height)];
 }
 
 function nearest(plot, scene, event) {
@@ -105,9 +113,9 @@ class Brush {
   }
 
   rectangle([left, right], [bottom, top], colour) {
-    const [x, y] = [this.x(left), this.y(top)];
+    const [x, y] = [Math.round(this.x(left)), this.y(top)];
     this.ctx.fillStyle = colour;
-    this.ctx.fillRect(x, y, Math.max(this.x(right) - x, 1), this.y(bottom) - y);
+    this.ctx.fillRect(x, y, Math.max(Math.round(this.x(right)) - x, 1), this.y(bottom) - y);
   }
 
   /** A dashed line across the plot, with its meaning. */

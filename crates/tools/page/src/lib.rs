@@ -3,7 +3,7 @@
 
 mod layout;
 
-use feederwide_grid::Case;
+use feederwide_grid::{Case, Tree};
 use feederwide_model::Site;
 use serde::Serialize;
 
@@ -54,7 +54,7 @@ impl BusData {
     /// By bus index.
     pub fn all_of(case: &Case) -> Vec<Self> {
         let network = case.network();
-        let places = layout::places(network);
+        let places = layout::places(case);
         let describe = |(bus, site): (usize, &Site)| Self {
             id: site.bus.to_string(),
             parent: network.parent(bus),
@@ -64,5 +64,23 @@ impl BusData {
             devices: site.devices.len(),
         };
         network.sites().iter().enumerate().map(describe).collect()
+    }
+}
+
+/// What the shared scripts know of a tree.
+#[derive(Serialize)]
+pub struct TreeData {
+    /// The index of its first bus, and the index after its last.
+    buses: [usize; 2],
+    centre: usize,
+    /// Whether its buses are at their real coordinates.
+    is_geographic: bool,
+}
+
+impl TreeData {
+    /// Describes one of the case's trees.
+    pub fn of(case: &Case, tree: &Tree) -> Self {
+        let is_geographic = layout::geographic(case, tree).is_some();
+        Self { buses: [tree.buses.start, tree.buses.end], centre: tree.centre, is_geographic }
     }
 }

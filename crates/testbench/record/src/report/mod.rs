@@ -69,8 +69,9 @@ pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Res
     let frames: Vec<Frame> = frames.collect::<Result<_, _>>().map_err(VerifyError::Cancelled)?;
     let network = case.network();
     let rows = verdict.sessions.chunks(sessions.len().max(1));
-    let describe =
-        |(nth, (tree, rows))| TreeData::of(tree, rows, frames.iter().map(|f| f.trees[nth]), &excursions);
+    let describe = |(nth, (tree, rows))| {
+        TreeData::of(case, tree, rows, frames.iter().map(|f| f.trees[nth]), &excursions)
+    };
     let data = Data {
         title,
         deadline_s: tolerance::DEADLINE.as_secs_f64(),
@@ -103,8 +104,8 @@ struct Data<'a> {
 
 #[derive(Serialize)]
 struct TreeData<'a> {
-    buses: [usize; 2],
-    centre: usize,
+    #[serde(flatten)]
+    shape: feederwide_page::TreeData,
     sessions: Vec<SessionData<'a>>,
 }
 
@@ -120,6 +121,7 @@ struct SessionData<'a> {
 
 impl<'a> TreeData<'a> {
     fn of(
+        case: &Case,
         tree: &Tree,
         rows: &'a [SessionRow],
         totals: impl Iterator<Item = TreeTotals>,
@@ -131,8 +133,7 @@ impl<'a> TreeData<'a> {
             out_of_tolerance_s: excursions.seconds(verdict.source, verdict.session),
         };
         Self {
-            buses: [tree.buses.start, tree.buses.end],
-            centre: tree.centre,
+            shape: feederwide_page::TreeData::of(case, tree),
             sessions: rows.iter().zip(totals).map(describe).collect(),
         }
     }

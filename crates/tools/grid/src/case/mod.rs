@@ -1,5 +1,6 @@
 //! A case: a network and a run of forecasts, kept as a folder of CSV files (see `docs/case-format.md`).
 
+mod coordinates;
 mod phases;
 mod provisional;
 mod reactances;
@@ -8,6 +9,7 @@ mod unbalance;
 mod vary;
 mod write;
 
+pub use coordinates::Coordinates;
 pub use reactances::UnratedReactance;
 pub use vary::{Margin, MarginTooWide};
 
@@ -90,6 +92,7 @@ pub struct Case {
     /// By device index, for the batteries that have a capacity.
     charges: BTreeMap<usize, Charge>,
     provisional: BTreeMap<Session, Provisional>,
+    coordinates: Coordinates,
 }
 
 impl Case {
@@ -102,7 +105,13 @@ impl Case {
             assert_eq!(session.loads.len(), network.sites().len(), "one load for each bus");
             assert_eq!(session.ranges.len(), network.devices().len(), "one range for each device");
         }
-        Self { network, conditions, charges: BTreeMap::new(), provisional: BTreeMap::new() }
+        Self {
+            network,
+            conditions,
+            charges: BTreeMap::new(),
+            provisional: BTreeMap::new(),
+            coordinates: Coordinates::new(),
+        }
     }
 
     /// Gives batteries, by device index, their capacities and their states of charge at the start.
@@ -126,8 +135,8 @@ impl Case {
         *range = charge.narrow(*range);
     }
 
-    /// Takes the case apart, so that it can be changed and put together again. Its charges and provisional forecasts
-    /// are lost.
+    /// Takes the case apart, so that it can be changed and put together again. Its charges, coordinates and
+    /// provisional forecasts are lost.
     pub fn into_parts(self) -> (Network, Vec<Conditions>) {
         (self.network, self.conditions)
     }

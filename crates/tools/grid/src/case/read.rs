@@ -27,7 +27,13 @@ impl Case {
         for (session, conditions) in (1..).zip(&mut conditions) {
             complete(conditions, &network, |_| true).map_err(|device| lacks_row(&path, device, session))?;
         }
-        Ok(Self { provisional, ..Self::new(network, conditions).with_charges(charges) })
+        let case = Self { provisional, ..Self::new(network, conditions).with_charges(charges) };
+        Ok(case.with_coordinates(super::coordinates::read(folder)?))
+    }
+
+    /// Reads only the network and its coordinates, which is all that a map needs.
+    pub fn read_without_sessions(folder: &Path) -> Result<Self, InputError> {
+        Ok(Self::new(Network::read(folder)?, Vec::new()).with_coordinates(super::coordinates::read(folder)?))
     }
 }
 

@@ -17,6 +17,7 @@ impl Case {
         write_file(folder, (BUSES.0, self.columns(&BUSES.1, &PHASE_COLUMNS)), |out| self.write_buses(out))?;
         let columns = &DEVICES.1[..FIRST_OPTIONAL_COLUMN + self.optional_device_columns()];
         write_file(folder, (DEVICES.0, self.columns(columns, &[CONNECTION])), |out| self.write_devices(out))?;
+        super::coordinates::write(folder, &self.coordinates)?;
         write_file(folder, SESSIONS, |out| self.write_sessions(out))?;
         let columns = self.columns(&FORECAST.1, &PHASE_LOAD_COLUMNS);
         write_file(folder, (FORECAST.0, &columns), |out| {
@@ -142,7 +143,7 @@ fn phase_load_cells(part: &PhaseLoad) -> [String; PHASE_LOAD_COLUMNS.len()] {
     [part.connection.to_string(), Number(capacitor_kvar).to_string(), Number(part.tap_pu).to_string()]
 }
 
-fn write_file(
+pub(super) fn write_file(
     folder: &Path,
     (name, columns): (&str, impl AsRef<[&'static str]>),
     write_rows: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,

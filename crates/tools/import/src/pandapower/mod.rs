@@ -2,6 +2,7 @@
 
 mod branches;
 mod frames;
+mod geodata;
 
 use crate::Element;
 use crate::circuit::{Circuit, Node, Unit};
@@ -40,7 +41,7 @@ pub fn read(text: &str) -> Result<Circuit, String> {
         net.frame(table)?.rows().try_for_each(|row| reader.attach(table, row))?;
     }
     reader.add_branches(&net)?;
-    Ok(reader.circuit)
+    Ok(Circuit { coordinates: geodata::read(&net), ..reader.circuit })
 }
 
 struct Reader {
