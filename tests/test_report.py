@@ -3,11 +3,11 @@
 import json
 import re
 import shutil
-import subprocess
 
 import pandas as pd
 import pytest
-from playwright.sync_api import expect, sync_playwright
+from browsing import browser, feederwide, pixels  # noqa: F401 (fixtures)
+from playwright.sync_api import expect
 
 OUT_OF_LIMITS = [0xD4, 0x14, 0x5A]
 APPLIES = [0x12, 0xA3, 0x83]
@@ -24,11 +24,6 @@ do = { kind = "kill" }
 
 
 @pytest.fixture(scope="module")
-def feederwide(program):
-    return lambda *args: subprocess.run([program, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
-
-
-@pytest.fixture(scope="module")
 def run(feederwide, tmp_path_factory):
     """A folder with a `case` and its `record`, with the page."""
     folder = tmp_path_factory.mktemp("run")
@@ -37,14 +32,6 @@ def run(feederwide, tmp_path_factory):
     feederwide("sim", folder / "case", "--out", folder / "record", "--faults", folder / "faults.toml")
     feederwide("report", folder / "case", folder / "record")
     return folder
-
-
-@pytest.fixture(scope="module")
-def browser():
-    path = shutil.which("chromium") or shutil.which("chromium-browser") or shutil.which("google-chrome")
-    assert path, "these tests need Chromium on the PATH (on Debian: apt install chromium)"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path)
 
 
 @pytest.fixture
@@ -63,15 +50,6 @@ def visit(browser):
     yield open_page
     page.close()
     assert problems == []
-
-
-def pixels(page, plot, colour):
-    """How many of a plot's pixels have a colour."""
-    count = """(canvas, colour) => {
-        const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
-        return data.filter((_, at) => at % 4 == 0 && colour.every((part, k) => Math.abs(data[at + k] - part) < 3)).length;
-    }"""
-    return page.locator(f"#{plot} canvas").evaluate(count, colour)
 
 
 def test_the_table_agrees_with_verify(run, feederwide, visit):

@@ -1,6 +1,7 @@
 //! The `feederwide` command. Each subcommand is a thin module in [`commands`] over a library crate.
 
 mod commands;
+mod hosts;
 mod numbers;
 mod scenario;
 

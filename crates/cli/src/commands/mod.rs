@@ -22,6 +22,7 @@ mod solve;
 mod sweep;
 mod tighten;
 mod verify;
+mod watch;
 
 use crate::exit::Exit;
 use feederwided::commands::{run as node, status, validate};
@@ -64,6 +65,8 @@ pub enum Command {
     Publish(publish::Args),
     /// Ask running nodes how they are.
     Status(status::Args),
+    /// Serve a live web page of a running fleet.
+    Watch(watch::Args),
     /// Take the next of the three steps that replace every link's key.
     RotateKeys(rotate_keys::Args),
     /// Write the broker's passwords and access list again, after a host or its token has changed.
@@ -100,6 +103,7 @@ impl Command {
             Self::Publish(args) => publish::run(&args),
             Self::Validate(args) => validate::run(&args, feederwide_testnode::load),
             Self::Status(args) => status::run(&args),
+            Self::Watch(args) => watch::run(&args),
             Self::Completions(args) => completions::run(&args),
             Self::Node(args) => node::run(&args, feederwide_testnode::load),
             Self::RotateKeys(args) => rotate_keys::run(&args),

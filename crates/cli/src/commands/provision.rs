@@ -1,13 +1,14 @@
 //! `feederwide provision`
 
 use crate::exit::{Exit, bad_input};
+use crate::hosts::HostList;
 use crate::scenario::read_case;
 use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{PlantPlace, fit_for_bench};
-use feederwide_node::{DEFAULT_PORT, Endpoint, mqtt};
-use feederwide_provision::{Division, Host, Settings, provision_broker};
+use feederwide_node::{Endpoint, mqtt};
+use feederwide_provision::{Division, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
 use std::fs;
 use std::io::{self, Write};
@@ -21,12 +22,8 @@ pub struct Args {
     /// The folder to write the bundles into, one for each host. It must be new or empty.
     #[arg(long, value_name = "DIR", default_value = "bundles")]
     out: PathBuf,
-    /// A file with one `host` or `host:port` on each line. To choose where buses go, list them after their hosts.
-    #[arg(long, value_name = "FILE")]
-    hosts: Option<PathBuf>,
-    /// Without a list of hosts: this many nodes on this machine, at 127.0.0.1, 127.0.0.2 and so on.
-    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "hosts")]
-    nodes: u16,
+    #[command(flatten)]
+    hosts: HostList,
     /// What the links are like, which sets the rate that the nodes keep to: lan, field, uniform, bursty or radio.
     #[arg(long, value_name = "PROFILE", default_value_t)]
     links: Profile,
@@ -62,7 +59,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let case = read_case(&args.case, args.solver)?;
-    let division = Division::new(&case, args.hosts().map_err(bad_input)?).map_err(bad_input)?;
+    let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
     let plant = args.plant_place().map_err(bad_input)?;
     for dir in [&args.out].into_iter().chain(args.broker.as_ref().map(|_| &args.broker_out)) {
@@ -112,13 +109,5 @@ impl Args {
         };
         let mut addresses = name.to_socket_addrs().with_context(|| format!("looking up the plant {name}"))?;
         Ok(Some(PlantPlace::Shared(addresses.next().with_context(|| format!("{name} has no address"))?)))
-    }
-
-    fn hosts(&self) -> Result<Vec<Host>> {
-        let Some(path) = &self.hosts else {
-            return Ok(Host::on_loopback(self.nodes.into(), 0, DEFAULT_PORT));
-        };
-        let text = fs::read_to_string(path).map_err(anyhow::Error::from);
-        text.and_then(|text| Host::parse_list(&text)).with_context(|| path.display().to_string())
     }
 }

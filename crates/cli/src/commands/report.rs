@@ -16,9 +16,13 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let (case, folder) = (Case::read(&args.case)?, args.case.canonicalize()?);
-    write_page(&case, &args.record, &folder.file_name().unwrap_or_default().to_string_lossy())?;
+    write_page(&Case::read(&args.case)?, &args.record, &title_of(&args.case)?)?;
     Ok(Exit::Success)
+}
+
+/// A page is headed with the name of its case's folder.
+pub fn title_of(case: &Path) -> Result<String> {
+    Ok(case.canonicalize()?.file_name().unwrap_or_default().to_string_lossy().into_owned())
 }
 
 pub fn write_page(case: &Case, record: &Path, title: &str) -> Result<()> {

@@ -21,6 +21,9 @@ pub struct Args {
     /// Leave the nodes' bundles, disks and logs in `DIR/nodes`.
     #[arg(long)]
     keep_nodes: bool,
+    /// Serve a live web page of the run, as `watch` does, on a free port of this machine.
+    #[arg(long)]
+    watch: bool,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
@@ -42,6 +45,8 @@ pub fn run(args: &Args) -> Result<Exit> {
         keep_nodes: args.keep_nodes,
     };
     let run = Run::new(&case, processes, options).map_err(bad_input)?;
+    let title = super::report::title_of(&args.scenario.case)?;
+    let _watch = args.watch.then(|| super::watch::offer(run.division(), &title)).transpose()?;
     let summary = run.perform(&strikes(faults, &run, seed, out)?, out, &output::progress)?;
 
     output::print(&summary.sessions, Format::Table)?;

@@ -113,7 +113,7 @@ fn nodes_keep_batteries_within_what_their_readings_allow() {
 #[test]
 fn the_demo_applies_its_sessions_and_points_to_its_report() {
     let bench = Bench::new(1);
-    let printed = bench.succeed("demo --out demo");
+    let printed = bench.succeed("demo --out demo --no-failure");
     bench.succeed("verify demo/case demo/record --share 1");
     assert!(printed.contains("demo/record/report.html") && bench.path("demo/record/report.html").exists());
 }

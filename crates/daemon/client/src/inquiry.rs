@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 static SEATS: Semaphore = Semaphore::const_new(512);
 
 /// A way to reach nodes.
+#[derive(Clone)]
 pub struct Inquiry(Transport);
 
 /// All that one node says of itself.
@@ -31,14 +32,17 @@ impl Inquiry {
     pub fn ask(&self, hosts: &[Endpoint]) -> Result<Vec<Result<Snapshot>>> {
         let runtime = tokio::runtime::Runtime::new()?;
         let ask = |host: &Endpoint| {
-            let client = Client::reading(&host.to_string(), self.0.clone());
-            runtime.spawn(async move {
-                let _seat = SEATS.acquire().await?;
-                Ok(Snapshot { node: client.status().await?, buses: client.get("/v1/buses").await? })
-            })
+            let (inquiry, host) = (self.clone(), host.clone());
+            runtime.spawn(async move { inquiry.ask_one(&host).await })
         };
         let asked: Vec<_> = hosts.iter().map(ask).collect();
         Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
+    }
+
+    /// Asks one host.
+    pub async fn ask_one(&self, host: &Endpoint) -> Result<Snapshot> {
+        let (client, _seat) = (Client::reading(&host.to_string(), self.0.clone()), SEATS.acquire().await?);
+        Ok(Snapshot { node: client.status().await?, buses: client.get("/v1/buses").await? })
     }
 }
 

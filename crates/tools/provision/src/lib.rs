@@ -147,6 +147,11 @@ impl<'a> Division<'a> {
         self.case
     }
 
+    /// The hosts, in the order of their list.
+    pub fn hosts(&self) -> &[Host] {
+        &self.hosts
+    }
+
     /// The host of each bus, by bus index.
     pub fn host_of(&self) -> &[usize] {
         &self.host_of

@@ -100,6 +100,11 @@ impl<'a> Run<'a> {
         })
     }
 
+    /// The hosts, and the buses of each.
+    pub fn division(&self) -> &Division<'a> {
+        &self.division
+    }
+
     /// What a fault script needs to know. Each process counts as a machine.
     pub fn layout(&self) -> Layout<'_> {
         let case = self.division.case();

@@ -1,0 +1,60 @@
+//! `feederwide watch`
+
+use crate::exit::{Exit, bad_input};
+use crate::hosts::HostList;
+use anyhow::Result;
+use feederwide_client::Inquiry;
+use feederwide_grid::Case;
+use feederwide_provision::Division;
+use feederwide_watch::{Options, Watch};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Give it the case and the hosts that `provision` was given. It runs until it is stopped."
+)]
+pub struct Args {
+    /// The folder that holds the case. Its forecasts are not read.
+    case: PathBuf,
+    #[command(flatten)]
+    hosts: HostList,
+    /// Where to serve the page. It has no login, so anybody who can reach this address can see the network.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7380")]
+    listen: SocketAddr,
+    /// The seconds between questions to each host. By default 1, or 1 for each thousand hosts if that is more.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3600))]
+    every_s: Option<u64>,
+    /// Speak HTTPS to the nodes, and trust the certificates in this PEM file.
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
+}
+
+pub fn run(args: &Args) -> Result<Exit> {
+    let case = Case::read_without_sessions(&args.case)?;
+    let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
+    let options = Options {
+        title: super::report::title_of(&args.case)?,
+        listen: args.listen,
+        every: args.every_s.map(Duration::from_secs),
+        inquiry: Inquiry::new(args.trust.as_deref()).map_err(bad_input)?,
+    };
+    let _watch = serve(&division, options)?;
+    loop {
+        std::thread::park();
+    }
+}
+
+/// Serves the live view of a fleet that this process runs, on any free port, until the result is dropped.
+pub fn offer(division: &Division, title: &str) -> Result<Watch> {
+    let (listen, inquiry) = (([127, 0, 0, 1], 0).into(), Inquiry::new(None)?);
+    serve(division, Options { title: title.to_owned(), listen, every: None, inquiry })
+}
+
+fn serve(division: &Division, options: Options) -> Result<Watch> {
+    let watch = Watch::start(division, options)?;
+    writeln!(io::stdout(), "To watch the fleet, open {} in a browser.", watch.url())?;
+    Ok(watch)
+}

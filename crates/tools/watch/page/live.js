@@ -1,0 +1,205 @@
+// The live view. It fetches a `View` (see ../src/view.rs) again and again, and draws only what has changed.
+
+const REFRESH_MS = 500;
+const ANSWER_TIME_MS = 4000;
+const TIMELINE_S = 600;
+const MARKS_MAX = 12;
+const SHARD_ROWS_MAX = 100;
+
+/** Each state of a bus, with its words and its colour. Later ones are painted on top. */
+const STATES = {
+  applied: ["applied", "#12a383"],
+  released: ["changing over", "#86bf4c"],
+  voted: ["voted", "#1f5fa8"],
+  solving: ["solving", "#9cc3e6"],
+  behind: ["not yet in this session", UNKNOWN],
+  idle: ["waiting for a forecast", "#9aa5b1"],
+  failed: ["failed", COLOURS.failed],
+  in_doubt: ["in doubt", COLOURS.late],
+  joining: ["joining", "#8a4fc7"],
+  local_control: ["under local control", "#e6ad1c"],
+  displaced: ["displaced", "#d4145a"],
+  unknown: ["no answer", INK],
+};
+const colourOfState = (state) => STATES[state][1];
+
+/** `timelines` has, for each tree, the numbers of buses in each state and the times at which they changed. */
+const live = { view: null, received: null, tree: null, chosen: null, timelines: DATA.trees.map(() => []), drawn: new Map() };
+const showMapPlot = makePlot("map", { height: 590, hasAxes: false });
+const showTimelinePlot = makePlot("timeline", { height: 150, xLabel: "seconds before now", yLabel: "buses" });
+
+/** Calls `draw` unless the part already shows this content. So text stays selected, and an idle fleet costs nothing. */
+function ifChanged(part, content, draw) {
+  const text = JSON.stringify(content);
+  if (live.drawn.get(part) !== text) draw(content);
+  live.drawn.set(part, text);
+}
+
+function countStates(states, { buses: [first, end] }) {
+  const counts = {};
+  for (let bus = first; bus < end; bus++) counts[states[bus]] = (counts[states[bus]] ?? 0) + 1;
+  return counts;
+}
+
+function take(view) {
+  Object.assign(live, { view, received: Date.now() });
+  DATA.trees.forEach((tree, nth) => {
+    const [timeline, counts] = [live.timelines[nth], countStates(view.states, tree)];
+    if (JSON.stringify(timeline.at(-1)?.counts) !== JSON.stringify(counts)) timeline.push({ time: live.received, counts });
+    while (timeline[1]?.time < live.received - 1000 * TIMELINE_S) timeline.shift();
+  });
+  show();
+}
+
+function show() {
+  const { view, tree } = live;
+  if (!view) return;
+  const nth = DATA.trees.indexOf(tree);
+  const { counts } = live.timelines[nth].at(-1);
+  const troubles = Object.values(view.troubles).flatMap(({ listed }) => listed);
+  ifChanged("tiles", tiles(view), showTiles);
+  ifChanged("session", { ...view.trees[nth], counts }, showSession);
+  ifChanged("troubles", view.troubles, () => showTroubles(view, troubles));
+  ifChanged("shards", view.hosts, showShards);
+  ifChanged("map", { nth, states: view.states, marks: marks(troubles) }, ({ marks }) => showMap(marks));
+  showTimeline(live.timelines[nth]);
+  $("age").textContent = view.oldest_answer_s === null ? "" : `The oldest answer is ${view.oldest_answer_s.toFixed(0)} s old.`;
+}
+
+function tiles({ hosts, troubles }) {
+  const tolerated = hosts.map((host) => host.failures_tolerated ?? NaN);
+  const standingIn = hosts.filter(({ holder }, home) => holder !== null && holder !== home).length;
+  const ofStandbys = [
+    [figure(standingIn), "hosts replaced by a standby"],
+    [figure(extent(tolerated)[0]), "more failures that every shard bears"],
+  ];
+  return [
+    [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
+    ...(tolerated.some(Number.isFinite) ? ofStandbys : []),
+    [figure(troubles.links.count), "links down"],
+    [figure(troubles.devices.count), "devices in trouble"],
+    [figure(troubles.buses.count), "buses in trouble"],
+  ];
+}
+
+/** One word for the whole tree, and its colour. A session is `applied` only if every bus says so. */
+function outcomeOf(counts, session) {
+  const only = (state) => Object.keys(counts).every((other) => other === state);
+  if (only("unknown")) return ["no answer", INK];
+  if (session === 0) return counts.joining ? ["starting", colourOfState("joining")] : ["waiting for a forecast", FAINT];
+  if (only("applied")) return ["applied", COLOURS.applied];
+  if (counts.applied || counts.released || counts.local_control) return ["committed", COLOURS.late];
+  if (counts.failed) return ["failed", COLOURS.failed];
+  return counts.in_doubt ? ["in doubt", COLOURS.late] : ["running", colourOfState("voted")];
+}
+
+function showSession({ session, reason, in_force: inForce, counts }) {
+  const [outcome, colour] = outcomeOf(counts, session);
+  $("session-number").textContent = session || "–";
+  $("outcome").textContent = outcome;
+  $("outcome").style.background = colour;
+  const [oldest, newest] = inForce ?? [];
+  const sessions = oldest === newest ? `session ${newest}` : `sessions ${oldest} to ${newest}`;
+  const why = reason ? `${outcome === "running" ? "Not yet committed" : "Why"}: ${reason}. ` : "";
+  $("story").textContent = why + (inForce ? `The setpoints in force are from ${sessions}.` : "No bus reports setpoints in force.");
+  const present = Object.entries(STATES).filter(([state]) => counts[state]);
+  showKey("states", present.map(([state, [words, colour]]) => [`${figure(counts[state])} ${words}`, colour]));
+}
+
+function showTroubles(view, listed) {
+  const total = Object.values(view.troubles).reduce((sum, { count }) => sum + count, 0);
+  $("troubles-note").textContent = total === 0 ? "nothing" : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
+  $("troubles").hidden = total === 0;
+  showRows("troubles", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose(bus, what));
+}
+
+const SHARD_COLUMNS = {
+  "Host": ({ home, address, answers }) => warnIf(answers === false, `${home} (${address})`),
+  "Buses": ({ buses }) => figure(buses),
+  "Run by": (shard) => warnIf(shard.holder !== shard.home || !shard.answers, holderOf(shard)),
+  "Failures it still bears": ({ failures_tolerated: number }) => warnIf(number === 0, figure(number)),
+};
+
+/** A host that has just died holds its lease for a few seconds more, and so does one of which only the API is cut off. */
+function holderOf({ home, holder }) {
+  if (holder === null) return "none known";
+  return (holder === home ? "itself" : `host ${holder}`) + (live.view.hosts[holder].answers ? "" : ", says its group");
+}
+
+function warnIf(isBad, text) {
+  return isBad ? make("b", { style: `color: ${COLOURS.failed}` }, text) : text;
+}
+
+/** Those that their own hosts are not running come first, and then the ones that bear the fewest failures. */
+function showShards(hosts) {
+  const rank = ({ home, holder, failures_tolerated: number }) => (holder === null ? -2 : holder === home ? number ?? 0 : -1);
+  const shards = hosts.map((host, home) => ({ ...host, home })).sort((a, b) => rank(a) - rank(b));
+  $("shards-note").textContent = shards.length > SHARD_ROWS_MAX ? `the ${SHARD_ROWS_MAX} most at risk` : "";
+  showRows("shards", SHARD_COLUMNS, shards.slice(0, SHARD_ROWS_MAX), ({ first_bus: bus, home }) => choose(bus, `host ${home}`));
+}
+
+/** Only the first few troubles have their names on the map, since more would hide it. */
+function marks(troubles) {
+  const name = (what) => what.split(" ").slice(0, 2).join(" ");
+  const isFirstAtBus = ({ bus }, nth) => troubles.findIndex((other) => other.bus === bus) === nth;
+  const all = troubles.filter(isFirstAtBus).map(({ bus, what }, nth) => ({ bus, label: nth < MARKS_MAX ? name(what) : "", colour: COLOURS.failed }));
+  const { chosen } = live;
+  return chosen ? [...all.filter(({ bus }) => bus !== chosen.bus).reverse(), { ...chosen, colour: "#8a4fc7" }] : all.reverse();
+}
+
+function showMap(marks) {
+  const colours = Object.keys(STATES).map(colourOfState);
+  const scene = mapScene(live.tree, { colours, colourOf: (bus) => colourOfState(live.view.states[bus]), marks, describe });
+  showMapPlot(scene, { keepsZoom: live.mappedTree === live.tree });
+  live.mappedTree = live.tree;
+}
+
+function describe(bus) {
+  const { states, host_of: hostOf, hosts, troubles } = live.view;
+  const own = Object.values(troubles).flatMap(({ listed }) => listed.filter((trouble) => trouble.bus === bus));
+  const host = `On host ${hostOf[bus]} (${hosts[hostOf[bus]].address}): ${STATES[states[bus]][0]}`;
+  return [busName(bus), host, ...own.map(({ what, why }) => `${what}: ${why}`)].join("\n");
+}
+
+/** A stack of the buses in each state, against time. */
+function showTimeline(timeline) {
+  const x = (time) => (time - live.received) / 1000;
+  const paint = (brush) => timeline.forEach(({ time, counts }, nth) => {
+    let bottom = 0;
+    for (const state of Object.keys(STATES).filter((state) => counts[state])) {
+      brush.rectangle([x(time), x(timeline[nth + 1]?.time ?? live.received)], [bottom, (bottom += counts[state])], colourOfState(state));
+    }
+  });
+  const start = Math.max(Math.min(x(timeline[0].time), -60), -TIMELINE_S);
+  showTimelinePlot({ x: [start, 0], y: [0, live.tree.buses[1] - live.tree.buses[0]], paint });
+}
+
+/** Points out a bus, in whichever tree it is. */
+function choose(bus, label) {
+  const nth = DATA.trees.findIndex(({ buses: [, end] }) => bus < end);
+  $("tree").value = nth;
+  Object.assign(live, { chosen: { bus, label }, tree: DATA.trees[nth] });
+  show();
+}
+
+/** An old picture must never pass for the present, so the page says when it has lost the server. */
+async function refresh() {
+  let view = null;
+  try {
+    view = await (await fetch("view.json", { signal: AbortSignal.timeout(ANSWER_TIME_MS) })).json();
+  } catch {
+    const since = live.received ? ` This is how the fleet was at ${new Date(live.received).toLocaleTimeString()}.` : "";
+    $("lost").textContent = `The program that serves this page does not answer.${since}`;
+  }
+  $("lost").hidden = view !== null;
+  if (view && view.instance !== DATA.instance) return location.reload();
+  setTimeout(refresh, REFRESH_MS);
+  if (view) take(view);
+}
+
+showHeading(["live"]);
+live.tree = offerTrees((tree) => {
+  live.tree = tree;
+  show();
+});
+refresh();

@@ -1,0 +1,97 @@
+//! The live view: a web page of a running fleet. See `docs/live-view.md`.
+//!
+//! ```text
+//! nodes' APIs --> poll (each host's newest answer) --> view (a summary of them all) --> server --> page/live.js
+//! ```
+//!
+//! It only reads. It holds no token and no key, and nothing that a browser does makes it ask the nodes more often.
+
+mod fleet;
+mod poll;
+mod server;
+mod trouble;
+mod view;
+
+use anyhow::{Context, Result};
+use axum::body::Bytes;
+use feederwide_client::Inquiry;
+use feederwide_provision::Division;
+use fleet::Fleet;
+use poll::Reading;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use view::View;
+
+/// How often the summary is made anew.
+const REFRESH: Duration = Duration::from_millis(500);
+
+/// Unless the options say otherwise, a large fleet is asked less often, so that this many hosts are asked a second.
+const HOSTS_A_SECOND: f64 = 1000.0;
+
+/// How to watch a fleet.
+pub struct Options {
+    /// The heading of the page.
+    pub title: String,
+    /// Where to serve the page. Port 0 takes any free port.
+    pub listen: SocketAddr,
+    /// The pause between a host's answer and the next question to it. By default 1 s, or more in a large fleet.
+    pub every: Option<Duration>,
+    /// How to reach the nodes.
+    pub inquiry: Inquiry,
+}
+
+/// A running live view. It has threads of its own, and stops when it is dropped.
+pub struct Watch {
+    address: SocketAddr,
+    _runtime: Runtime,
+}
+
+impl Watch {
+    /// Begins to ask the hosts of `division`, and to serve the page.
+    pub fn start(division: &Division, Options { title, listen, every, inquiry }: Options) -> Result<Self> {
+        let fleet = Fleet::of(division)?;
+        let every =
+            every.unwrap_or(Duration::from_secs_f64((fleet.hosts.len() as f64 / HOSTS_A_SECOND).max(1.0)));
+        let listener = TcpListener::bind(listen).with_context(|| format!("listening on {listen}"))?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        let _entered = runtime.enter();
+        let readings = poll::start(&fleet.hosts, inquiry, every);
+        let instance = feederwide_node::unix_micros();
+        let views = keep_summarising(fleet, readings, instance);
+        let routes = server::routes(server::page(division.case(), &title, instance), views, address);
+        runtime.spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).into_future());
+        Ok(Self { address, _runtime: runtime })
+    }
+
+    /// The address of the page.
+    pub fn url(&self) -> String {
+        format!("http://{}/", self.address)
+    }
+}
+
+/// Returns a channel that always holds the newest [`View`], as JSON.
+fn keep_summarising(
+    fleet: Fleet,
+    readings: Vec<watch::Receiver<Arc<Reading>>>,
+    instance: u64,
+) -> watch::Receiver<Bytes> {
+    let summarise = move || {
+        let readings: Vec<_> = readings.iter().map(|reading| Arc::clone(&reading.borrow())).collect();
+        let view = View { instance, ..View::of(&fleet, &readings, Instant::now()) };
+        Bytes::from(serde_json::to_vec(&view).expect("plain data always serialises"))
+    };
+    let (sender, views) = watch::channel(summarise());
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(REFRESH).await;
+            sender.send_replace(summarise());
+        }
+    });
+    views
+}

@@ -1,0 +1,63 @@
+//! Asking each host again and again. Each has a task of its own, so one that does not answer delays no other.
+
+use feederwide_client::{Inquiry, Snapshot};
+use feederwide_node::Endpoint;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+/// The result of the newest question to one host.
+pub enum Reading {
+    /// The first question is still open.
+    Awaited,
+    /// It answered a question that was asked at `asked`.
+    Answer { snapshot: Box<Snapshot>, asked: Instant },
+    /// It has answered no question from `since` on. Nothing that it said earlier is shown any more.
+    Silence { error: String, since: Instant },
+}
+
+impl Reading {
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        match self {
+            Self::Answer { snapshot, .. } => Some(snapshot),
+            _ => None,
+        }
+    }
+
+    /// When the question that it answers was asked.
+    pub fn asked(&self) -> Option<Instant> {
+        match self {
+            Self::Answer { asked, .. } => Some(*asked),
+            _ => None,
+        }
+    }
+
+    fn followed_by(&self, answer: anyhow::Result<Snapshot>, asked: Instant) -> Self {
+        let since = if let Self::Silence { since, .. } = self { *since } else { asked };
+        match answer {
+            Ok(snapshot) => Self::Answer { snapshot: Box::new(snapshot), asked },
+            Err(error) => Self::Silence { error: error.root_cause().to_string(), since },
+        }
+    }
+}
+
+/// Returns a channel for each host, which holds its newest reading. The first questions are spread over one pause.
+pub fn start(hosts: &[Endpoint], inquiry: Inquiry, every: Duration) -> Vec<watch::Receiver<Arc<Reading>>> {
+    let follow = |(index, host): (usize, &Endpoint)| {
+        let (sender, readings) = watch::channel(Arc::new(Reading::Awaited));
+        let (inquiry, host, offset) =
+            (inquiry.clone(), host.clone(), every.mul_f64(index as f64 / hosts.len() as f64));
+        tokio::spawn(async move {
+            sleep(offset).await;
+            loop {
+                let asked = Instant::now();
+                let answer = inquiry.ask_one(&host).await;
+                sender.send_modify(|reading| *reading = Arc::new(reading.followed_by(answer, asked)));
+                sleep(every).await;
+            }
+        });
+        readings
+    };
+    hosts.iter().enumerate().map(follow).collect()
+}

@@ -1,0 +1,174 @@
+//! From each host's newest answer to one summary of the fleet. Buses are named by their indices in the page's data.
+
+use crate::fleet::Fleet;
+use crate::poll::Reading;
+use crate::trouble::Troubles;
+use feederwide_client::Snapshot;
+use feederwide_controller::Phase;
+use feederwide_failover::{ShardStatus, Status as FailoverStatus};
+use feederwide_grid::Tree;
+use feederwide_model::Session;
+use feederwide_node::BusStatus;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+/// The content of `/view.json`.
+#[derive(Serialize)]
+pub struct View {
+    /// Differs for each run of the server. A page from an earlier run may show another case, and so reloads itself.
+    pub instance: u64,
+    /// By bus: its phase, `behind` if it has not heard of its tree's newest session, or `unknown` if no host reports it.
+    pub states: Vec<&'static str>,
+    /// By bus: the host that reports it, or else its home.
+    pub host_of: Vec<usize>,
+    pub trees: Vec<TreeView>,
+    pub hosts: Vec<HostView>,
+    pub troubles: Troubles,
+    /// The age of the oldest answer that all this rests on.
+    pub oldest_answer_s: Option<f64>,
+}
+
+/// The newest session of one tree.
+#[derive(Serialize)]
+pub struct TreeView {
+    pub session: Session,
+    /// What most buses give as the reason that it failed, or as what it is waiting for.
+    pub reason: Option<String>,
+    /// The oldest and the newest session whose setpoints some bus applies.
+    pub in_force: Option<[Session; 2]>,
+}
+
+/// One host, and the shard that was provisioned on it.
+#[derive(Serialize)]
+pub struct HostView {
+    pub address: String,
+    /// Nothing until the first question to it has an outcome.
+    pub answers: Option<bool>,
+    pub first_bus: usize,
+    pub buses: usize,
+    /// The host that runs the shard, if any is known to.
+    pub holder: Option<usize>,
+    /// With standbys: how many more hosts may fail without stopping the shard.
+    pub failures_tolerated: Option<usize>,
+}
+
+/// The hosts' answers, sorted by what they are about.
+pub struct Answers<'a> {
+    pub fleet: &'a Fleet,
+    /// By host.
+    pub readings: &'a [Arc<Reading>],
+    /// By bus index: the host that runs it, and what that host says of it.
+    pub buses: Vec<Option<(usize, &'a BusStatus)>>,
+    /// By home: what each member of the shard's group says of it.
+    pub shards: Vec<Vec<(usize, &'a ShardStatus)>>,
+}
+
+impl View {
+    pub fn of(fleet: &Fleet, readings: &[Arc<Reading>], now: Instant) -> Self {
+        let answers = Answers::sort(fleet, readings);
+        let trees: Vec<_> = fleet.network.trees().iter().map(|tree| answers.tree_view(tree)).collect();
+        let hosts: Vec<_> = (0..readings.len()).map(|host| answers.host_view(host)).collect();
+        let buses = || answers.buses.iter().enumerate();
+        let state = |(bus, report): (usize, &Option<(usize, &BusStatus)>)| {
+            report
+                .map_or("unknown", |(_, status)| state_of(status, trees[fleet.network.tree_of(bus)].session))
+        };
+        let oldest = readings.iter().filter_map(|reading| reading.asked()).min();
+        Self {
+            instance: 0,
+            states: buses().map(state).collect(),
+            host_of: buses()
+                .map(|(bus, report)| report.map_or(fleet.home_of[bus], |(host, _)| host))
+                .collect(),
+            troubles: Troubles::find(&answers, &hosts, now),
+            oldest_answer_s: oldest.map(|asked| (now - asked).as_secs_f64()),
+            trees,
+            hosts,
+        }
+    }
+}
+
+/// A bus that is still `applied` in an older session must not look as if it had applied the newest one.
+fn state_of(status: &BusStatus, newest: Session) -> &'static str {
+    let is_taking_part = !matches!(status.phase, Phase::Joining | Phase::Displaced);
+    if is_taking_part && status.session < newest { "behind" } else { status.phase.into() }
+}
+
+impl<'a> Answers<'a> {
+    fn sort(fleet: &'a Fleet, readings: &'a [Arc<Reading>]) -> Self {
+        let (buses, shards) = (vec![None; fleet.home_of.len()], vec![Vec::new(); readings.len()]);
+        let mut answers = Self { fleet, readings, buses, shards };
+        // Around a takeover two hosts can report one bus, in answers of different ages. The later one is right.
+        let rank =
+            |(host, status): (usize, &BusStatus)| (status.phase != Phase::Displaced, readings[host].asked());
+        for (host, snapshot) in answers.snapshots() {
+            for status in &snapshot.buses {
+                let Some(bus) = fleet.network.bus_index(status.bus) else { continue };
+                if answers.buses[bus].is_none_or(|other| rank(other) < rank((host, status))) {
+                    answers.buses[bus] = Some((host, status));
+                }
+            }
+            for shard in snapshot.node.failover.iter().flat_map(|failover| &failover.shards) {
+                answers
+                    .shards
+                    .get_mut(shard.home.0 as usize)
+                    .into_iter()
+                    .for_each(|all| all.push((host, shard)));
+            }
+        }
+        answers
+    }
+
+    /// The hosts that answer.
+    pub fn snapshots(&self) -> impl Iterator<Item = (usize, &'a Snapshot)> + use<'a> {
+        self.readings.iter().enumerate().filter_map(|(host, reading)| Some((host, reading.snapshot()?)))
+    }
+
+    /// Those of them that have standbys.
+    pub fn failovers(&self) -> impl Iterator<Item = (usize, &'a FailoverStatus)> + use<'a> {
+        self.snapshots().filter_map(|(host, snapshot)| Some((host, snapshot.node.failover.as_ref()?)))
+    }
+
+    fn tree_view(&self, tree: &Tree) -> TreeView {
+        let statuses = || self.buses[tree.buses.clone()].iter().flatten().map(|&(_, status)| status);
+        let session = statuses().map(|status| status.session).max().unwrap_or_default();
+        let mut reasons = BTreeMap::<&str, usize>::new();
+        for status in statuses().filter(|status| status.session == session && status.cause.is_some()) {
+            status.reason.iter().for_each(|reason| *reasons.entry(reason).or_default() += 1);
+        }
+        let applied = || statuses().filter_map(|status| Some(status.applied.as_ref()?.session));
+        TreeView {
+            session,
+            reason: reasons.into_iter().max_by_key(|&(_, buses)| buses).map(|(reason, _)| reason.to_owned()),
+            in_force: applied().min().zip(applied().max()).map(Into::into),
+        }
+    }
+
+    fn host_view(&self, host: usize) -> HostView {
+        let (buses, group) = (&self.fleet.buses_of[host], &self.shards[host]);
+        let reporter = buses.iter().find_map(|&bus| self.buses[bus]).map(|(reporter, _)| reporter);
+        // If the holder itself does not answer, the others of its group still know who it is.
+        let named = group.iter().filter_map(|&(member, shard)| Some((member, shard.holder?.0 as usize)));
+        let named =
+            named.filter(|&(_, holder)| self.readings.get(holder).is_some_and(|it| it.snapshot().is_none()));
+        let holder =
+            reporter.or(named.max_by_key(|&(member, _)| self.readings[member].asked()).map(|(_, it)| it));
+        // A standby that is cut off counts all the others as failed, so the holder's own count comes first.
+        let counts = || group.iter().filter_map(|&(member, shard)| Some((member, shard.failures_tolerated?)));
+        let own_count = counts().find(|&(member, _)| Some(member) == holder).map(|(_, count)| count);
+        HostView {
+            address: self.fleet.hosts[host].to_string(),
+            answers: match *self.readings[host] {
+                Reading::Awaited => None,
+                Reading::Answer { .. } => Some(true),
+                Reading::Silence { .. } => Some(false),
+            },
+            first_bus: buses[0],
+            buses: buses.len(),
+            holder,
+            failures_tolerated: own_count.or(counts().map(|(_, count)| count).min()),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+"""The live view of real node processes, opened in Chromium."""
+
+import json
+import random
+import re
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+import pytest
+from browsing import browser, feederwide, pixels  # noqa: F401 (fixtures)
+from playwright.sync_api import expect
+
+APPLIED = [0x12, 0xA3, 0x83]
+NO_ANSWER = [0x1C, 0x27, 0x33]
+PATIENTLY = {"timeout": 90_000}
+
+
+@pytest.fixture
+def start(program, tmp_path):
+    """Starts a `feederwide` command, which is killed when the test ends."""
+    processes = []
+
+    def start_one(*args):
+        processes.append(subprocess.Popen([program, *args], cwd=tmp_path, stdout=subprocess.PIPE, text=True))
+        return processes[-1]
+
+    yield start_one
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+@pytest.fixture
+def page(browser):
+    """Any error in a script fails the test, and so does any request but a GET to this machine."""
+    page, problems = browser.new_page(viewport={"width": 1400, "height": 1100}), []
+    page.on("pageerror", lambda error: problems.append(error.stack))
+    is_local_read = lambda request: request.method == "GET" and request.url.startswith("http://127.0.0.1:")
+    page.on("request", lambda request: is_local_read(request) or problems.append(request.url))
+    yield page
+    page.close()
+    assert problems == []
+
+
+def url_of(process):
+    """The address that a command prints for its live view."""
+    return next(found[0] for line in process.stdout if (found := re.search(r"http://\S+", line)))
+
+
+def tile(page, meaning):
+    return page.locator(".tile", has_text=meaning).locator("b")
+
+
+def trouble(page, what):
+    return page.locator("#troubles tr", has=page.locator("td:first-child", has_text=what))
+
+
+class Fleet:
+    """Five provisioned nodes on this machine."""
+
+    def __init__(self, feederwide, start, folder, *options):
+        self.start, self.case, self.hosts = start, folder / "case", folder / "hosts.txt"
+        block, port = random.randrange(201, 250), random.randrange(10_000, 30_000)
+        self.addresses = [f"127.{block}.0.{nth + 1}:{port}" for nth in range(5)]
+        self.hosts.write_text("\n".join(self.addresses))
+        feederwide("generate", self.case, "--buses", "100", "--depth", "8", "--sessions", "3")
+        feederwide("provision", self.case, "--hosts", self.hosts, "--out", folder / "bundles", "--links", "lan", *options)
+        self.bundles = [folder / "bundles" / address.replace(":", "-") for address in self.addresses]
+        self.nodes = [start("node", bundle) for bundle in self.bundles]
+
+    def watch(self, listen="127.0.0.1:0"):
+        return self.start("watch", self.case, "--hosts", self.hosts, "--listen", listen)
+
+    def post(self, session, hosts):
+        issued = time.time()
+        for host in hosts:
+            body = json.loads((self.bundles[host] / "forecasts.jsonl").read_text().splitlines()[session - 1])
+            token = (self.bundles[host] / "token").read_text().strip()
+            headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+            data = json.dumps(body | {"issued_unix_s": issued}).encode()
+            urllib.request.urlopen(urllib.request.Request(f"http://{self.addresses[host]}/v1/forecasts", data, headers))
+
+
+def expect_session(page, number, outcome):
+    expect(page.locator("nav")).to_contain_text(re.compile(rf"Session {number}\s+{outcome}"), **PATIENTLY)
+
+
+def test_a_takeover_and_the_return_of_the_host_are_shown(feederwide, start, page, tmp_path):
+    fleet = Fleet(feederwide, start, tmp_path, "--failover")
+    page.goto(url_of(fleet.watch()))
+    expect(page.locator("#states")).to_have_text("100 waiting for a forecast", **PATIENTLY)
+    fleet.post(1, range(5))
+    expect_session(page, 1, "applied")
+    expect(tile(page, "more failures")).to_have_text("2")
+    expect(page.locator("#troubles-note")).to_have_text("nothing")
+    assert pixels(page, "map", APPLIED) > 500
+
+    fleet.nodes[2].kill()
+    expect(trouble(page, "host 2")).to_contain_text(re.compile(r"not answered.*refused.*host \d stands in"), **PATIENTLY)
+    shards = json.loads(feederwide("status", "--show", "shards", "--format", "json", *fleet.addresses[:2], *fleet.addresses[3:], check=False))
+    standby = next(row["host"] for row in shards if row["home"] == 2 and row["holder"] == row["host"])
+    expect(page.locator("#shards tbody tr").first.locator("td")).to_have_text([f"2 ({fleet.addresses[2]})", re.compile(r"\d+"), f"host {standby}", "1"])
+    expect(tile(page, "hosts answer")).to_have_text("4 of 5")
+    fleet.post(2, [0, 1, 3, 4])
+    expect_session(page, 2, "applied")
+
+    start("node", fleet.bundles[2])
+    expect(page.locator("#troubles-note")).to_have_text("nothing", **PATIENTLY)
+    expect(tile(page, "replaced by a standby")).to_have_text("0")
+
+
+def test_a_frozen_host_is_not_shown_as_it_last_was(feederwide, start, page, tmp_path):
+    fleet = Fleet(feederwide, start, tmp_path)
+    page.goto(url_of(fleet.watch()))
+    expect(page.locator("#states")).to_have_text("100 waiting for a forecast", **PATIENTLY)
+    fleet.post(1, range(5))
+    expect_session(page, 1, "applied")
+    dark = pixels(page, "map", NO_ANSWER)
+
+    fleet.nodes[3].send_signal(signal.SIGSTOP)
+    fleet.post(2, [0, 1, 2, 4])
+    expect(trouble(page, "host 3")).to_contain_text("timed out", **PATIENTLY)
+    expect_session(page, 2, "running")
+    assert pixels(page, "map", NO_ANSWER) > dark + 50 and pixels(page, "map", APPLIED) == 0
+    expect(trouble(page, "link").first).to_contain_text(re.compile(r"bus \d+ has not heard bus \d+ for \d+ s"), **PATIENTLY)
+
+
+def test_the_page_says_when_it_has_lost_its_server_and_sessions_go_on(feederwide, start, page, tmp_path):
+    fleet = Fleet(feederwide, start, tmp_path)
+    watch = fleet.watch()
+    page.goto(url := url_of(watch))
+    expect(page.locator("#states")).to_have_text("100 waiting for a forecast", **PATIENTLY)
+    for request, status in [({"method": "POST"}, 405), ({"headers": {"Host": "attacker.example"}}, 403)]:
+        with pytest.raises(urllib.error.HTTPError, match=str(status)):
+            urllib.request.urlopen(urllib.request.Request(f"{url}view.json", **request))
+
+    watch.send_signal(signal.SIGSTOP)
+    fleet.post(1, range(5))
+    expect(page.locator("#lost")).to_contain_text("does not answer", **PATIENTLY)
+    watch.kill()
+    watch.wait()
+
+    # The page comes back by itself. This time the list of hosts is in the wrong order.
+    fleet.hosts.write_text("\n".join(reversed(fleet.addresses)))
+    fleet.watch(listen=url.split("/")[2])
+    expect_session(page, 1, "applied")
+    expect(page.locator("#lost")).to_be_hidden()
+    expect(trouble(page, "host 0")).to_contain_text("which the list of hosts puts elsewhere")
+
+
+FAULTS = """
+[[fault]]
+session = 1
+who = { devices = [3] }
+do = { kind = "unreachable" }
+
+[[fault]]
+session = 2
+who = { buses = [17] }
+do = { kind = "forecast", delivery = "never" }
+"""
+
+
+def test_devices_out_of_reach_and_provisional_forecasts_are_listed(feederwide, start, page, tmp_path):
+    (tmp_path / "faults.toml").write_text(FAULTS)
+    feederwide("generate", tmp_path / "case", "--buses", "40", "--depth", "5", "--sessions", "3", "--provisional", "--unbalanced")
+    options = "--out record --links lan --processes 2 --period-s 25 --revert-s 4 --faults faults.toml --watch"
+    page.goto(url_of(start("run", "case", *options.split())))
+    expect(trouble(page, "device 3 ")).to_contain_text("left it out", **PATIENTLY)
+    expect(page.locator("#troubles")).to_contain_text("it had no forecast for session 2", **PATIENTLY)
+
+
+def test_the_demo_survives_the_loss_of_a_process(feederwide, start, page, tmp_path):
+    demo = start("demo", "--out", "demo")
+    page.goto(url_of(demo))
+    expect(page.locator("#troubles")).to_contain_text("stands in for it", **PATIENTLY)
+    assert demo.wait() == 0
+    feederwide("verify", tmp_path / "demo/case", tmp_path / "demo/record", "--faults", "--period-s", "25", "--share", "1")
