@@ -24,6 +24,10 @@ const PRICES: usize = 2 * MOST_PHASES;
 /// from overshooting for lack of those terms.
 const PROXIMAL_SHARE_OF_PREMIUM: f64 = 0.15;
 
+/// The limits' penalty terms start at this share of the balanced solver's gain. A chain of lines that are all near their
+/// ratings acts as the sum of its terms, and at the full gain its prices swing.
+const PENALTY_GAIN: f64 = 0.15;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Iterate<const D: usize> {
     phases: usize,
@@ -140,7 +144,7 @@ impl<const D: usize> Iterate<D> {
                 site,
                 &line,
                 self.scaling.impedance,
-                self.prices.typical,
+                PENALTY_GAIN * self.prices.typical,
                 self.damping.oscillation(),
             )
         })
