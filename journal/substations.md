@@ -30,6 +30,7 @@ There were five separate causes in the certificate, and one in the solver.
    slope of the cost to `f32` added 4.7e-11 over 32 lines. The dual half was not involved. The slope now travels as `f64`.
 6. **Member 1017 is not the certificate's fault.** Sixteen limit penalties push at once, from 0.0003 pu or more inside their limit. Each is within its
    own allowance, but together they leave the setpoints 0.7% above the optimum and the bound 0.4% below it. The cost there is only -0.34.
+   The voltage limits of a subtree now [share one allowance](margins.md), and all six sessions commit.
 
 ## Options for the first cause
 

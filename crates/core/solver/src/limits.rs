@@ -17,6 +17,9 @@
 //! *complementarity gap*, adds to the gap between the cost and its lower bound. That is nothing for a few limits, but
 //! on a flat voltage profile hundreds are nearly binding at once. So the state of a limit whose gap is too large goes
 //! below zero, which moves the corner outwards, and returns to zero when that is harmless.
+//!
+//! A deep tree adds a wide, weak term to each voltage limit, the *margin*. Where it is cheap to stay clear of the limit,
+//! as it often is with reactive power, the iterate then does so, and a small change of forecast breaks no limit.
 
 use feederwide_model::{Line, Site};
 use serde::{Deserialize, Serialize};
@@ -51,6 +54,10 @@ const RELAXATION_PER_S: f64 = 0.25;
 /// It moves back while its gap is less than this share of its allowance, and its limit has a width of slack.
 const HARMLESS_GAP: f64 = 0.125;
 
+/// The width of the voltage margin's term in squared voltage: three times the tolerance.
+const MARGIN_WIDTH: f64 = 0.006;
+const MARGIN_REACH: f64 = 8.0;
+
 /// The penalty term of one limit on a quantity `x`.
 #[derive(Clone, Copy, Debug)]
 pub struct LimitPenalty {
@@ -59,28 +66,51 @@ pub struct LimitPenalty {
     pub width: f64,
     gain: f64,
     shift: f64,
+    /// The multiplier of the margin's term far beyond the limit; 0 if there is no margin.
+    margin_gain: f64,
 }
 
 impl LimitPenalty {
     fn new(limit: f64, width: f64, gain: f64, state: f64) -> Self {
         let growth = if state > MOST_SHIFT { ((state - MOST_SHIFT) / STATE_PER_FOLD).exp() } else { 1.0 };
-        Self { limit, width, gain: gain * growth, shift: BASE_SHIFT + state.min(MOST_SHIFT) }
+        Self {
+            limit,
+            width,
+            gain: gain * growth,
+            shift: BASE_SHIFT + state.min(MOST_SHIFT),
+            margin_gain: 0.0,
+        }
     }
 
     /// The multiplier at `x`, negative for a lower limit.
     pub fn multiplier(&self, x: f64) -> f64 {
-        let softplus = |depth: f64| depth.max(0.0) + (-depth.abs()).exp().ln_1p();
-        self.depth(x).map_or(0.0, |depth| self.gain.copysign(self.width) * softplus(depth))
+        self.corner_multiplier(x) + self.margin_gain.copysign(self.width) * self.margin_share(x)
     }
 
     /// The derivative of [`multiplier`](Self::multiplier).
     pub fn multiplier_slope(&self, x: f64) -> f64 {
-        self.depth(x).map_or(0.0, |depth| self.gain / self.width.abs() / (1.0 + (-depth).exp()))
+        let share = self.margin_share(x);
+        let corner = self.depth(x).map_or(0.0, |depth| self.gain / self.width.abs() / (1.0 + (-depth).exp()));
+        corner + self.margin_gain / MARGIN_WIDTH * share * (1.0 - share)
     }
 
-    /// What this limit adds to the duality gap at `x`. It is negative beyond the limit.
+    fn corner_multiplier(&self, x: f64) -> f64 {
+        let softplus = |depth: f64| depth.max(0.0) + (-depth.abs()).exp().ln_1p();
+        self.depth(x).map_or(0.0, |depth| self.gain.copysign(self.width) * softplus(depth))
+    }
+
+    /// A logistic curve that is one half at the limit, and exactly 0 from `MARGIN_REACH` widths inside it.
+    fn margin_share(&self, x: f64) -> f64 {
+        let depth = (x - self.limit) / MARGIN_WIDTH.copysign(self.width);
+        if self.margin_gain == 0.0 || depth < -MARGIN_REACH {
+            return 0.0;
+        }
+        1.0 / (1.0 + (-depth).exp()) - 1.0 / (1.0 + MARGIN_REACH.exp())
+    }
+
+    /// What the rounded corner adds to the duality gap at `x`. It is negative beyond the limit.
     fn complementarity_gap(&self, x: f64) -> f64 {
-        self.multiplier(x) * (self.limit - x)
+        self.corner_multiplier(x) * (self.limit - x)
     }
 
     /// How fast `state` should change at `x`, and where it should stop.
@@ -120,6 +150,15 @@ pub struct LimitPenalties {
     pub current: Option<LimitPenalty>,
 }
 
+impl LimitPenalties {
+    /// Adds the margin. Its multiplier times the slack, which is what it adds to the duality gap, is at most 0.28 `weight`.
+    pub fn with_voltage_margin(self, weight: f64) -> Self {
+        let [high, low] =
+            [self.high, self.low].map(|limit| LimitPenalty { margin_gain: weight / MARGIN_WIDTH, ..limit });
+        Self { high, low, ..self }
+    }
+}
+
 /// The multiplier states of a bus's upper voltage, lower voltage and current limits.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Limits {
@@ -150,19 +189,23 @@ impl Limits {
         }
     }
 
-    /// Moves each state against its limit's excess, or against a complementarity gap beyond `allowance`, over
+    /// Moves each state against its limit's excess, or against a complementarity gap beyond its allowance, over
     /// `elapsed_s`. Returns whether any has further to go.
     pub fn update(
         &mut self,
         penalties: &LimitPenalties,
         v: f64,
         current: f64,
-        allowance: f64,
+        [voltage_allowance, current_allowance]: [f64; 2],
         elapsed_s: f64,
     ) -> bool {
-        let limits = [(Some(penalties.high), v), (Some(penalties.low), v), (penalties.current, current)];
+        let limits = [
+            (Some(penalties.high), v, voltage_allowance),
+            (Some(penalties.low), v, voltage_allowance),
+            (penalties.current, current, current_allowance),
+        ];
         let mut moving = false;
-        for (state, (penalty, x)) in self.states.iter_mut().zip(limits) {
+        for (state, (penalty, x, allowance)) in self.states.iter_mut().zip(limits) {
             let Some(penalty) = penalty else {
                 // A saved iterate can outlive its line's rating.
                 *state = 0.0;

@@ -25,6 +25,12 @@ pub const ABSURD_PRICE: f64 = 1e5;
 /// A limit's complementarity gap may use this share of the cost tolerance that falls to its subtree.
 pub const COMPLEMENTARITY_SHARE: f64 = 0.3;
 
+/// A voltage limit has at least this part of that, however small its multiplier.
+const LEAST_PART: f64 = 0.1;
+
+/// The weight of a bus's voltage margin, as a multiple of its own share of the cost tolerance.
+const MARGIN_WEIGHT: f64 = 2.0;
+
 /// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
 /// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.
 const PLAIN_GAIN: f64 = 8.0;
@@ -48,6 +54,8 @@ pub struct Solver {
     /// The iterate from before this session, to go back to if the session proves infeasible.
     #[serde(skip)]
     fallback: Option<Box<Solver>>,
+    #[serde(skip)]
+    has_voltage_margin: bool,
     #[serde(skip)]
     last_step: Instant,
     #[serde(skip)]
@@ -102,6 +110,7 @@ impl Solver {
             prices: PriceScale::default(),
             residual: 0.0,
             fallback: None,
+            has_voltage_margin: false,
             last_step: Instant::default(),
             next_step: None,
         }
@@ -132,6 +141,11 @@ impl Solver {
             forecast.ranges = ranges.to_vec();
             self.damping.set_forecast(forecast);
         }
+    }
+
+    /// Sets whether to spend some of the cost tolerance on staying clear of the voltage limits. It is not saved.
+    pub fn set_voltage_margin(&mut self, is_on: bool) {
+        self.has_voltage_margin = is_on && self.method == Method::Curvature;
     }
 
     /// Takes a neighbour's newest message.
@@ -222,13 +236,10 @@ impl Solver {
             line,
             loss_price: step.forecast.loss_price,
             devices: &step.devices,
-            penalties: self.limits.penalties(
-                step.site,
-                line,
-                self.scaling.impedance,
-                penalty_price,
-                self.damping.oscillation(),
-            ),
+            penalties: self
+                .limits
+                .penalties(step.site, line, self.scaling.impedance, penalty_price, self.damping.oscillation())
+                .with_voltage_margin(self.margin_weight(step)),
             above: self.ends[0]
                 .received
                 .map_or(Response::constant(flat), |received| received.response() + step.energy_price()),
@@ -254,6 +265,11 @@ impl Solver {
             by_energy_price: (1.0 - self.scaling.price_attenuation) * expansion.by_price,
             penalties: Some(problem.penalties),
         }
+    }
+
+    fn margin_weight(&self, step: &Step) -> f64 {
+        let own_size = || Totals::of_bus(step.site, step.forecast, &self.setpoints).size();
+        if self.has_voltage_margin { MARGIN_WEIGHT * self.prices.resolution * own_size() } else { 0.0 }
     }
 
     /// Each child is told the supply that is left when everything at this bus but that child is connected.
@@ -283,12 +299,21 @@ impl Solver {
             Method::Plain if self.residual < PLAIN_AT_REST => PLAIN_UPDATE_RATE,
             Method::Plain => 0.0,
         };
-        let Point { supply, current, .. } = self.point;
+        let Point { demand, supply, current, voltage_multiplier, .. } = self.point;
         // Oscillation widens the penalties on purpose, and passes.
         let share = if self.damping.oscillation() > 0.0 { f64::INFINITY } else { COMPLEMENTARITY_SHARE };
         let allowance = share * self.prices.resolution * self.totals.size();
+        // The voltage limits of a subtree share its allowance, each by its part of `m`, the sum of their multipliers.
+        let sum = demand.z.abs().max(voltage_multiplier.abs()).max(f64::MIN_POSITIVE);
+        let part = (voltage_multiplier.abs() / sum).max(LEAST_PART);
         solved.penalties.is_some_and(|penalties| {
-            self.limits.update(&penalties, supply.z, current, allowance, rate * step.elapsed_s)
+            self.limits.update(
+                &penalties,
+                supply.z,
+                current,
+                [part * allowance, allowance],
+                rate * step.elapsed_s,
+            )
         })
     }
 

@@ -45,7 +45,7 @@ impl PhaseLimits {
         penalties.0.iter().fold(false, |moving, (leg, own)| {
             let (v, current) = (voltage(leg, supply).norm_squared(), current(leg, demand).norm());
             self.0[place(leg)] = before.0[place(leg)];
-            self.0[place(leg)].update(own, v, current, allowance, elapsed_s) || moving
+            self.0[place(leg)].update(own, v, current, [allowance; 2], elapsed_s) || moving
         })
     }
 

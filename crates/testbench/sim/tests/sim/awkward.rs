@@ -35,6 +35,13 @@ fn a_flat_voltage_profile_at_its_limit_commits() {
     assert_eq!(verdicts(&checked(&case, &Options::default())), [Applied; 27]);
 }
 
+/// Sixteen limits nearly bind. The complementarity gap of each is small, but their sum was over the cost tolerance.
+#[test]
+fn voltage_limits_share_one_allowance() {
+    let case = Member::numbered(1017).build().unwrap();
+    assert_eq!(verdicts(&checked(&case, &Options::default())), [Applied; 6]);
+}
+
 #[test]
 fn an_infeasible_session_names_a_limit_and_does_not_spoil_the_next() {
     let case = with_second_session(sunny(200, 15, 3), |conditions| {
