@@ -73,6 +73,11 @@ impl Topology {
         }
     }
 
+    /// The hops on the tree's longest path, give or take one. It holds once every port has a side.
+    pub fn diameter(&self) -> u16 {
+        self.tallest.iter().flatten().fold(self.slack, |sum, &(height, _)| sum.saturating_add(height))
+    }
+
     fn tallest_except(&self, excluded: Option<Port>) -> Option<(u16, Port)> {
         self.tallest.into_iter().flatten().find(|&(_, port)| Some(port) != excluded)
     }

@@ -1,6 +1,7 @@
 //! What neighbours tell each other about their iterates.
 
 use crate::formulation::Message;
+use crate::scenarios::SunSample;
 use crate::store;
 use feederwide_model::Session;
 
@@ -16,27 +17,30 @@ pub(crate) enum IterateMessage {
     Cold,
     /// The sender has stopped stepping, so its last iterate is growing stale. Any other message ends the pause.
     Paused,
-    /// The sender's side of the line, as solved for this session's forecast.
-    Iterate(Session, Message),
+    /// The sender's side of the line, as solved for this session's forecast. It has a sample of the sun for as
+    /// long as the sender may still switch to a prepared start.
+    Iterate(Session, Message, Option<SunSample>),
 }
 
 impl IterateMessage {
     pub fn iterate(&self) -> Option<(Session, &Message)> {
         match self {
-            Self::Iterate(session, message) => Some((*session, message)),
+            Self::Iterate(session, message, _) => Some((*session, message)),
             Self::Unknown | Self::Cold | Self::Paused => None,
         }
     }
 
-    /// Nothing for `Unknown`, a zero for `Cold`, two for `Paused`, and otherwise the session as a varint and then the message.
+    /// Nothing for `Unknown`, a zero for `Cold`, two for `Paused`, and otherwise the session as a varint, the
+    /// message and any sample.
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Unknown => Vec::new(),
             Self::Cold => vec![0],
             Self::Paused => vec![0, 0],
-            Self::Iterate(session, message) => {
+            Self::Iterate(session, message, sample) => {
                 let mut bytes = store::encode(session, Vec::with_capacity(TYPICAL_BYTES));
                 message.encode(&mut bytes);
+                bytes.extend(sample.iter().flat_map(|sample| sample.to_bytes()));
                 bytes
             }
         }
@@ -50,7 +54,13 @@ impl IterateMessage {
             (Session(0), []) => Some(Self::Cold),
             (Session(0), [0]) => Some(Self::Paused),
             (Session(0), _) => None,
-            (session, rest) => Some(Self::Iterate(session, Message::decode(rest)?)),
+            (session, rest) => match rest.split_last_chunk() {
+                // Only a balanced feeder has samples, and no unbalanced message has this length.
+                Some((message, sample)) if message.len() == feederwide_solver::Message::BYTES => Some(
+                    Self::Iterate(session, Message::decode(message)?, Some(SunSample::from_bytes(sample)?)),
+                ),
+                _ => Some(Self::Iterate(session, Message::decode(rest)?, None)),
+            },
         }
     }
 }

@@ -12,10 +12,13 @@
 //! lost their disks together thus fill in from the outside. One that resumed from a recent iterate need not wait
 //! for neighbours that are restarting too, since it still has their last values.
 
+mod warm_start;
+
 use crate::devices::{DeviceCondition, Devices, Problem};
 use crate::formulation::{Message, Solver};
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
+use crate::scenarios::Scenarios;
 use crate::time_scale::{LinkState, TimeScaler};
 use crate::{forecast, staleness};
 use feederwide_link::{Lane, Link};
@@ -68,12 +71,17 @@ pub(crate) struct Iteration {
     /// Whether the solver has stepped since its last forecast.
     is_current: bool,
     stepped_at: Option<Instant>,
+    scenarios: Scenarios,
+    /// Whether this session has switched to a sun scenario's iterate.
+    has_switched: bool,
 }
 
 #[derive(Clone, Debug)]
 struct IteratePeer {
     /// The most that the neighbour has told this incarnation: a later `Unknown` takes nothing back.
     heard: Option<IterateMessage>,
+    /// Whether it has said that nothing on its side has an iterate.
+    was_cold: bool,
     /// Since when the neighbour has been paused, if it is.
     paused_since: Option<Instant>,
     /// Whether the link carries [`IterateMessage::Paused`], which holds back what is `said`.
@@ -96,6 +104,7 @@ impl Iteration {
     ) -> Self {
         let peer = IteratePeer {
             heard: None,
+            was_cold: false,
             paused_since: None,
             is_told_paused: false,
             said: IterateMessage::Unknown,
@@ -116,6 +125,8 @@ impl Iteration {
             needs_step: true,
             is_current: false,
             stepped_at: None,
+            scenarios: Scenarios::new(now),
+            has_switched: false,
         };
         if let Some(saved) = saved {
             if saved.method == method {
@@ -146,6 +157,7 @@ impl Iteration {
         assert!(forecast.session >= self.session(), "a bus never goes back to an older forecast");
         if forecast.session > self.session() {
             self.devices.begin_session();
+            self.choose_start(site, &forecast, now);
         }
         self.start_on(site, forecast, now);
     }
@@ -168,33 +180,45 @@ impl Iteration {
         let problem = self.problem.insert(self.devices.problem(site, &forecast));
         self.solver.set_forecast(&problem.narrowed_forecast(), now);
         self.time_scaler.set_forecast(now);
-        for (port, peer) in self.peers.iter_mut().enumerate() {
-            (peer.free_at, peer.due) = (now, None);
-            // A new forecast can go back to an earlier iterate, which must not lose a message that came ahead.
-            match &peer.heard {
-                Some(IterateMessage::Iterate(theirs, message)) if *theirs >= forecast.session => {
-                    self.solver.hear(port, message)
-                }
-                _ => {}
-            }
+        (self.forecast, self.time_scale, self.has_switched) = (Some(forecast), 1, false);
+        self.resume(now);
+    }
+
+    /// Goes on after the solver has been given a forecast. That may have replaced its iterate, which must not lose a
+    /// message that came ahead.
+    fn resume(&mut self, now: Instant) {
+        for port in 0..self.peers.len() {
+            (self.peers[port].free_at, self.peers[port].due) = (now, None);
+            self.pass_to_solver(port);
         }
-        self.forecast = Some(forecast);
-        (self.needs_step, self.is_current, self.time_scale) = (true, false, 1);
+        (self.needs_step, self.is_current) = (true, false);
+    }
+
+    /// Gives the solver the last iterate heard on `port`, unless that is for an older session. A bus that has switched
+    /// to a sun scenario also waits for its neighbours to choose, or their older view of the tree would undo that.
+    fn pass_to_solver(&mut self, port: Port) {
+        if let Some(IterateMessage::Iterate(theirs, message, sample)) = &self.peers[port].heard
+            && *theirs >= self.session()
+            && !(self.has_switched && sample.is_some())
+        {
+            self.solver.hear(port, message);
+            sample.iter().for_each(|&sample| self.scenarios.hear_sample(port, sample));
+        }
     }
 
     /// Takes a message that was said `age` ago.
     pub fn hear(&mut self, port: Port, iterate_message: IterateMessage, age: Duration, now: Instant) {
         let session = self.session();
-        let IteratePeer { heard, paused_since, .. } = &mut self.peers[port];
+        let IteratePeer { heard, was_cold, paused_since, .. } = &mut self.peers[port];
         *paused_since = (iterate_message == IterateMessage::Paused).then(|| paused_since.unwrap_or(now));
         match (&iterate_message, &*heard) {
-            (IterateMessage::Iterate(theirs, message), _) if *theirs >= session => {
-                self.solver.hear(port, message);
-                self.time_scaler.time(port, age, now);
+            (IterateMessage::Iterate(theirs, ..), _) if *theirs >= session => {
                 *heard = Some(iterate_message);
+                self.pass_to_solver(port);
+                self.time_scaler.time(port, age, now);
             }
             (IterateMessage::Cold, None | Some(IterateMessage::Unknown)) => {
-                *heard = Some(IterateMessage::Cold)
+                (*heard, *was_cold) = (Some(IterateMessage::Cold), true)
             }
             (_, None) => *heard = Some(IterateMessage::Unknown),
             (_, Some(_)) => return,
@@ -204,6 +228,7 @@ impl Iteration {
 
     /// Steps and speaks as far as is due. Returns whether it stepped, and when to come back.
     pub fn advance(&mut self, links: &mut [Link], urgency: Urgency, now: Instant) -> (bool, Option<Instant>) {
+        self.switch_if_due(urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(links, urgency, now);
@@ -215,7 +240,7 @@ impl Iteration {
             {
                 let pace = Pace::of(link);
                 peer.say(
-                    IterateMessage::Iterate(session, message),
+                    IterateMessage::Iterate(session, message, self.scenarios.sample_for(port)),
                     link,
                     pace.iterate_latency_budget(news, urgency),
                     now,
@@ -228,7 +253,8 @@ impl Iteration {
         }
         // A step that is overdue is waiting for a neighbour, whose datagram will prompt another look.
         let expiries = self.peers.iter().zip(&*links).filter_map(|(peer, link)| peer.expiry(link));
-        let timers = expiries.chain(self.step_due()).filter(|due| *due > now);
+        let timers =
+            expiries.chain(self.step_due()).chain(self.scenarios.sampling_until()).filter(|due| *due > now);
         (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(timers).min())
     }
 
@@ -286,8 +312,10 @@ impl Iteration {
             return None;
         }
         match &peer.said {
-            IterateMessage::Iterate(tag, said) if *tag == session => {
-                let news = self.solver.news(port, said);
+            IterateMessage::Iterate(tag, said, sample) if *tag == session => {
+                // A neighbour that has switched waits to hear that this bus has chosen too.
+                let has_chosen = sample.is_some() && self.scenarios.sampling_until().is_none();
+                let news = self.solver.news(port, said).max(f64::from(has_chosen));
                 (news >= 1.0).then(|| (peer.said_at + Pace::of(link).iterate_interval(news, urgency), news))
             }
             _ => Some((now, f64::INFINITY)),
@@ -350,7 +378,7 @@ impl IteratePeer {
         }
         let message = match &self.said {
             _ if is_paused => &IterateMessage::Paused,
-            IterateMessage::Iterate(tag, _) if *tag < session => &IterateMessage::Unknown,
+            IterateMessage::Iterate(tag, ..) if *tag < session => &IterateMessage::Unknown,
             said => said,
         };
         let urgency = if is_paused { Urgency::BetweenSessions } else { Urgency::SessionOpen };

@@ -15,7 +15,7 @@
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how much
 //! hurry each link is in, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
 //! have in common, and `session_limit` says which session numbers are plausible. `formulation` chooses the solver
-//! and the certificate for a balanced or an unbalanced feeder.
+//! and the certificate for a balanced or an unbalanced feeder. `scenarios` prepares warm starts between sessions.
 
 mod action;
 mod controller;
@@ -27,6 +27,7 @@ mod iteration;
 mod pace;
 mod pending_io;
 mod provisional;
+mod scenarios;
 mod session_limit;
 mod staleness;
 mod status;

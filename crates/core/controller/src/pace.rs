@@ -7,6 +7,7 @@
 //! on the shortest lateral can be what the whole tree is waiting for. They are paced by how much news they bring.
 
 use feederwide_link::Link;
+use feederwide_model::Session;
 use std::time::Duration;
 
 /// Faster links are paced as if they were not, to spare the processor. Slower ones are too, because a minimum delay that
@@ -21,6 +22,12 @@ const ITERATE_LATENCY_BUDGET: f64 = 0.3;
 const LARGE_NEWS: f64 = 30.0;
 /// So does this, between sessions, when the solver is only preparing a warm start.
 const SLOWDOWN_BETWEEN_SESSIONS: f64 = 6.0;
+
+/// The least time from one batch of scenarios' messages to the next, and the latency budget of each, for large news.
+const SCENARIO_INTERVAL: f64 = 5.0;
+const SCENARIO_LATENCY_BUDGET: f64 = 8.0;
+/// A tree that news can cross in less than this has time to solve any forecast from any start.
+const DEEP_CROSSING: Duration = Duration::from_secs(10);
 
 /// All the links of a branch share its slack. Giving each `slack / (SHARES * hops beyond it)` uses up
 /// `slack * ln(length) / SHARES`, which leaves most of it for bad luck and for the waits between votes.
@@ -50,6 +57,22 @@ impl Pace {
 
     pub fn iterate_latency_budget(self, news: f64, urgency: Urgency) -> Duration {
         self.min_delays(ITERATE_LATENCY_BUDGET * slowdown(news, urgency))
+    }
+
+    /// Whether a tree of such links is deep enough to need prepared starts and a voltage margin.
+    pub fn is_deep(self, diameter: u16) -> bool {
+        self.min_delay * u32::from(diameter) >= DEEP_CROSSING
+    }
+
+    /// For the scenarios of `session`. Those before the first are in a hurry, since it may begin at any moment.
+    pub fn scenario_interval(self, news: f64, session: Session) -> Duration {
+        let large = if session == Session(0) { ITERATE_INTERVAL } else { SCENARIO_INTERVAL };
+        self.min_delays(large * slowdown(news, Urgency::SessionOpen))
+    }
+
+    pub fn scenario_latency_budget(self, news: f64, session: Session) -> Duration {
+        let large = if session == Session(0) { ITERATE_LATENCY_BUDGET } else { SCENARIO_LATENCY_BUDGET };
+        self.min_delays(large * slowdown(news, Urgency::SessionOpen))
     }
 
     /// For a link with `slack` hops to spare, and `height` hops out to the farthest bus beyond it.

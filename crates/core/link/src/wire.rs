@@ -16,15 +16,15 @@ pub const WIRE_VERSION: u8 = 2;
 const HELLO: u8 = WIRE_VERSION << 4;
 const DATA: u8 = HELLO + 1;
 
-/// The flags of a data datagram. Their low bits say which lanes are acknowledged. They are sent as a varint, so the
-/// two rarest cost a second byte.
+/// The flags of a data datagram. The first say which lanes are acknowledged. They are sent as a varint, so the
+/// three that a session needs least cost a second byte.
+const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 9];
 const URGENT: u16 = 1 << 3;
 const HAS_REPORT: u16 = 1 << 4;
 const HAS_VALUE: u16 = 1 << 5;
 const PROBE: u16 = 1 << 6;
 const HAS_ECHO: u16 = 1 << 7;
 const CONTESTED: u16 = 1 << 8;
-const _: () = assert!(1 << LANES <= URGENT);
 
 /// The two ends of the link that a datagram claims to travel on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -184,7 +184,7 @@ impl<'a> Data<'a> {
 
     fn flags(&self) -> u16 {
         let flag = |bit: u16, set: bool| if set { bit } else { 0 };
-        let acks: u16 = (0..LANES).map(|lane| flag(1 << lane, self.acks[lane].is_some())).sum();
+        let acks: u16 = (0..LANES).map(|lane| flag(ACKNOWLEDGES[lane], self.acks[lane].is_some())).sum();
         acks | flag(CONTESTED, self.contested)
             | flag(HAS_ECHO, self.echo.is_some())
             | flag(PROBE, self.probe)
@@ -196,7 +196,7 @@ impl<'a> Data<'a> {
     fn decode(mut rest: &'a [u8]) -> Option<Self> {
         let (sequence, stamp, copies, flags): (u64, Stamp, u8, u16) = take(&mut rest)?;
         let mut acks = [None; LANES];
-        for lane in (0..LANES).filter(|lane| flags & 1 << lane != 0) {
+        for lane in (0..LANES).filter(|&lane| flags & ACKNOWLEDGES[lane] != 0) {
             acks[lane] = Some(take(&mut rest)?);
         }
         let echo = if flags & HAS_ECHO != 0 { Some(take(&mut rest)?) } else { None };

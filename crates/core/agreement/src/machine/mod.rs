@@ -189,6 +189,11 @@ impl<P: Payload> Agreement<P> {
         subtree.map_or(0, |subtree| self.topology.slack(port, subtree.height))
     }
 
+    /// The hops on the tree's longest path, give or take one, once that is known.
+    pub fn diameter(&self) -> Option<u16> {
+        self.is_caught_up().then(|| self.topology.diameter())
+    }
+
     /// The session that the controller is solving, on a real or a provisional forecast.
     fn solving(&self) -> Session {
         self.received.newest().max(self.provisional.newest())

@@ -8,6 +8,7 @@ use crate::formulation::{Message, Solver};
 use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
+use crate::scenarios::SCENARIO_LANE;
 use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
@@ -149,6 +150,9 @@ impl Controller {
             Some(Received::Update(update)) if update.lane == TREE_WIDE_LANE => {
                 self.tree_wide.hear(port, update, now)
             }
+            Some(Received::Update(update)) if update.lane == SCENARIO_LANE => {
+                self.iteration.hear_scenarios(port, update.bytes)
+            }
             Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
         };
         if !is_readable {
@@ -286,6 +290,7 @@ impl Controller {
             self.voting.watch(&self.links, now),
             self.vote_if_due(now, out),
             self.use_provisional_if_due(now),
+            self.prepare_if_idle(now),
             self.transmit(now, out),
         ];
         assert!(self.saved_session <= self.iteration.session(), "only a forecast that was taken is saved");
@@ -317,6 +322,16 @@ impl Controller {
             (&self.records, &mut self.pending_io),
             now,
             out,
+        )
+    }
+
+    fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
+        let (urgency, diameter) = (self.voting.urgency(), self.voting.agreement.diameter());
+        self.iteration.advance_scenarios(
+            (&self.site, &self.provisional),
+            &mut self.links,
+            (urgency, diameter),
+            now,
         )
     }
 

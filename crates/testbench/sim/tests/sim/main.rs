@@ -8,6 +8,7 @@ mod failover;
 mod kept;
 mod planted_bugs;
 mod provisional;
+mod scenarios;
 mod scripted;
 mod seeds;
 mod three_bus;

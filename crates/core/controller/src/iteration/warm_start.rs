@@ -1,0 +1,78 @@
+//! When the iteration prepares its [scenarios](crate::scenarios), and when it starts from one.
+
+use super::Iteration;
+use crate::ProvisionalForecasts;
+use crate::devices::Problem;
+use crate::formulation::Solver;
+use crate::pace::{Pace, Urgency};
+use feederwide_link::Link;
+use feederwide_model::{Forecast, Instant, Port, Site};
+
+impl Iteration {
+    /// Takes the newest value of the scenario lane. Returns whether it could be read.
+    pub fn hear_scenarios(&mut self, port: Port, bytes: &[u8]) -> bool {
+        self.scenarios.hear(port, bytes)
+    }
+
+    /// Works on the scenarios while no session is open, in a balanced tree of this `diameter`. Returns when to come back.
+    /// Only a deep tree has any, and only a deep tree pays for a voltage margin.
+    pub fn advance_scenarios(
+        &mut self,
+        (site, provisional): (&Site, &ProvisionalForecasts),
+        links: &mut [Link],
+        (urgency, diameter): (Urgency, Option<u16>),
+        now: Instant,
+    ) -> Option<Instant> {
+        let Solver::Balanced(solver) = &mut self.solver else { return None };
+        let is_deep = diameter.map(|diameter| links.iter().any(|link| Pace::of(link).is_deep(diameter)));
+        solver.set_voltage_margin(is_deep == Some(true));
+        let is_idle = matches!(urgency, Urgency::BetweenSessions) && self.solved_problem().is_some();
+        if self.forecast.is_some() && !is_idle {
+            return None;
+        }
+        let has_warm_neighbour = || (0..self.peers.len()).any(|port| self.heard(port).is_some());
+        if is_deep == Some(false) || (self.forecast.is_none() && has_warm_neighbour()) {
+            self.scenarios.clear();
+            return None;
+        }
+        let session = self.session();
+        let next =
+            provisional.iter().find(|rows| is_idle && Some(rows.session.0) == session.0.checked_add(1));
+        if let Solver::Balanced(solver) = &self.solver
+            && (self.scenarios.session() != Some(session) || !self.scenarios.were_made_from(next))
+        {
+            let present = self.problem.as_ref().map(Problem::narrowed_forecast);
+            self.scenarios.prepare(site, (present, next), solver, now);
+        }
+        self.scenarios.advance(self.problem.as_ref().map_or(site, |problem| &problem.site), links, now)
+    }
+
+    /// Replaces the iterate with a scenario's, if that is nearer to the new `forecast`.
+    ///
+    /// Scenarios are dropped unless they were made in the very last session. Those that were made before any forecast
+    /// began from reset values, so they serve only if every neighbour has said that its side has no iterate either.
+    pub(super) fn choose_start(&mut self, site: &Site, forecast: &Forecast, now: Instant) {
+        let may_be_used = self.forecast.is_some() || self.peers.iter().all(|peer| peer.was_cold);
+        if self.scenarios.session() != Some(self.session()) || !may_be_used {
+            self.scenarios.clear();
+        }
+        if let Some(start) = self.scenarios.begin_session(site, forecast, now) {
+            self.solver = Solver::Balanced(start.clone());
+        }
+    }
+
+    /// Once the sun has been sampled, starts the session again from a sun scenario if that is clearly nearer.
+    pub(super) fn switch_if_due(&mut self, urgency: Urgency, now: Instant) {
+        if self.scenarios.sampling_until().is_none_or(|until| until > now) {
+            return;
+        }
+        self.needs_step = true;
+        if let (Some(start), Some(problem), Urgency::SessionOpen) =
+            (self.scenarios.end_sampling(), &self.problem, urgency)
+        {
+            (self.solver, self.has_switched) = (Solver::Balanced(start.clone()), true);
+            self.solver.set_forecast(&problem.narrowed_forecast(), now);
+            self.resume(now);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! How the buses find out that the sun has changed.
+//!
+//! One bus's forecast says little about a feeder, and many buses have no solar at all. So for the first seconds of a
+//! session each iterate message carries a [`SunSample`]: sums over all the buses behind it whose news has come so far.
+
+use feederwide_model::{DeviceKind, Forecast, Site};
+use std::ops::Add;
+
+/// A scenario must be nearer than the last forecast by this share of the solar rating. Local clouds come and go all
+/// day, and the last iterate is the better start for those.
+const LEAST_GAIN: f64 = 0.25;
+
+/// Sums over some buses, in MW.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct SunSample {
+    /// The ratings of their solar devices.
+    rating: f32,
+    /// The solar power that was available in the last forecast.
+    before: f32,
+    /// The same in the new one, less any rise in their load, which the network feels as it would a cloud.
+    after: f32,
+}
+
+impl SunSample {
+    pub const BYTES: usize = 12;
+
+    pub(super) fn of_bus(site: &Site, old: &Forecast, new: &Forecast) -> Self {
+        let solar = || site.devices.iter().enumerate().filter(|(_, device)| device.kind == DeviceKind::Solar);
+        let available = |forecast: &Forecast| solar().map(|(at, _)| forecast.ranges[at].p_max).sum::<f64>();
+        Self {
+            rating: solar().map(|(_, device)| device.s_max_mva).sum::<f64>() as f32,
+            before: available(old) as f32,
+            after: (available(new) - (new.load.p - old.load.p)) as f32,
+        }
+    }
+
+    /// How far the new forecast is from a sun of this share, in MW.
+    pub(super) fn distance_to(self, share: f64) -> f64 {
+        (f64::from(self.after) - share * f64::from(self.rating)).abs()
+    }
+
+    /// Whether a sun of this share is clearly more like the new forecast than the last forecast is.
+    pub(super) fn favours(self, share: f64) -> bool {
+        let change = f64::from(self.after - self.before).abs();
+        self.rating > 0.0 && self.distance_to(share) + LEAST_GAIN * f64::from(self.rating) < change
+    }
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let numbers = [self.rating, self.before, self.after].map(|sum| sum.clamp(-f32::MAX, f32::MAX));
+        std::array::from_fn(|at| numbers[at / 4].to_le_bytes()[at % 4])
+    }
+
+    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Option<Self> {
+        let numbers: [f32; 3] = std::array::from_fn(|at| f32::from_le_bytes(bytes.as_chunks().0[at]));
+        let [rating, before, after] = numbers;
+        numbers.iter().all(|number| number.is_finite()).then_some(Self { rating, before, after })
+    }
+}
+
+impl Add for SunSample {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            rating: self.rating + other.rating,
+            before: self.before + other.before,
+            after: self.after + other.after,
+        }
+    }
+}
