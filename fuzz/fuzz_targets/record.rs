@@ -12,7 +12,7 @@ static RECORD: LazyLock<Folder> = LazyLock::new(|| Folder::seeded(&["events.csv"
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<TextEdit>)| {
     RECORD.tampered(input.0, &input.1, |dir| {
-        let verdict = verify_folder(&CASE, dir, &Allowances { hop_floor_s: 0.0, ..Allowances::default() });
+        let verdict = verify_folder(&CASE, dir, &Allowances { min_delay_s: 0.0, ..Allowances::default() });
         assert!(verdict.is_ok_and(|verdict| verdict.breaches.is_empty()) || !input.1.is_empty());
     });
 });

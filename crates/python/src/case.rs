@@ -143,8 +143,8 @@ impl SimulationSettings {
 impl Circumstances {
     fn allowances(self) -> PyResult<Allowances> {
         let Self { links, period_s, faults, withheld } = self;
-        let hop_floor_s = parse::<feederwide_channel::Profile>("links", &links)?.floor().as_secs_f64();
+        let min_delay_s = parse::<feederwide_channel::Profile>("links", &links)?.min_delay().as_secs_f64();
         let withheld = withheld.into_iter().map(Session).collect();
-        Ok(Allowances { faults, hop_floor_s, period_s, withheld, ..Allowances::default() })
+        Ok(Allowances { faults, min_delay_s, period_s, withheld, ..Allowances::default() })
     }
 }

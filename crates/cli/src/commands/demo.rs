@@ -4,7 +4,7 @@ use crate::exit::Exit;
 use crate::output::{self, Format};
 use anyhow::{Context, Result};
 use feederwide_channel::Profile;
-use feederwide_faults::{Script, Strike};
+use feederwide_faults::{ScheduledFault, Script};
 use feederwide_fleet::run::{Options, Run};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
@@ -64,9 +64,9 @@ pub fn run(args: &Args) -> Result<Exit> {
         keep_nodes: false,
     };
     let run = Run::new(&case, processes, options)?;
-    let strikes = if has_failure { plan_failure(&run)? } else { Vec::new() };
+    let scheduled_faults = if has_failure { plan_failure(&run)? } else { Vec::new() };
     let watch = super::watch::offer(run.division(), "demo")?;
-    run.perform(&strikes, &record_dir, &output::progress)?;
+    run.perform(&scheduled_faults, &record_dir, &output::progress)?;
     drop(watch);
 
     let allowances =
@@ -86,7 +86,7 @@ pub fn run(args: &Args) -> Result<Exit> {
 
 /// Chooses a process to kill, says so, and returns that fault. It spares the one that runs the centre of the tree, where
 /// sessions are decided: losing that one also costs the session in progress (see `journal/failover.md`).
-fn plan_failure(run: &Run) -> Result<Vec<Strike>> {
+fn plan_failure(run: &Run) -> Result<Vec<ScheduledFault>> {
     let (case, host_of) = (run.division().case(), run.division().host_of());
     let spared = host_of[case.network().trees()[0].centre];
     let index = host_of.iter().rposition(|&host| host != spared).context("there is only one process")?;
@@ -96,7 +96,7 @@ fn plan_failure(run: &Run) -> Result<Vec<Strike>> {
         io::stdout(),
         "In session 2, the process of host {host} is killed for good. A standby takes over its buses.\n"
     )?;
-    Ok(script.parse::<Script>()?.strikes(&run.layout(), 1)?)
+    Ok(script.parse::<Script>()?.scheduled_faults(&run.layout(), 1)?)
 }
 
 fn introduce(case: &Case, processes: usize, period: Duration) -> io::Result<()> {

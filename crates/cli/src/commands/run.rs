@@ -4,8 +4,8 @@ use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
 use crate::scenario::{Scenario, read_case};
 use anyhow::{Context, Result, anyhow};
-use feederwide_faults::{Script, Strike};
-use feederwide_fleet::run::{Options, Run, Summary, Usage, can_inflict};
+use feederwide_faults::{ScheduledFault, Script};
+use feederwide_fleet::run::{Options, Run, Summary, Usage, can_inject};
 use feederwide_plant::StageTotal;
 use feederwide_sim::Faults;
 use std::io::{self, Write};
@@ -47,7 +47,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let run = Run::new(&case, processes, options).map_err(bad_input)?;
     let title = super::report::title_of(&args.scenario.case)?;
     let _watch = args.watch.then(|| super::watch::offer(run.division(), &title)).transpose()?;
-    let summary = run.perform(&strikes(faults, &run, seed, out)?, out, &output::progress)?;
+    let summary = run.perform(&scheduled_faults(faults, &run, seed, out)?, out, &output::progress)?;
 
     output::print(&summary.sessions, Format::Table)?;
     print_excursions(&summary.excursions)?;
@@ -59,25 +59,25 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 /// A drawn script is cut down to what real processes can suffer, and saved beside the record.
-fn strikes(faults: Faults, run: &Run, seed: u64, out: &Path) -> Result<Vec<Strike>> {
+fn scheduled_faults(faults: Faults, run: &Run, seed: u64, out: &Path) -> Result<Vec<ScheduledFault>> {
     let script = match faults {
         Faults::None => Script::default(),
         Faults::Scripted(script) => script,
         Faults::Random => {
             let mut script = Script::random(&run.layout(), seed);
-            script.faults.retain(|fault| can_inflict(fault.effect));
+            script.faults.retain(|fault| can_inject(fault.effect));
             let saved = std::fs::create_dir_all(out)
                 .and_then(|()| std::fs::write(out.join("faults.toml"), script.to_string()));
             saved.with_context(|| format!("writing into {}", out.display()))?;
             script
         }
     };
-    if let Some(index) = script.faults.iter().position(|fault| !can_inflict(fault.effect)) {
+    if let Some(index) = script.faults.iter().position(|fault| !can_inject(fault.effect)) {
         let kinds =
             "`run` has kill, pause, cut, loss, forecast and unreachable, and the other kinds are for `sim`";
         return Err(bad_input(anyhow!("fault {} of the script: {kinds}", index + 1)));
     }
-    script.strikes(&run.layout(), seed).map_err(bad_input)
+    script.scheduled_faults(&run.layout(), seed).map_err(bad_input)
 }
 
 pub fn print_excursions(excursions: &[StageTotal]) -> Result<()> {

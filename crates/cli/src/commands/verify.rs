@@ -38,8 +38,8 @@ pub struct Args {
     #[arg(long, default_value_t = 300.0, value_parser = non_negative)]
     period_s: f64,
     /// The least delay of a link; 0 for `lan`.
-    #[arg(long, default_value_t = 50.0, value_parser = non_negative)]
-    hop_floor_ms: f64,
+    #[arg(long, alias = "hop-floor-ms", default_value_t = 50.0, value_parser = non_negative)]
+    min_delay_ms: f64,
     /// How far the clocks may disagree, in a record merged from several machines.
     #[arg(long, default_value_t = 0.0, value_parser = non_negative)]
     clock_error_s: f64,
@@ -49,10 +49,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let &Args { faults, hop_floor_ms, clock_error_s, period_s, .. } = args;
+    let &Args { faults, min_delay_ms, clock_error_s, period_s, .. } = args;
     let withheld = args.withheld.iter().copied().map(Session).collect();
     let allowances =
-        Allowances { faults, hop_floor_s: hop_floor_ms / 1000.0, clock_error_s, period_s, withheld };
+        Allowances { faults, min_delay_s: min_delay_ms / 1000.0, clock_error_s, period_s, withheld };
     let verdict = verify_folder(&Case::read(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
     if args.format == Format::Json {

@@ -3,7 +3,7 @@
 use crate::exit::{Exit, bad_input};
 use crate::hosts::HostList;
 use anyhow::Result;
-use feederwide_client::Inquiry;
+use feederwide_client::StatusQuery;
 use feederwide_grid::Case;
 use feederwide_provision::Division;
 use feederwide_watch::{Options, Watch};
@@ -39,7 +39,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         title: super::report::title_of(&args.case)?,
         listen: args.listen,
         every: args.every_s.map(Duration::from_secs),
-        inquiry: Inquiry::new(args.trust.as_deref()).map_err(bad_input)?,
+        query: StatusQuery::new(args.trust.as_deref()).map_err(bad_input)?,
     };
     let _watch = serve(&division, options)?;
     loop {
@@ -49,8 +49,8 @@ pub fn run(args: &Args) -> Result<Exit> {
 
 /// Serves the live view of a fleet that this process runs, on any free port, until the result is dropped.
 pub fn offer(division: &Division, title: &str) -> Result<Watch> {
-    let (listen, inquiry) = (([127, 0, 0, 1], 0).into(), Inquiry::new(None)?);
-    serve(division, Options { title: title.to_owned(), listen, every: None, inquiry })
+    let (listen, query) = (([127, 0, 0, 1], 0).into(), StatusQuery::new(None)?);
+    serve(division, Options { title: title.to_owned(), listen, every: None, query })
 }
 
 fn serve(division: &Division, options: Options) -> Result<Watch> {

@@ -63,7 +63,7 @@ impl Rig {
         self.inverters.look()
     }
 
-    fn wait_for_trouble(&self, device: usize, state: &str, problem: &str) {
+    fn wait_for_problem(&self, device: usize, state: &str, problem: &str) {
         wait_until(&format!("the device is {state}: {problem}"), || {
             let status = &self.bus_of(device)["devices"][0];
             status["state"] == state && status["problem"].as_str().is_some_and(|text| text.contains(problem))
@@ -75,7 +75,7 @@ impl Rig {
         self.inverters.set_mood(0, mood);
         let old = self.inverters.look()[1].p;
         assert_eq!(self.host.post_forecast(2), 200);
-        self.wait_for_trouble(0, "unconfirmed", problem);
+        self.wait_for_problem(0, "unconfirmed", problem);
         wait_until("the neighbour applies", || {
             let seen = self.inverters.look();
             let has_applied = seen[1].p.is_some() && seen[1].p != old;
@@ -232,7 +232,7 @@ fn a_scale_factor_that_changes_after_the_vote_is_an_error_until_the_next_session
     let (mut rig, first) = Rig::pair(4);
     assert!(first[0].q.unwrap() % 1.0 != 0.0, "the new steps could express it: {first:?}");
     rig.inverters.set_mood(0, "coarse");
-    rig.wait_for_trouble(0, "lapsed", "VarSet cannot express");
+    rig.wait_for_problem(0, "lapsed", "VarSet cannot express");
     assert!(rig.bus_of(0)["proof_void"].is_string());
     assert_eq!(rig.host.post_forecast(2), 200);
     assert_eq!(rig.wait_until_followed(2)[0].q.unwrap() % 1.0, 0.0);
@@ -280,8 +280,8 @@ fn a_device_that_would_not_keep_its_cap_is_named_and_voids_a_proof_that_counts_o
 fn a_device_that_cannot_be_driven_safely_is_named_and_left_alone() {
     let mut rig = Rig::new(&[("battery", "704-timerless"), ("battery", "123"), ("solar", "704")], 4);
     assert_eq!(rig.host.post_forecast(1), 200);
-    rig.wait_for_trouble(0, "lapsed", "revert timer");
-    rig.wait_for_trouble(1, "lapsed", "lacks model 704");
+    rig.wait_for_problem(0, "lapsed", "revert timer");
+    rig.wait_for_problem(1, "lapsed", "lacks model 704");
     wait_until("the third follows", || rig.inverters.look()[2].p.is_some());
     assert!(rig.inverters.look()[..2].iter().all(|seen| seen.renewals == 0));
 }

@@ -30,7 +30,7 @@ fn each_host_is_fed_alone_and_their_logbooks_merge_into_a_sound_record() {
             bench.succeed(&format!("collect {}/record --out packed/{index}.jsonl.gz", host.bundle));
         }
         bench.succeed("merge case packed --out record");
-        bench.output("verify case record --hop-floor-ms 0 --share 1").status.success()
+        bench.output("verify case record --min-delay-ms 0 --share 1").status.success()
     });
     assert!(bench.refusal("merge case packed/0.jsonl.gz --out record").contains("no logbook covers bus"));
 }

@@ -12,7 +12,7 @@ fn events(bench: &Bench, kind: Kind) -> Vec<EventRow> {
 fn one_process_for_each_bus_applies_a_session_and_leaves_nothing() {
     let bench = Bench::new(1);
     bench.succeed("run case --out record --links lan --processes 30");
-    bench.succeed("verify case record --hop-floor-ms 0 --share 1");
+    bench.succeed("verify case record --min-delay-ms 0 --share 1");
     assert_eq!(processes_in(&bench.path(".")), 0);
     assert!(!bench.path("record/nodes").exists());
 }
@@ -37,7 +37,7 @@ fn faults_cost_time_and_break_no_promise() {
     ]"#;
     bench.write("faults.toml", script);
     bench.succeed("run case --out record --links lan --processes 3 --period-s 10 --faults faults.toml");
-    bench.succeed("verify case record --hop-floor-ms 0 --faults --cold 3 --share 1");
+    bench.succeed("verify case record --min-delay-ms 0 --faults --cold 3 --share 1");
     let crashes = events(&bench, Kind::Crash);
     assert!(crashes.iter().any(|row| row.reason.as_deref() == Some("pause")));
     assert!(crashes.iter().any(|row| row.reason.as_deref() != Some("pause")));
@@ -54,7 +54,7 @@ fn devices_out_of_reach_fall_back_are_left_out_and_rejoin() {
     bench.succeed(
         "run case --out record --links lan --processes 3 --period-s 8 --revert-s 4 --faults faults.toml",
     );
-    bench.succeed("verify case record --hop-floor-ms 0 --faults --share 1");
+    bench.succeed("verify case record --min-delay-ms 0 --faults --share 1");
     let record = Record::read(&bench.path("record")).unwrap();
     let cut_off = bench.read("record/unreachable.txt").lines().count();
     assert_eq!((record.assumed.len(), record.fallbacks.len()), (cut_off, cut_off));
@@ -69,7 +69,7 @@ fn nothing_is_decided_while_a_link_is_cut() {
         r#"fault = [{ session = 1, who = "centre", for_s = 4, do = { kind = "cut" } }]"#,
     );
     bench.succeed("run case --out record --links lan --processes 2 --faults faults.toml");
-    bench.succeed("verify case record --hop-floor-ms 0 --faults --share 1");
+    bench.succeed("verify case record --min-delay-ms 0 --faults --share 1");
     assert!(events(&bench, Kind::Decide)[0].time_s > 3.0);
 }
 
@@ -104,7 +104,7 @@ fn nodes_keep_batteries_within_what_their_readings_allow() {
     let bench = Bench::new(1);
     bench.succeed("generate stored --buses 30 --depth 5 --sessions 4 --battery-hours 0.001");
     bench.succeed("run stored --out record --links lan --processes 2 --period-s 5");
-    bench.succeed("verify stored record --hop-floor-ms 0 --share 1");
+    bench.succeed("verify stored record --min-delay-ms 0 --share 1");
     let readings = Record::read(&bench.path("record")).unwrap().charges;
     assert!(readings.iter().all(|row| (row.soc - 0.5).abs() < 0.02));
     assert!(readings.iter().any(|row| row.soc > 0.501));
@@ -127,5 +127,5 @@ fn an_unbalanced_feeder_runs_on_real_processes() {
         "no row has a tap_pu"
     );
     bench.succeed("run case --out record --links lan --processes 3 --period-s 8");
-    bench.succeed("verify case record --hop-floor-ms 0 --share 1");
+    bench.succeed("verify case record --min-delay-ms 0 --share 1");
 }

@@ -12,8 +12,8 @@
 //!                               v  saves, orders to devices, events
 //! ```
 //!
-//! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how much
-//! hurry each link is in, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
+//! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how
+//! urgent each link is, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
 //! have in common, and `session_limit` says which session numbers are plausible. `formulation` chooses the solver
 //! and the certificate for a balanced or an unbalanced feeder. `scenarios` prepares warm starts between sessions.
 

@@ -1,4 +1,4 @@
-//! How much hurry a link is in. `journal/transport.md` has the measurements behind every constant.
+//! How urgent what goes over a link is. `journal/transport.md` has the measurements behind every constant.
 //!
 //! Times are in *minimum delays*, the least time that a datagram has been seen to take on the link, so no kind of link is
 //! named here. *Latency budget* is the mean delay above the minimum delay that a value can afford; the link turns it into copies.

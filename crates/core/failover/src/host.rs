@@ -262,7 +262,7 @@ impl Failover {
             }
         }
         if is_answer_urgent {
-            self.hurry(from.host, now);
+            self.send_soon(from.host, now);
         }
     }
 
@@ -322,7 +322,7 @@ impl Failover {
         }
         let stage = shard.member.claim(now).map(|claim| claim.stage);
         if std::mem::replace(&mut shard.told, stage) != stage && stage.is_some() {
-            shard.member.group().clone().members().for_each(|host| self.hurry(host, now));
+            shard.member.group().clone().members().for_each(|host| self.send_soon(host, now));
         }
         due
     }
@@ -336,7 +336,7 @@ impl Failover {
             && self.peers.iter().any(|peer| peer.host == shard.home() && is_back(peer))
     }
 
-    fn hurry(&mut self, host: HostId, now: Instant) {
+    fn send_soon(&mut self, host: HostId, now: Instant) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.host == host) {
             peer.send_by(now);
             if !self.urgent.contains(&host) {

@@ -45,7 +45,7 @@ impl Rate {
         if self.0.is_none() && copies == 1 { Duration::ZERO } else { gap * copies.into() }
     }
 
-    /// Nothing is known of the link yet, and a restarted bus is in a hurry.
+    /// Nothing is known of the link yet, and a restarted bus must catch up quickly.
     pub fn hello_copies(self) -> u16 {
         if self.0.is_some() { 8 } else { 1 }
     }

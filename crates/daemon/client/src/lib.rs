@@ -1,9 +1,9 @@
 //! Talking to running nodes over their HTTP API.
 //!
-//! A [`Client`] talks to one node, and an [`Inquiry`] asks many at once how they are.
+//! A [`Client`] talks to one node, and a [`StatusQuery`] asks many at once how they are.
 
 mod client;
-mod inquiry;
+mod status_query;
 
 pub use client::{Client, Transport};
-pub use inquiry::{Inquiry, Snapshot};
+pub use status_query::{Snapshot, StatusQuery};

@@ -1,4 +1,4 @@
-//! The node's monotonic clock, and an alarm that is finer than the runtime's millisecond.
+//! The node's monotonic clock, and a timer that is finer than the runtime's millisecond.
 
 use feederwide_model::{Instant, UnixTime};
 use rustix::time::{
@@ -32,12 +32,12 @@ pub(crate) fn watch<T: AsRawFd + Into<OwnedFd>>(source: T) -> io::Result<AsyncFd
     AsyncFd::with_interest(source, Interest::READABLE)
 }
 
-pub(crate) struct Alarm {
+pub(crate) struct Timer {
     timer: AsyncFd<OwnedFd>,
     set_for: Option<Instant>,
 }
 
-impl Alarm {
+impl Timer {
     pub fn new() -> io::Result<Self> {
         let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         Ok(Self { timer: watch(timer)?, set_for: None })
@@ -70,10 +70,10 @@ mod tests {
 
     #[tokio::test]
     async fn the_alarm_rings_every_time_and_not_before() {
-        let mut alarm = Alarm::new().unwrap();
+        let mut timer = Timer::new().unwrap();
         for micros in [300, 0, 2_000, 50] {
             let time = now() + Duration::from_micros(micros);
-            tokio::time::timeout(Duration::from_secs(30), alarm.ring_by(time)).await.unwrap().unwrap();
+            tokio::time::timeout(Duration::from_secs(30), timer.ring_by(time)).await.unwrap().unwrap();
             assert!(now() >= time);
         }
     }

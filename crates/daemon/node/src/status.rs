@@ -131,7 +131,7 @@ pub struct Setpoint {
 
 impl AppliedSetpoints {
     /// Names a device that is not known to do what the proof of these setpoints counts on.
-    fn astray_device(&self, devices: &[DeviceStatus]) -> Option<String> {
+    fn deviating_device(&self, devices: &[DeviceStatus]) -> Option<String> {
         devices.iter().find_map(|DeviceStatus { device, problem, fallback_problem, .. }| {
             if self.left_out.contains(device) {
                 Some(format!("device {device} is left out, and {}", fallback_problem.as_ref()?))
@@ -164,9 +164,9 @@ impl BusStatus {
                 .collect(),
         });
         let (has_devices, devices) = (!devices.is_empty(), statuses.of(devices));
-        let astray = applied.as_ref().and_then(|applied| applied.astray_device(&devices));
+        let deviating = applied.as_ref().and_then(|applied| applied.deviating_device(&devices));
         let proof_void =
-            status.held_up_by.filter(|_| has_devices).map(|hold_up| hold_up.to_string()).or(astray);
+            status.held_up_by.filter(|_| has_devices).map(|hold_up| hold_up.to_string()).or(deviating);
         let void_reason =
             proof_void.as_ref().map(|why| format!("the proof is void at bus {}: {why}", status.bus));
         Self {

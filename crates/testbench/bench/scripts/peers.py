@@ -118,7 +118,7 @@ def ours(feeder, case, command, links, *options):
     out, floor_ms = case / "record", 0 if links == "lan" else 50
     shutil.rmtree(out, ignore_errors=True)
     feederwide(command, case, "--out", out, "--links", links, *options)
-    row, = json.loads(feederwide("verify", case, out, "--hop-floor-ms", floor_ms, "--format", "json"))["sessions"]
+    row, = json.loads(feederwide("verify", case, out, "--min-delay-ms", floor_ms, "--format", "json"))["sessions"]
     method = f"feederwide {command}, {links}"
     if row["seconds"] is None:
         return dict(method=method, note=row["reason"])

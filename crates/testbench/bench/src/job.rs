@@ -120,7 +120,7 @@ impl Job {
         let (record, summary) = feederwide_sim::run(&case, &options, Record::default())?;
         let sim_s = started.elapsed().as_secs_f64() / case.sessions().len() as f64;
         let allowances =
-            Allowances { hop_floor_s: self.links.floor().as_secs_f64(), ..Allowances::default() };
+            Allowances { min_delay_s: self.links.min_delay().as_secs_f64(), ..Allowances::default() };
         let verdict = verify(&case, &record, &allowances)?;
         let trees = case.network().trees();
         Ok(Run {

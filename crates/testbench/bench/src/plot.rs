@@ -73,7 +73,7 @@ fn draw(area: &DrawingArea<SVGBackend, plotters::coord::Shift>, runs: &[Run]) ->
 }
 
 fn floor_line(runs: &[Run]) -> Vec<(f64, f64)> {
-    let hop_s = Profile::Field.floor().as_secs_f64();
+    let hop_s = Profile::Field.min_delay().as_secs_f64();
     let own = runs.iter().filter(|run| run.suite == Suite::Depth);
     let deepest = own.flat_map(|run| run.diameters.values().map(|&diameter| (run.depth, diameter))).max();
     [(0, 0)]

@@ -10,7 +10,7 @@
 
 use feederwide_agreement::{Link, PathDelay};
 use feederwide_channel::{Channel, Profile};
-use feederwide_grid::generate::Dice;
+use feederwide_grid::generate::Sampler;
 use feederwide_grid::statistics::percentile;
 use feederwide_grid::{Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
@@ -33,7 +33,7 @@ const RETRY: Duration = Duration::from_millis(200);
 /// Solving takes about as long as this share of the votes' journey, in a warm session with binding limits.
 const SOLVING_SHARE: f64 = 0.4;
 
-/// Hops that every session needs whatever its diameter: a few iterations, the decision's witness, the releases.
+/// Hops that every session needs whatever its diameter: a few iterations, a neighbour's echo of the decision, the releases.
 const FIXED_HOPS: f64 = 12.0;
 
 /// Whether the deadline can be met.
@@ -77,7 +77,7 @@ impl Hops {
     /// Samples a profile.
     pub fn of(profile: Profile) -> Self {
         Self {
-            floor_s: profile.floor().as_secs_f64(),
+            floor_s: profile.min_delay().as_secs_f64(),
             ideal_mean_s: mean(&sample(profile, LEAST_BYTES, TRAIN)),
             votes: sample(profile, VOTE_BYTES, RETRY),
             decisions: sample(profile, DECISION_BYTES, RETRY),
@@ -86,11 +86,11 @@ impl Hops {
 
     /// The prospects of a tree whose links are all of this kind.
     pub fn predict(&self, network: &Network, tree: &Tree) -> Prediction {
-        let (links, mut dice) = (outward_links(network, tree), Dice::new(0, 0));
+        let (links, mut sampler) = (outward_links(network, tree), Sampler::new(0, 0));
         let lead_s = lead(&links, &self.decisions).as_secs_f64();
         let trial = |_| {
-            let inward_s = (1.0 + SOLVING_SHARE) * slowest_path(&links, &self.votes, &mut dice);
-            let outward_s = slowest_path(&links, &self.decisions, &mut dice);
+            let inward_s = (1.0 + SOLVING_SHARE) * slowest_path(&links, &self.votes, &mut sampler);
+            let outward_s = slowest_path(&links, &self.decisions, &mut sampler);
             let decided_s = inward_s + FIXED_HOPS * mean(&self.votes);
             (decided_s + outward_s, decided_s + outward_s.max(lead_s))
         };
@@ -117,7 +117,7 @@ fn sample(profile: Profile, payload_bytes: usize, period: Duration) -> Vec<f64> 
     let hop = |seed| {
         let mut channel = Channel::new(profile, seed, BusId(0), BusId(1));
         let (mut now, mut first) = (Instant::default(), None);
-        while first.is_none_or(|arrival| now + profile.floor() < arrival) {
+        while first.is_none_or(|arrival| now + profile.min_delay() < arrival) {
             first = first.into_iter().chain(channel.send(now, train)).min();
             now = now + period.max(gap * train.copies.into());
         }
@@ -154,9 +154,9 @@ fn lead(links: &[usize], hops: &[f64]) -> Duration {
     beyond[0].lead()
 }
 
-fn slowest_path(links: &[usize], hops: &[f64], dice: &mut Dice) -> f64 {
+fn slowest_path(links: &[usize], hops: &[f64], sampler: &mut Sampler) -> f64 {
     let mut times = vec![0.0];
-    links.iter().for_each(|&from| times.push(times[from] + dice.pick(hops)));
+    links.iter().for_each(|&from| times.push(times[from] + sampler.pick(hops)));
     times.into_iter().fold(0.0, f64::max)
 }
 

@@ -38,7 +38,7 @@ impl Profile {
     }
 
     /// The least delay of any datagram.
-    pub const fn floor(self) -> Duration {
+    pub const fn min_delay(self) -> Duration {
         match self {
             Self::Lan => Duration::ZERO,
             _ => Duration::from_millis(50),

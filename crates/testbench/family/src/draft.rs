@@ -1,7 +1,7 @@
 //! One tree while it is being changed: everything about a bus in one place.
 
 use feederwide_central::Optimum;
-use feederwide_grid::generate::Dice;
+use feederwide_grid::generate::Sampler;
 use feederwide_grid::{BusSpec, Case, Conditions, Network, Problem};
 use feederwide_model::{BusId, Device, DeviceId, DeviceRange, Line, Power, Session};
 
@@ -137,20 +137,20 @@ impl Draft {
 }
 
 /// One case of all the trees, with ids that are shuffled and have gaps. The first tree's prices hold.
-pub fn join(trees: Vec<Draft>, dice: &mut Dice) -> Case {
+pub fn join(trees: Vec<Draft>, sampler: &mut Sampler) -> Case {
     let buses = || trees.iter().flat_map(|tree| &tree.buses);
-    let bus_ids = scattered_ids(buses().count(), dice);
-    let device_ids = scattered_ids(buses().map(|bus| bus.units.len()).sum(), dice);
+    let bus_ids = scattered_ids(buses().count(), sampler);
+    let device_ids = scattered_ids(buses().map(|bus| bus.units.len()).sum(), sampler);
     assemble(&trees, |bus| bus_ids[bus], |unit| device_ids[unit])
 }
 
-fn scattered_ids(count: usize, dice: &mut Dice) -> Vec<u64> {
-    let (mut ids, mut next) = (Vec::new(), dice.pick(&[0, 0, 1000, 5_000_000_000]));
-    let widest_gap = dice.pick(&[3, 20, 1000]);
+fn scattered_ids(count: usize, sampler: &mut Sampler) -> Vec<u64> {
+    let (mut ids, mut next) = (Vec::new(), sampler.pick(&[0, 0, 1000, 5_000_000_000]));
+    let widest_gap = sampler.pick(&[3, 20, 1000]);
     for made in 0..count {
         ids.push(next);
-        ids.swap(made, dice.index(0..made + 1));
-        next += dice.index(1..widest_gap) as u64;
+        ids.swap(made, sampler.index(0..made + 1));
+        next += sampler.index(1..widest_gap) as u64;
     }
     ids
 }

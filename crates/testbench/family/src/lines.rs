@@ -5,7 +5,7 @@
 
 use crate::draft::{Bus, Draft, Unit};
 use crate::{Member, Quirk};
-use feederwide_grid::generate::Dice;
+use feederwide_grid::generate::Sampler;
 use feederwide_grid::statistics::upper_median;
 use feederwide_model::{Line, Power};
 
@@ -13,14 +13,14 @@ use feederwide_model::{Line, Power};
 const GREATEST_SWING_PU: f64 = 0.3;
 
 /// Puts small subtrees behind transformers.
-pub fn place_transformers(member: &Member, draft: &mut Draft, dice: &mut Dice) {
+pub fn place_transformers(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
     if !member.has(Quirk::MixedVoltage) {
         return;
     }
     let (sizes, largest) = (draft.sum_below(|_| 1.0), (draft.buses.len() as f64 / 4.0).min(80.0));
     for bus in draft.fed() {
         let is_behind_one = draft.buses[draft.buses[bus].parent].is_low_voltage;
-        draft.buses[bus].is_low_voltage = is_behind_one || (sizes[bus] <= largest && dice.chance(0.7));
+        draft.buses[bus].is_low_voltage = is_behind_one || (sizes[bus] <= largest && sampler.chance(0.7));
     }
 }
 
@@ -28,11 +28,12 @@ pub fn is_transformer(draft: &Draft, bus: usize) -> bool {
     draft.buses[bus].is_low_voltage && !draft.buses[draft.buses[bus].parent].is_low_voltage
 }
 
-pub fn engineer(member: &Member, draft: &mut Draft, dice: &mut Dice) {
-    choose_bands(member, draft, dice);
-    choose_conductors(member, draft, dice);
+pub fn engineer(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
+    choose_bands(member, draft, sampler);
+    choose_conductors(member, draft, sampler);
     // One member in seven has short feeders, on which only currents bind.
-    let stress = if dice.chance(1.0 / 7.0) { dice.between(0.05, 0.6) } else { dice.between(1.1, 1.9) };
+    let stress =
+        if sampler.chance(1.0 / 7.0) { sampler.between(0.05, 0.6) } else { sampler.between(1.1, 1.9) };
     let preferred = |session| draft.with_problem(session, |problem| problem.preferred_setpoints());
     let preferred: Vec<_> = draft.sessions().map(preferred).collect();
     stretch(draft, &preferred, stress);
@@ -44,13 +45,13 @@ pub fn engineer(member: &Member, draft: &mut Draft, dice: &mut Dice) {
     stretch(draft, &preferred.into_iter().enumerate().map(cheapest).collect::<Vec<_>>(), stress);
 }
 
-fn choose_bands(member: &Member, draft: &mut Draft, dice: &mut Dice) {
+fn choose_bands(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
     let width = if member.has(Quirk::NarrowBand) {
-        dice.between(0.01, 0.02)
+        sampler.between(0.01, 0.02)
     } else {
-        dice.pick(&[0.04, 0.05, 0.05, 0.06, 0.1])
+        sampler.pick(&[0.04, 0.05, 0.05, 0.06, 0.1])
     };
-    let source = 1.0 + width * dice.pick(&[0.0, 0.0, 0.4, 0.6, 0.8, -0.2]);
+    let source = 1.0 + width * sampler.pick(&[0.0, 0.0, 0.4, 0.6, 0.8, -0.2]);
     for bus in &mut draft.buses {
         let mut room = [source - (1.0 - width), 1.0 + width - source];
         if bus.is_low_voltage {
@@ -58,7 +59,11 @@ fn choose_bands(member: &Member, draft: &mut Draft, dice: &mut Dice) {
         }
         if member.has(Quirk::UnevenBands) {
             room = room.map(|room| {
-                room * if dice.chance(0.05) { dice.between(0.3, 0.6) } else { dice.between(0.6, 1.4) }
+                room * if sampler.chance(0.05) {
+                    sampler.between(0.3, 0.6)
+                } else {
+                    sampler.between(0.6, 1.4)
+                }
             });
         }
         bus.band_pu = (source - room[0], source + room[1]);
@@ -67,14 +72,15 @@ fn choose_bands(member: &Member, draft: &mut Draft, dice: &mut Dice) {
 }
 
 /// Gives every line an impedance, such that each feeder and each low-voltage network has a swing of about 5%.
-fn choose_conductors(member: &Member, draft: &mut Draft, dice: &mut Dice) {
+fn choose_conductors(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
     let duty = duties(draft);
     let least_duty = duty[1..].iter().copied().filter(|&duty| duty > 0.0).fold(1.0, f64::min);
-    let (taper, spread) = (dice.between(0.0, 0.8), dice.between(0.3, 1.3));
-    let x_per_r = if member.has(Quirk::Reactive) { dice.between(2.0, 5.0) } else { dice.magnitude(0.3, 1.5) };
+    let (taper, spread) = (sampler.between(0.0, 0.8), sampler.between(0.3, 1.3));
+    let x_per_r =
+        if member.has(Quirk::Reactive) { sampler.between(2.0, 5.0) } else { sampler.magnitude(0.3, 1.5) };
     for (bus, duty) in draft.buses.iter_mut().zip(&duty).skip(1) {
-        let r_pu = dice.factor(spread) * duty.max(least_duty).powf(-taper);
-        let x_pu = r_pu * dice.factor(0.3) * if bus.is_low_voltage { 0.3 } else { x_per_r };
+        let r_pu = sampler.factor(spread) * duty.max(least_duty).powf(-taper);
+        let x_pu = r_pu * sampler.factor(0.3) * if bus.is_low_voltage { 0.3 } else { x_per_r };
         bus.line = Line { r_pu, x_pu, i_max_pu: None };
     }
     let zones = draft.heads(|bus| is_transformer(draft, bus));
@@ -84,10 +90,14 @@ fn choose_conductors(member: &Member, draft: &mut Draft, dice: &mut Dice) {
         // A feeder or network with nothing on it has no swing to go by.
         draft.buses[bus].scale_line(if swing > 0.0 { 0.05 / swing } else { 0.01 });
         if is_transformer(draft, bus) {
-            let z_pu = dice.between(0.04, 0.06) / (1.5 * duty[bus]).max(0.025);
+            let z_pu = sampler.between(0.04, 0.06) / (1.5 * duty[bus]).max(0.025);
             draft.buses[bus].line = Line { r_pu: 0.3 * z_pu, x_pu: 0.95 * z_pu, i_max_pu: None };
-        } else if member.has(Quirk::NearZeroImpedance) && dice.chance(0.33) {
-            draft.buses[bus].scale_line(if dice.chance(0.15) { 0.0 } else { dice.magnitude(1e-7, 1e-3) });
+        } else if member.has(Quirk::NearZeroImpedance) && sampler.chance(0.33) {
+            draft.buses[bus].scale_line(if sampler.chance(0.15) {
+                0.0
+            } else {
+                sampler.magnitude(1e-7, 1e-3)
+            });
         }
     }
 }

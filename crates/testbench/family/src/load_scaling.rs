@@ -2,7 +2,7 @@
 
 use crate::draft::{Draft, scale_power};
 use crate::{Member, Quirk};
-use feederwide_grid::generate::Dice;
+use feederwide_grid::generate::Sampler;
 
 /// Lightens each session until it is feasible. With no load at all it would be.
 pub fn make_feasible(draft: &mut Draft) {
@@ -13,11 +13,11 @@ pub fn make_feasible(draft: &mut Draft) {
     }
 }
 
-pub fn push_to_the_edge(member: &Member, draft: &mut Draft, dice: &mut Dice) {
+pub fn push_to_the_edge(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
     for session in draft.sessions() {
         let share = match session % 6 {
-            2 | 4 if member.has(Quirk::JustFits) => 1.0 - dice.pick(&[0.001, 0.005, 0.02]),
-            3 if member.has(Quirk::Infeasible) => dice.pick(&[1.02, 1.1, 1.5]),
+            2 | 4 if member.has(Quirk::JustFits) => 1.0 - sampler.pick(&[0.001, 0.005, 0.02]),
+            3 if member.has(Quirk::Infeasible) => sampler.pick(&[1.02, 1.1, 1.5]),
             _ => continue,
         };
         if let Some(greatest) = greatest_factor(draft, session) {

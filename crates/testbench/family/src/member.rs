@@ -3,7 +3,7 @@
 use crate::draft::{self, Draft};
 use crate::{Quirk, customers, lines, load_scaling, market, ratings};
 use feederwide_grid::Case;
-use feederwide_grid::generate::{Dice, Recipe, RecipeError, Shape, generate};
+use feederwide_grid::generate::{Recipe, RecipeError, Sampler, Shape, generate};
 use std::collections::BTreeSet;
 
 /// With [`Quirk::Swings`], the five-minute slots from one session to the next.
@@ -21,20 +21,20 @@ pub struct Member {
 impl Member {
     /// A member of the standard family. Quirks take turns to come first, so any 27 in a row have them all.
     pub fn numbered(number: u64) -> Self {
-        let mut dice = Dice::new(number, 100);
+        let mut sampler = Sampler::new(number, 100);
         let mut quirks = BTreeSet::from([Quirk::ALL[(number % Quirk::ALL.len() as u64) as usize]]);
-        quirks.extend((0..dice.index(0..5)).map(|_| dice.pick(Quirk::ALL)));
-        let (shape, depth, buses) = draw_layout(number, &mut dice);
-        let start_hour = match dice.index(0..10) {
-            _ if quirks.contains(&Quirk::Swings) => dice.between(7.0, 10.0),
-            _ if quirks.contains(&Quirk::Cloud) => dice.between(10.5, 13.5),
-            0..4 => dice.between(17.5, 20.0),
-            4 => dice.between(0.0, 24.0),
+        quirks.extend((0..sampler.index(0..5)).map(|_| sampler.pick(Quirk::ALL)));
+        let (shape, depth, buses) = draw_layout(number, &mut sampler);
+        let start_hour = match sampler.index(0..10) {
+            _ if quirks.contains(&Quirk::Swings) => sampler.between(7.0, 10.0),
+            _ if quirks.contains(&Quirk::Cloud) => sampler.between(10.5, 13.5),
+            0..4 => sampler.between(17.5, 20.0),
+            4 => sampler.between(0.0, 24.0),
             // Without a loss price, noon's relaxation nearly always invents losses.
-            5..9 if quirks.contains(&Quirk::ZeroLossPrice) => dice.between(17.5, 20.0),
-            _ => dice.between(10.0, 14.0),
+            5..9 if quirks.contains(&Quirk::ZeroLossPrice) => sampler.between(17.5, 20.0),
+            _ => sampler.between(10.0, 14.0),
         };
-        let loss_price = dice.pick(&[20.0, 50.0, 50.0, 100.0, 100.0, 300.0]);
+        let loss_price = sampler.pick(&[20.0, 50.0, 50.0, 100.0, 100.0, 300.0]);
         Self {
             recipe: Recipe { buses, depth, shape, start_hour, sessions: 6, loss_price, seed: number },
             quirks,
@@ -49,13 +49,13 @@ impl Member {
 
     /// Builds it, which takes a few dozen central solves.
     pub fn build(&self) -> Result<Case, RecipeError> {
-        let mut dice = Dice::new(self.recipe.seed, 101);
+        let mut sampler = Sampler::new(self.recipe.seed, 101);
         let mut recipes = vec![self.recipe.clone()];
         if self.has(Quirk::Forest) {
-            recipes.extend((0..dice.index(1..5)).map(|_| self.companion(&mut dice)));
+            recipes.extend((0..sampler.index(1..5)).map(|_| self.companion(&mut sampler)));
         }
-        let trees = recipes.iter().map(|recipe| self.build_tree(recipe, &mut dice));
-        Ok(draft::join(trees.collect::<Result<_, _>>()?, &mut dice))
+        let trees = recipes.iter().map(|recipe| self.build_tree(recipe, &mut sampler));
+        Ok(draft::join(trees.collect::<Result<_, _>>()?, &mut sampler))
     }
 
     pub(crate) fn has(&self, quirk: Quirk) -> bool {
@@ -63,46 +63,46 @@ impl Member {
     }
 
     /// A further, smaller tree for a forest. Some are a single line.
-    fn companion(&self, dice: &mut Dice) -> Recipe {
-        let buses = dice.magnitude(2.0, 300.0) as usize;
-        let depth = dice.index(1..(buses / 3).max(2));
-        let shape = dice.pick(&[Shape::Feeders, Shape::Feeder, Shape::Bushy, Shape::Chain, Shape::Star]);
-        Recipe { buses, depth, shape, seed: dice.index(0..1 << 30) as u64, ..self.recipe.clone() }
+    fn companion(&self, sampler: &mut Sampler) -> Recipe {
+        let buses = sampler.magnitude(2.0, 300.0) as usize;
+        let depth = sampler.index(1..(buses / 3).max(2));
+        let shape = sampler.pick(&[Shape::Feeders, Shape::Feeder, Shape::Bushy, Shape::Chain, Shape::Star]);
+        Recipe { buses, depth, shape, seed: sampler.index(0..1 << 30) as u64, ..self.recipe.clone() }
     }
 
-    fn build_tree(&self, recipe: &Recipe, dice: &mut Dice) -> Result<Draft, RecipeError> {
+    fn build_tree(&self, recipe: &Recipe, sampler: &mut Sampler) -> Result<Draft, RecipeError> {
         let stride = if self.has(Quirk::Swings) { SWING_SLOTS } else { 1 };
         let ordinary =
             generate(&Recipe { sessions: recipe.sessions.saturating_mul(stride), ..recipe.clone() })?;
         let mut draft = Draft::of(&ordinary, stride);
-        lines::place_transformers(self, &mut draft, dice);
-        customers::vary(self, &mut draft, dice);
-        market::vary(self, &mut draft, dice);
-        lines::engineer(self, &mut draft, dice);
+        lines::place_transformers(self, &mut draft, sampler);
+        customers::vary(self, &mut draft, sampler);
+        market::vary(self, &mut draft, sampler);
+        lines::engineer(self, &mut draft, sampler);
         load_scaling::make_feasible(&mut draft);
-        ratings::assign(self, &mut draft, dice);
+        ratings::assign(self, &mut draft, sampler);
         load_scaling::make_feasible(&mut draft);
-        load_scaling::push_to_the_edge(self, &mut draft, dice);
+        load_scaling::push_to_the_edge(self, &mut draft, sampler);
         Ok(draft)
     }
 }
 
 /// Of every 25 members, 14 are shallow, 8 are 100 to 300 deep, and 3 have a diameter of 500 to 600.
-fn draw_layout(number: u64, dice: &mut Dice) -> (Shape, usize, usize) {
+fn draw_layout(number: u64, sampler: &mut Sampler) -> (Shape, usize, usize) {
     use Shape::{Bushy, Chain, Comb, Feeder, Feeders, Hubs, Star, Twin};
     let (shape, depth) = match number % 25 {
-        7 | 16 => (Twin, dice.index(250..301)),
-        24 => (dice.pick(&[Chain, Feeder]), dice.index(500..561)),
+        7 | 16 => (Twin, sampler.index(250..301)),
+        24 => (sampler.pick(&[Chain, Feeder]), sampler.index(500..561)),
         2 | 5 | 9 | 11 | 14 | 18 | 20 | 22 => {
-            match dice.pick(&[Feeders, Feeders, Twin, Feeder, Comb, Hubs, Bushy, Chain]) {
-                Twin => (Twin, dice.index(100..245)),
-                shape => (shape, dice.index(100..301)),
+            match sampler.pick(&[Feeders, Feeders, Twin, Feeder, Comb, Hubs, Bushy, Chain]) {
+                Twin => (Twin, sampler.index(100..245)),
+                shape => (shape, sampler.index(100..301)),
             }
         }
         12 => (Star, 1),
         _ => (
-            dice.pick(&[Feeders, Feeders, Twin, Feeder, Feeder, Comb, Hubs, Bushy, Chain]),
-            dice.magnitude(4.0, 90.0) as usize,
+            sampler.pick(&[Feeders, Feeders, Twin, Feeder, Feeder, Comb, Hubs, Bushy, Chain]),
+            sampler.magnitude(4.0, 90.0) as usize,
         ),
     };
     let least = match shape {
@@ -112,5 +112,5 @@ fn draw_layout(number: u64, dice: &mut Dice) -> (Shape, usize, usize) {
         Feeders | Twin => 3 * depth,
         Feeder | Comb | Bushy => 3 * depth / 2,
     };
-    (shape, depth, dice.magnitude(least.max(30) as f64, 1500.0) as usize)
+    (shape, depth, sampler.magnitude(least.max(30) as f64, 1500.0) as usize)
 }

@@ -3,27 +3,27 @@
 use crate::draft::{Bus, Draft};
 use crate::lines::is_transformer;
 use crate::{Member, Quirk};
-use feederwide_grid::generate::Dice;
+use feederwide_grid::generate::Sampler;
 use feederwide_grid::statistics::upper_median;
 
-pub fn assign(member: &Member, draft: &mut Draft, dice: &mut Dice) {
+pub fn assign(member: &Member, draft: &mut Draft, sampler: &mut Sampler) {
     let currents: Vec<Vec<f64>> =
         draft.sessions().filter_map(|session| optimal_currents(draft, session)).collect();
     let wants_limits = member.has(Quirk::NestedLimits) || member.has(Quirk::RepeatedLimits);
-    if currents.is_empty() || (!wants_limits && dice.chance(0.15)) {
+    if currents.is_empty() || (!wants_limits && sampler.chance(0.15)) {
         return;
     }
     let across_sessions = |bus: usize| currents.iter().map(move |session| session[bus]);
-    let (rated_share, unavoidable) = (dice.pick(&[0.1, 0.8, 1.0, 1.0]), unavoidable_currents(draft));
-    let tight = choose_tight_lines(member, draft, dice);
+    let (rated_share, unavoidable) = (sampler.pick(&[0.1, 0.8, 1.0, 1.0]), unavoidable_currents(draft));
+    let tight = choose_tight_lines(member, draft, sampler);
     let heaviest = draft.fed().flat_map(across_sessions).fold(1e-3, f64::max);
     for bus in draft.fed() {
         let (typical, most) = (
             upper_median(across_sessions(bus)).expect("a case has sessions"),
             across_sessions(bus).fold(0.0, f64::max),
         );
-        let roomy = catalogue_rating((most * dice.between(1.1, 2.0)).max(0.01 * heaviest));
-        let pinched = (typical * dice.between(0.65, 0.95)).max(1.15 * unavoidable[bus]);
+        let roomy = catalogue_rating((most * sampler.between(1.1, 2.0)).max(0.01 * heaviest));
+        let pinched = (typical * sampler.between(0.65, 0.95)).max(1.15 * unavoidable[bus]);
         let parent = draft.buses[bus].parent;
         let is_joint = parent != 0
             && across_sessions(bus).zip(across_sessions(parent)).all(|(a, b)| (a - b).abs() <= 0.01 * b);
@@ -32,7 +32,7 @@ pub fn assign(member: &Member, draft: &mut Draft, dice: &mut Dice) {
         } else if tight[bus] && pinched < most && pinched > 1e-4 {
             Some(pinched)
         } else {
-            dice.chance(rated_share).then_some(roomy)
+            sampler.chance(rated_share).then_some(roomy)
         };
     }
 }
@@ -74,15 +74,15 @@ fn unavoidable_currents(draft: &Draft) -> Vec<f64> {
     worst
 }
 
-fn choose_tight_lines(member: &Member, draft: &Draft, dice: &mut Dice) -> Vec<bool> {
-    let share = if member.has(Quirk::RepeatedLimits) { 0.25 } else { dice.pick(&[0.0, 0.01, 0.03, 0.1]) };
+fn choose_tight_lines(member: &Member, draft: &Draft, sampler: &mut Sampler) -> Vec<bool> {
+    let share = if member.has(Quirk::RepeatedLimits) { 0.25 } else { sampler.pick(&[0.0, 0.01, 0.03, 0.1]) };
     let chance =
         |bus: usize| if is_transformer(draft, bus) || draft.buses[bus].depth == 1 { 0.3 } else { share };
-    let mut tight: Vec<bool> = (0..draft.buses.len()).map(|bus| dice.chance(chance(bus))).collect();
+    let mut tight: Vec<bool> = (0..draft.buses.len()).map(|bus| sampler.chance(chance(bus))).collect();
     if member.has(Quirk::NestedLimits) {
         let mut bus = draft.fed().max_by_key(|&bus| draft.buses[bus].depth).unwrap_or(0);
         while bus != 0 {
-            tight[bus] |= dice.chance(0.5);
+            tight[bus] |= sampler.chance(0.5);
             bus = draft.buses[bus].parent;
         }
     }

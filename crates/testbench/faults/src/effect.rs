@@ -101,7 +101,7 @@ pub enum DiskDamage {
     Empty,
 }
 
-/// The way across a link, seen from the bus that a fault strikes.
+/// The way across a link, seen from the bus that a fault hits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {

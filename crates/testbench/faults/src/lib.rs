@@ -20,13 +20,13 @@
 //! assert_eq!(script.faults.len(), 2);
 //! ```
 //!
-//! A host turns a script into one [`Strike`] for each fault and bus with [`Script::strikes`].
+//! A host turns a script into one [`ScheduledFault`] for each fault and bus with [`Script::scheduled_faults`].
 
 mod effect;
 mod random;
+mod schedule;
 mod script;
-mod strike;
 
 pub use effect::{Delivery, Direction, DiskDamage, Effect};
+pub use schedule::{Layout, ScheduledFault, list_unforecast, list_unreachable};
 pub use script::{Fault, Script, ScriptError, Trigger, Who};
-pub use strike::{Layout, Strike, list_unforecast, list_unreachable};

@@ -19,19 +19,19 @@ impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
         let mut draw = Draw { layout, random: Pcg64Mcg::seed_from_u64(seed), faults: Vec::new() };
-        let stormy = layout.sessions.saturating_sub(CALM_SESSIONS);
+        let faulty = layout.sessions.saturating_sub(CALM_SESSIONS);
         // Mild seeds let sessions commit around their faults, and wild ones pile faults on each other.
         let most = draw.random.random_range(1..=MOST_FAULTS_A_SESSION);
-        for session in 1..=stormy {
-            let left_s = layout.period.as_secs_f64() * f64::from(stormy + 1 - session);
+        for session in 1..=faulty {
+            let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
             for _ in 0..draw.random.random_range(1..=most) {
                 draw.incident(Session(session), left_s);
             }
         }
-        draw.wrong_wall_clock(stormy);
+        draw.wrong_wall_clock(faulty);
         if draw.random.random_bool(DEVICE_FAULT_SHARE) {
-            for session in 1..=stormy {
-                let left_s = layout.period.as_secs_f64() * f64::from(stormy + 1 - session);
+            for session in 1..=faulty {
+                let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
                 (0..draw.random.random_range(0..=2))
                     .for_each(|_| draw.lose_devices(Session(session), left_s));
             }
@@ -96,15 +96,15 @@ impl Draw<'_> {
         self.faults.push(fault);
     }
 
-    /// In half of all scripts one wall clock is wrong, from some moment of the `stormy` sessions to their end. It takes
+    /// In half of all scripts one wall clock is wrong, from some moment of the `faulty` sessions to their end. It takes
     /// three clocks to tell which one is wrong, and of two, the later is believed.
-    fn wrong_wall_clock(&mut self, stormy: u32) {
+    fn wrong_wall_clock(&mut self, faulty: u32) {
         let site = self.layout.sites.choose(&mut self.random).expect("a case has a bus");
         let clocks = self.clocks_near(site);
-        if stormy == 0 || clocks == 1 || self.random.random_bool(0.5) {
+        if faulty == 0 || clocks == 1 || self.random.random_bool(0.5) {
             return;
         }
-        let stormy_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(stormy);
+        let stormy_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty);
         let after_s = self.log_uniform(1e-3 * stormy_s, stormy_s);
         let ahead_s = self.log_uniform(5.0, 1e5) * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
         self.faults.push(Fault {
@@ -232,10 +232,11 @@ mod tests {
             };
             let script = Script::random(&layout, seed);
             assert_eq!(script.to_string().parse::<Script>().unwrap(), script);
-            for strike in script.strikes(&layout, seed).unwrap() {
-                let trigger = if strike.on == Trigger::Start { Duration::ZERO } else { DEADLINE };
-                let ends = period * (strike.session.0 - 1) + trigger + strike.after + strike.lasts.unwrap();
-                assert!(ends < period * 3, "seed {seed}: {strike:?}");
+            for scheduled in script.scheduled_faults(&layout, seed).unwrap() {
+                let trigger = if scheduled.on == Trigger::Start { Duration::ZERO } else { DEADLINE };
+                let ends =
+                    period * (scheduled.session.0 - 1) + trigger + scheduled.after + scheduled.lasts.unwrap();
+                assert!(ends < period * 3, "seed {seed}: {scheduled:?}");
             }
         }
     }

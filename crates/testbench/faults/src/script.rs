@@ -43,14 +43,14 @@ pub struct Fault {
     /// How long it lasts. Without this it never ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub for_s: Option<f64>,
-    /// The buses it strikes.
+    /// The buses it hits.
     pub who: Who,
     /// What it does.
     #[serde(rename = "do")]
     pub effect: Effect,
 }
 
-/// What sets a fault off. Except for the start, it is the struck bus's own first such event in the 60 s
+/// What sets a fault off. Except for the start, it is the affected bus's own first such event in the 60 s
 /// of the session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -91,7 +91,7 @@ pub enum Who {
     Centre,
     /// These.
     Buses(Vec<BusId>),
-    /// These devices. Only [`Effect::Unreachable`] can strike one.
+    /// These devices. Only [`Effect::Unreachable`] can hit one.
     Devices(Vec<DeviceId>),
     /// This share of all buses or devices, rounded up, drawn from the run's seed.
     Share(f64),

@@ -1,7 +1,7 @@
 //! One host's end of a test bench on many machines: its forecasts, on the wall clock, and its simulated devices.
 
-use crate::bank;
 use crate::fitting::is_own_plant;
+use crate::gateway;
 use anyhow::{Context, Result, ensure};
 use feederwide_client::Client;
 use feederwide_model::Session;
@@ -48,7 +48,7 @@ pub fn feed(bundle: &Bundle, bench: &BenchConfig, timetable: Timetable, say: &dy
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let own_plant = bench.plant.map(|plant| plant.address).filter(|&at| is_own_plant(bundle, at));
         if let (Some(address), Some(dir)) = (own_plant, &bench.record_dir) {
-            bank::start(address, &bundle.resolve(dir), &format!("{}-plant", bundle.config.name))?;
+            gateway::start(address, &bundle.resolve(dir), &format!("{}-plant", bundle.config.name))?;
         }
         let client = Client::of(bundle);
         let real = feed_real(&client, forecasts, timetable, say);

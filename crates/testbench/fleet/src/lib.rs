@@ -5,13 +5,13 @@
 //! - [`run`] does a whole run on this machine.
 //! - On many machines each host runs its node and [`feed()`], and their [`Logbooks`] are merged afterwards.
 
-mod bank;
 mod feed;
 mod fitting;
+mod gateway;
 mod records;
 pub mod run;
 
-pub use bank::serve_plant;
 pub use feed::{Timetable, feed};
 pub use fitting::{PlantPlace, fit_for_bench};
+pub use gateway::serve_plant;
 pub use records::Logbooks;

@@ -82,7 +82,7 @@ fn two_candidates_cannot_both_be_applied() {
 
 #[test]
 fn news_cannot_outrun_the_links() {
-    let breaches = verdict_with(Allowances { hop_floor_s: 2.0, ..Allowances::default() }, |_| {}).breaches;
+    let breaches = verdict_with(Allowances { min_delay_s: 2.0, ..Allowances::default() }, |_| {}).breaches;
     assert!(breaches[0].detail.contains("sooner than the votes"), "{breaches:?}");
 }
 

@@ -2,14 +2,14 @@
 
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::EventKind;
-use feederwide_faults::{Delivery, Effect, Strike};
+use feederwide_faults::{Delivery, Effect, ScheduledFault};
 use feederwide_model::{Instant, Session};
 use std::ops::Range;
 use std::time::Duration;
 
 pub(crate) struct Deliveries {
     period: Duration,
-    strikes: Vec<Vec<Strike>>,
+    scheduled_faults: Vec<Vec<ScheduledFault>>,
     buses: Vec<Uptime>,
 }
 
@@ -28,9 +28,9 @@ const CLOSE_CALL: Duration = Duration::from_secs(4);
 const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 
 impl Deliveries {
-    /// Takes the strikes at each bus.
-    pub fn new(period: Duration, strikes: Vec<Vec<Strike>>) -> Self {
-        Self { period, buses: vec![Uptime::default(); strikes.len()], strikes }
+    /// Takes the scheduled faults at each bus.
+    pub fn new(period: Duration, scheduled_faults: Vec<Vec<ScheduledFault>>) -> Self {
+        Self { period, buses: vec![Uptime::default(); scheduled_faults.len()], scheduled_faults }
     }
 
     pub fn see(&mut self, entry: &Entry) {
@@ -68,9 +68,10 @@ impl Deliveries {
     }
 
     fn has_clock_fault(&self, bus: usize) -> bool {
-        let is_of_a_clock =
-            |strike: &Strike| matches!(strike.effect, Effect::ClockStep { .. } | Effect::WallClock { .. });
-        self.strikes[bus].iter().any(is_of_a_clock)
+        let is_of_a_clock = |scheduled: &ScheduledFault| {
+            matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
+        };
+        self.scheduled_faults[bus].iter().any(is_of_a_clock)
     }
 
     fn issued(&self, session: Session) -> Instant {
@@ -81,9 +82,9 @@ impl Deliveries {
     fn never_reached(&self, bus: usize, session: Session) -> bool {
         let issued = self.issued(session);
         let mut wait = Some(Duration::ZERO);
-        for strike in self.strikes[bus].iter().filter(|strike| strike.session == session) {
-            match strike.effect {
-                Effect::Forecast { delivery: Delivery::Late } => wait = strike.lasts,
+        for scheduled in self.scheduled_faults[bus].iter().filter(|scheduled| scheduled.session == session) {
+            match scheduled.effect {
+                Effect::Forecast { delivery: Delivery::Late } => wait = scheduled.lasts,
                 Effect::Forecast { delivery: Delivery::Never } => wait = None,
                 _ => {}
             }

@@ -34,7 +34,7 @@ pub(crate) struct Observer<'a, S> {
 impl<'a, S: Sink> Observer<'a, S> {
     pub fn new(case: &'a Case, options: &Options, sink: S) -> Result<Self, Error> {
         let (recorder, tally) = (Recorder::new(case.network(), sink), OutcomeCounter::new(case, options));
-        let deliveries = Deliveries::new(options.period, options.strikes(case)?);
+        let deliveries = Deliveries::new(options.period, options.scheduled_faults(case)?);
         Ok(Self {
             case,
             recorder,

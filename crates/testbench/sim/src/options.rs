@@ -4,7 +4,7 @@ use crate::Error;
 use feederwide_channel::Profile;
 use feederwide_controller::{Action, Method, Slot};
 use feederwide_failover::Group;
-use feederwide_faults::{Layout, Script, Strike};
+use feederwide_faults::{Layout, ScheduledFault, Script};
 use feederwide_grid::Case;
 use feederwide_model::{DeviceTiming, Forecast, Resolution, Site};
 use feederwide_provision::{failover_groups, partition};
@@ -95,11 +95,11 @@ impl Options {
         })
     }
 
-    /// The strikes at each bus.
-    pub(crate) fn strikes(&self, case: &Case) -> Result<Vec<Vec<Strike>>, Error> {
+    /// The scheduled faults at each bus.
+    pub(crate) fn scheduled_faults(&self, case: &Case) -> Result<Vec<Vec<ScheduledFault>>, Error> {
         let (script, mut by_bus) = (self.script(case)?, vec![Vec::new(); case.sites().len()]);
-        for strike in self.with_layout(case, |layout| script.strikes(layout, self.seed))?? {
-            by_bus[strike.bus].push(strike);
+        for scheduled in self.with_layout(case, |layout| script.scheduled_faults(layout, self.seed))?? {
+            by_bus[scheduled.bus].push(scheduled);
         }
         Ok(by_bus)
     }

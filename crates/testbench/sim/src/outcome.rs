@@ -67,7 +67,7 @@ pub struct Outcome {
 
 pub(crate) struct OutcomeCounter<'a> {
     case: &'a Case,
-    hop_floor: Duration,
+    min_delay: Duration,
     period: Duration,
     /// By session and tree.
     rows: BTreeMap<(Session, usize), Row>,
@@ -96,10 +96,10 @@ struct Bus {
 
 impl<'a> OutcomeCounter<'a> {
     pub fn new(case: &'a Case, options: &Options) -> Self {
-        let (hop_floor, period) = (options.links.floor(), options.period);
+        let (min_delay, period) = (options.links.min_delay(), options.period);
         Self {
             case,
-            hop_floor,
+            min_delay,
             period,
             rows: BTreeMap::new(),
             buses: vec![Bus::default(); case.sites().len()],
@@ -133,7 +133,7 @@ impl<'a> OutcomeCounter<'a> {
                 return Outcome { source, session, ..Outcome::default() };
             };
             let Outcome { applied_s, late_applies, .. } = row.outcome;
-            let floor_s = self.hop_floor.as_secs_f64() * tree.diameter as f64;
+            let floor_s = self.min_delay.as_secs_f64() * tree.diameter as f64;
             let outcome = match (row.committed, applied_s, late_applies) {
                 (false, ..) => Verdict::Failed,
                 (true, Some(_), 0) => Verdict::Applied,

@@ -10,7 +10,7 @@ use crate::{Error, Faults, Options};
 use feederwide_channel::Channel;
 use feederwide_controller::{Config, Key, LinkKeys};
 use feederwide_failover::Group;
-use feederwide_faults::{Strike, Trigger};
+use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_model::{Epoch, HostId};
 use feederwide_plant::Meter;
@@ -47,15 +47,15 @@ struct Placement<'a> {
     /// By bus: its actors with their machines, the home first.
     actors_of: Vec<Vec<(HostId, u32)>>,
     /// By bus.
-    strikes: Vec<Vec<Strike>>,
+    scheduled_faults: Vec<Vec<ScheduledFault>>,
 }
 
 /// The engine of a run, with all its actors and their faults.
 pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
     let placement = Placement::new(case, options)?;
     // Without a least delay, regions could only creep. One region jumps from each event to the next.
-    let floor = options.links.floor();
-    let buses_per_region = if floor.is_zero() { usize::MAX } else { BUSES_PER_REGION };
+    let min_delay = options.links.min_delay();
+    let buses_per_region = if min_delay.is_zero() { usize::MAX } else { BUSES_PER_REGION };
     let (mut regions, mut held) = (Vec::<Vec<Actor>>::new(), usize::MAX);
     for (actors, home_buses) in placement.units() {
         if held >= buses_per_region {
@@ -65,12 +65,12 @@ pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
         regions.last_mut().expect("one was just made").extend(actors);
         held += home_buses;
     }
-    Ok(Engine::new(regions, floor + HANDLING))
+    Ok(Engine::new(regions, min_delay + HANDLING))
 }
 
 impl<'a> Placement<'a> {
     fn new(case: &'a Case, options: &'a Options) -> Result<Self, Error> {
-        let (machine_of, strikes) = (options.machine_of(case)?, options.strikes(case)?);
+        let (machine_of, scheduled_faults) = (options.machine_of(case)?, options.scheduled_faults(case)?);
         let groups = options.groups(case)?;
         let (buses_on, actors_on) = (vec![Vec::new(); groups.len()], Vec::new());
         let mut member_of = vec![Vec::new(); groups.len()];
@@ -78,8 +78,17 @@ impl<'a> Placement<'a> {
             group.members().for_each(|host| member_of[host.0 as usize].push(home));
         }
         let actors_of = (0..machine_of.len()).map(|bus| vec![(HostId(0), bus as u32)]).collect();
-        let mut placement =
-            Self { case, options, machine_of, groups, member_of, buses_on, actors_on, actors_of, strikes };
+        let mut placement = Self {
+            case,
+            options,
+            machine_of,
+            groups,
+            member_of,
+            buses_on,
+            actors_on,
+            actors_of,
+            scheduled_faults,
+        };
         if options.failover {
             placement.number_actors();
         }
@@ -107,19 +116,19 @@ impl<'a> Placement<'a> {
         if !self.options.failover {
             let alone = |bus: usize| {
                 let mut host = self.host(bus, self.actors_of[bus][0], None);
-                host.plan_faults(&self.strikes[bus]);
+                host.plan_faults(&self.scheduled_faults[bus]);
                 (vec![Actor::Host(Box::new(host))], 1)
             };
             return (0..self.machine_of.len()).map(alone).collect();
         }
         let saved_iterates: Vec<_> = self.machine_of.iter().map(|_| Default::default()).collect();
         let unit = |(machine, buses): (usize, &Vec<usize>)| {
-            let shared = self.machine_wide_strikes(machine);
+            let shared = self.machine_wide_scheduled_faults(machine);
             let mut actors = vec![Actor::Machine(Box::new(self.machine(machine, &shared)))];
             for (&bus, actor) in buses.iter().zip(self.actors_on[machine].start + 1..) {
                 let mut host =
                     self.host(bus, (HostId(machine as u32), actor), Some(self.candidacy(bus, machine)));
-                let own = self.strikes[bus].iter().filter(|strike| !strike.is_machine_wide());
+                let own = self.scheduled_faults[bus].iter().filter(|scheduled| !scheduled.is_machine_wide());
                 host.plan_faults(&Vec::from_iter(shared.iter().chain(own).copied()));
                 host.share_saved_iterates(&saved_iterates[bus]);
                 actors.push(Actor::Host(Box::new(host)));
@@ -129,21 +138,22 @@ impl<'a> Placement<'a> {
         self.buses_on.iter().enumerate().map(unit).collect()
     }
 
-    /// Every actor of the machine begins its list with these, so that they can name a strike to each other by its index.
-    fn machine_wide_strikes(&self, machine: usize) -> Vec<Strike> {
+    /// Every actor of the machine begins its list with these, so that they can name a scheduled fault to each other by its index.
+    fn machine_wide_scheduled_faults(&self, machine: usize) -> Vec<ScheduledFault> {
         let home_buses = self.buses_on[machine].iter().filter(|&&bus| self.machine_of[bus] == machine);
-        let mut strikes: Vec<Strike> = Vec::new();
-        for &strike in
-            home_buses.flat_map(|&bus| &self.strikes[bus]).filter(|strike| strike.is_machine_wide())
+        let mut scheduled_faults: Vec<ScheduledFault> = Vec::new();
+        for &scheduled in home_buses
+            .flat_map(|&bus| &self.scheduled_faults[bus])
+            .filter(|scheduled| scheduled.is_machine_wide())
         {
-            let is_same = |other: &Strike| {
-                strike.on == Trigger::Start && Strike { bus: strike.bus, ..*other } == strike
+            let is_same = |other: &ScheduledFault| {
+                scheduled.on == Trigger::Start && ScheduledFault { bus: scheduled.bus, ..*other } == scheduled
             };
-            if !strikes.iter().any(is_same) {
-                strikes.push(strike);
+            if !scheduled_faults.iter().any(is_same) {
+                scheduled_faults.push(scheduled);
             }
         }
-        strikes
+        scheduled_faults
     }
 
     fn host(&self, bus: usize, (machine, actor): (HostId, u32), candidacy: Option<Candidacy>) -> Host {
@@ -168,14 +178,14 @@ impl<'a> Placement<'a> {
             epoch: Epoch::default(),
             host: machine,
         };
-        let is_witnessed = options.faults != Faults::None;
+        let is_inspected = options.faults != Faults::None;
         let place = Place {
             actor,
             bus,
             links: options.links,
             devices: options.devices,
             bug: options.bug,
-            is_witnessed,
+            is_inspected,
         };
         let (wires, random) = (links.iter().map(wire).collect(), self.random(Stream::Host, actor as usize));
         Host::new(place, config, wires, Meter::new(self.case, bus), random, candidacy)
@@ -194,7 +204,7 @@ impl<'a> Placement<'a> {
         }
     }
 
-    fn machine(&self, machine: usize, strikes: &[Strike]) -> Machine {
+    fn machine(&self, machine: usize, scheduled_faults: &[ScheduledFault]) -> Machine {
         let (host, options) = (HostId(machine as u32), self.options);
         let peers = self.peers_of(host);
         let key = |peer: HostId| {
@@ -218,7 +228,7 @@ impl<'a> Placement<'a> {
         let buses = buses
             .map(|(&bus, actor)| (self.case.sites()[bus].bus, (HostId(self.machine_of[bus] as u32), actor)));
         let (wires, random) = (peers.iter().map(wire).collect(), self.random(Stream::Machine, machine));
-        Machine::new(first, config, buses.collect(), (options.links, wires), strikes, random)
+        Machine::new(first, config, buses.collect(), (options.links, wires), scheduled_faults, random)
     }
 
     fn groups_of(&self, host: HostId) -> impl Iterator<Item = &Group> {

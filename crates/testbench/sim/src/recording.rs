@@ -26,9 +26,9 @@ pub fn record(case: &Case, options: &Options, folder: &Path, progress: Progress)
     let files = Files::create(folder)?;
     if options.faults != Faults::None {
         fs::write(folder.join("faults.toml"), options.script(case)?.to_string())?;
-        let strikes = options.strikes(case)?.concat();
-        list_unreachable(&strikes, case.sites(), folder)?;
-        list_unforecast(&strikes, case.sites(), folder)?;
+        let scheduled_faults = options.scheduled_faults(case)?.concat();
+        list_unreachable(&scheduled_faults, case.sites(), folder)?;
+        list_unforecast(&scheduled_faults, case.sites(), folder)?;
     }
     if options.machines.is_some() || options.failover {
         let rows = case.sites().iter().zip(options.machine_of(case)?);

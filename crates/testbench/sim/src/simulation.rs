@@ -31,9 +31,9 @@ pub(crate) fn simulate(
     listener: impl FnMut(News) -> Result<(), Error>,
 ) -> Result<Vec<(Traffic, Work)>, Error> {
     let mut engine = placement::engine(case, options)?;
-    engine.visit(|actor, agenda| match actor {
-        Actor::Host(host) => host.power_on(Instant::default(), agenda),
-        Actor::Machine(machine) => machine.boot(Instant::default(), agenda),
+    engine.visit(|actor, queue| match actor {
+        Actor::Host(host) => host.power_on(Instant::default(), queue),
+        Actor::Machine(machine) => machine.boot(Instant::default(), queue),
     });
     while count_buses(&mut engine, |phase| phase != Phase::Joining) < case.sites().len()
         && engine.now() - Instant::default() < LONGEST_WAIT
@@ -67,12 +67,12 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
         let now = self.engine.now();
         let shown = self.shown(now);
         (self.listener)(News::Session(shown, session))?;
-        self.engine.visit(|actor, agenda| match actor {
+        self.engine.visit(|actor, queue| match actor {
             Actor::Host(host) => {
-                host.start_session(session, now, agenda);
+                host.start_session(session, now, queue);
                 if host.is_home() {
-                    let forecast = host.narrowed(case.forecast_at(session, host.bus()), now, agenda);
-                    host.send_forecast(&forecast, now, agenda);
+                    let forecast = host.narrowed(case.forecast_at(session, host.bus()), now, queue);
+                    host.send_forecast(&forecast, now, queue);
                     // The first session has no period before it, so its provisional forecast comes at the last moment.
                     let ahead = [session]
                         .into_iter()
@@ -82,11 +82,11 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
                         .filter_map(|session| case.provisional_at(session, host.bus()))
                         .collect::<Vec<_>>()
                     {
-                        host.send_provisional_forecast(&provisional, now, agenda);
+                        host.send_provisional_forecast(&provisional, now, queue);
                     }
                 }
             }
-            Actor::Machine(machine) => machine.start_session(session, now, agenda),
+            Actor::Machine(machine) => machine.start_session(session, now, queue),
         });
         let (tail, at_start, work_before) = (period / 5, self.link_bytes(case), self.engine.work());
         self.run_for(period - tail)?;

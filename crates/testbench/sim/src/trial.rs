@@ -52,11 +52,11 @@ impl fmt::Display for Finding {
 /// Runs `case`, and checks every promise and the recovery.
 pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let (record, summary) = run(case, options, Record::default())?;
-    let (faults, hop_floor_s) = (options.faults != Faults::None, options.links.floor().as_secs_f64());
+    let (faults, min_delay_s) = (options.faults != Faults::None, options.links.min_delay().as_secs_f64());
     let withheld = summary.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
     let allowances = Allowances {
         faults,
-        hop_floor_s,
+        min_delay_s,
         period_s: options.period.as_secs_f64(),
         withheld: withheld.map(|session| session.session).collect(),
         ..Allowances::default()
@@ -70,8 +70,8 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     if faults && !summary.sessions[last.clone()].iter().all(is_applied) {
         let (_, calm) = run(case, &Options { faults: Faults::None, ..options.clone() }, Record::default())?;
         let pairs = summary.sessions[last.clone()].iter().zip(&calm.sessions[last]);
-        let lost = pairs.filter(|(stormy, calm)| is_applied(calm) && !is_applied(stormy));
-        findings.extend(lost.map(|(stormy, _)| Finding::NoRecovery(stormy.source, stormy.reason.clone())));
+        let lost = pairs.filter(|(faulty, calm)| is_applied(calm) && !is_applied(faulty));
+        findings.extend(lost.map(|(faulty, _)| Finding::NoRecovery(faulty.source, faulty.reason.clone())));
     }
     let takeovers = summary.takeovers.iter().filter(|takeover| takeover.host != takeover.home).count();
     Ok(Trial { sessions: summary.sessions, takeovers, findings })
@@ -79,11 +79,13 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
 
 /// The record does not say whose forecasts were held up, so `verify` lets any fault excuse a provisional one.
 fn needless_provisional(case: &Case, options: &Options, record: &Record) -> Result<Option<Breach>, Error> {
-    let strikes = options.strikes(case)?;
+    let scheduled_faults = options.scheduled_faults(case)?;
     let uses = record.assumed.iter().filter(|row| row.device.is_none());
     let mut uses = uses.filter_map(|row| Some((case.network().bus_index(row.bus)?, row.session)));
     let needless = uses.find(|&(bus, session)| {
-        !strikes[bus].iter().any(|strike| strike.session == session && strike.holds_up_forecast())
+        !scheduled_faults[bus]
+            .iter()
+            .any(|scheduled| scheduled.session == session && scheduled.holds_up_forecast())
     });
     Ok(needless.map(|(bus, session)| Breach {
         promise: Promise::Converged,

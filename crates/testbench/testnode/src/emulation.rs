@@ -171,7 +171,7 @@ mod tests {
         let mut links =
             EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
         let (internal, external) = (departures(&mut links, 2, 1, true), departures(&mut links, 2, 3, false));
-        let expected = START + profile.floor()..=START + Duration::from_secs(3);
+        let expected = START + profile.min_delay()..=START + Duration::from_secs(3);
         assert!(internal.iter().chain(&external).all(|time| expected.contains(time)));
         assert_eq!(internal.len(), 1);
         assert!(external.len() > 15, "every surviving copy to another process is really sent");

@@ -3,7 +3,7 @@
 use crate::circuit::Unit;
 use crate::radial::{Bus, Radial};
 use crate::{Element, Imported};
-use feederwide_grid::generate::{Day, Dice, draw_device};
+use feederwide_grid::generate::{Day, Sampler, draw_device};
 use feederwide_grid::{BusSpec, Case, Conditions, LARGEST_NUMBER, Network, Problem};
 use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
 use num_complex::Complex64;
@@ -184,7 +184,7 @@ fn equip(
     options: &Options,
 ) -> (Network, Vec<DeviceRange>, Vec<(DeviceId, Element)>) {
     let mut elements = Vec::new();
-    let (mut specs, mut ranges, mut dice) = (bare.specs(), Vec::new(), Dice::new(options.seed, 0));
+    let (mut specs, mut ranges, mut sampler) = (bare.specs(), Vec::new(), Sampler::new(options.seed, 0));
     for (spec, bus) in specs.iter_mut().zip(buses) {
         for unit in bus.node.units.iter().filter(|unit| unit.rating > 0.0 || unit.output != Complex64::ZERO) {
             let device = adopt(DeviceId(ranges.len() as u64), unit);
@@ -194,8 +194,8 @@ fn equip(
         }
         // A drawn device is rated at 2.3 typical loads on average, and three loaded buses in four get one.
         let typical_mw = bus.node.load.re * options.load_scale * options.added_devices / (2.3 * 0.75);
-        if typical_mw > 0.0 && dice.chance(0.75) {
-            let device = draw_device(DeviceId(ranges.len() as u64), typical_mw, &mut dice);
+        if typical_mw > 0.0 && sampler.chance(0.75) {
+            let device = draw_device(DeviceId(ranges.len() as u64), typical_mw, &mut sampler);
             let usual_share = match device.kind {
                 DeviceKind::Solar => 0.9,
                 DeviceKind::Battery => 0.0,

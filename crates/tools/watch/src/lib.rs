@@ -14,7 +14,7 @@ mod view;
 
 use anyhow::{Context, Result};
 use axum::body::Bytes;
-use feederwide_client::Inquiry;
+use feederwide_client::StatusQuery;
 use feederwide_provision::Division;
 use fleet::Fleet;
 use poll::Reading;
@@ -40,7 +40,7 @@ pub struct Options {
     /// The pause between a host's answer and the next question to it. By default 1 s, or more in a large fleet.
     pub every: Option<Duration>,
     /// How to reach the nodes.
-    pub inquiry: Inquiry,
+    pub query: StatusQuery,
 }
 
 /// A running live view. It has threads of its own, and stops when it is dropped.
@@ -51,7 +51,7 @@ pub struct Watch {
 
 impl Watch {
     /// Begins to ask the hosts of `division`, and to serve the page.
-    pub fn start(division: &Division, Options { title, listen, every, inquiry }: Options) -> Result<Self> {
+    pub fn start(division: &Division, Options { title, listen, every, query }: Options) -> Result<Self> {
         let fleet = Fleet::of(division)?;
         let every =
             every.unwrap_or(Duration::from_secs_f64((fleet.hosts.len() as f64 / HOSTS_A_SECOND).max(1.0)));
@@ -61,7 +61,7 @@ impl Watch {
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let _entered = runtime.enter();
-        let readings = poll::start(&fleet.hosts, inquiry, every);
+        let readings = poll::start(&fleet.hosts, query, every);
         let instance = feederwide_node::unix_micros();
         let views = keep_summarising(fleet, readings, instance);
         let routes = server::routes(server::page(division.case(), &title, instance), views, address);

@@ -1,6 +1,6 @@
 //! Asking each host again and again. Each has a task of its own, so one that does not answer delays no other.
 
-use feederwide_client::{Inquiry, Snapshot};
+use feederwide_client::{Snapshot, StatusQuery};
 use feederwide_node::Endpoint;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,16 +43,16 @@ impl Reading {
 }
 
 /// Returns a channel for each host, which holds its newest reading. The first questions are spread over one pause.
-pub fn start(hosts: &[Endpoint], inquiry: Inquiry, every: Duration) -> Vec<watch::Receiver<Arc<Reading>>> {
+pub fn start(hosts: &[Endpoint], query: StatusQuery, every: Duration) -> Vec<watch::Receiver<Arc<Reading>>> {
     let follow = |(index, host): (usize, &Endpoint)| {
         let (sender, readings) = watch::channel(Arc::new(Reading::Awaited));
-        let (inquiry, host, offset) =
-            (inquiry.clone(), host.clone(), every.mul_f64(index as f64 / hosts.len() as f64));
+        let (query, host, offset) =
+            (query.clone(), host.clone(), every.mul_f64(index as f64 / hosts.len() as f64));
         tokio::spawn(async move {
             sleep(offset).await;
             loop {
                 let asked = Instant::now();
-                let answer = inquiry.ask_one(&host).await;
+                let answer = query.ask_one(&host).await;
                 sender.send_modify(|reading| *reading = Arc::new(reading.followed_by(answer, asked)));
                 sleep(every).await;
             }

@@ -5,7 +5,7 @@ mod frozen_tree;
 use feederwide_certificate::unbalanced::{Summary, bound_cost, summarise};
 use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_grid::Margin;
-use feederwide_grid::generate::Dice;
+use feederwide_grid::generate::Sampler;
 use feederwide_model::{Complex, Instant, Phasors, Power, Session, tolerance};
 use feederwide_solver::unbalanced::{Message, Solver};
 use frozen_tree::{FrozenTree, random_case};
@@ -13,10 +13,11 @@ use rayon::prelude::*;
 
 const TREES: u64 = 48;
 
-/// The settled trees whose setpoints keep the limits, each with dice of its own. The others are infeasible.
-fn feasible_trees() -> impl ParallelIterator<Item = (FrozenTree, Dice)> {
-    let trees =
-        (0..TREES).into_par_iter().map(|seed| (FrozenTree::settled(random_case(seed)), Dice::new(seed, 1)));
+/// The settled trees whose setpoints keep the limits, each with a sampler of its own. The others are infeasible.
+fn feasible_trees() -> impl ParallelIterator<Item = (FrozenTree, Sampler)> {
+    let trees = (0..TREES)
+        .into_par_iter()
+        .map(|seed| (FrozenTree::settled(random_case(seed)), Sampler::new(seed, 1)));
     trees.filter(|(tree, _)| tree.truth().within_limits())
 }
 
@@ -27,9 +28,9 @@ fn assert_limits_and_cost(tree: &FrozenTree, certificate: &Certificate) {
 }
 
 /// Random setpoints within the devices' ranges.
-fn any_setpoints(tree: &FrozenTree, dice: &mut Dice) -> Vec<Power> {
+fn any_setpoints(tree: &FrozenTree, sampler: &mut Sampler) -> Vec<Power> {
     let draw = |(_, device, range): (_, &feederwide_model::Device, _)| {
-        let [p, q] = [(); 2].map(|()| device.s_max_mva * dice.between(-1.0, 1.0));
+        let [p, q] = [(); 2].map(|()| device.s_max_mva * sampler.between(-1.0, 1.0));
         device.nearest(range, Power { p, q })
     };
     tree.problem().devices().map(draw).collect()
@@ -44,11 +45,11 @@ fn moved(tree: &FrozenTree, target: &[Power], share: f64) -> FrozenTree {
 }
 
 /// Spoils every estimate by about `noise` of its size, and the voltages by a tenth of that.
-fn spoil(tree: &mut FrozenTree, noise: f64, dice: &mut Dice) {
+fn spoil(tree: &mut FrozenTree, noise: f64, sampler: &mut Sampler) {
     for own in &mut tree.estimates {
         let mut shake = |phasors: &mut Phasors, noise: f64| {
             phasors.apply(|phasor| {
-                *phasor *= Complex::new(1.0 + dice.between(-noise, noise), dice.between(-noise, noise))
+                *phasor *= Complex::new(1.0 + sampler.between(-noise, noise), sampler.between(-noise, noise))
             });
         };
         [&mut own.voltage, &mut own.parent_voltage]
@@ -57,8 +58,8 @@ fn spoil(tree: &mut FrozenTree, noise: f64, dice: &mut Dice) {
         let prices = [&mut own.current_price, &mut own.parent_current_price, &mut own.voltage_price];
         prices.into_iter().chain(&mut own.outflows).for_each(|others| shake(others, noise));
         for multiplier in own.voltage_multipliers.iter_mut().chain(&mut own.current_multipliers) {
-            *multiplier +=
-                noise * (dice.between(-1.0, 1.0) * *multiplier + dice.between(-1.0, 1.0) * own.size_mva);
+            *multiplier += noise
+                * (sampler.between(-1.0, 1.0) * *multiplier + sampler.between(-1.0, 1.0) * own.size_mva);
         }
     }
 }
@@ -83,12 +84,12 @@ fn settled_setpoints_are_proved_wherever_the_votes_meet() {
 #[test]
 fn whatever_is_certified_keeps_the_limits_and_costs_no_more_than_it_says() {
     let last_excesses: Vec<f64> = feasible_trees()
-        .flat_map_iter(|(settled, mut dice)| {
+        .flat_map_iter(|(settled, mut sampler)| {
             (0..12).filter_map(move |_| {
-                let (mut tree, centre) = (settled.clone(), dice.index(0..settled.estimates.len()));
-                spoil(&mut tree, dice.magnitude(1e-5, 3e-2), &mut dice);
+                let (mut tree, centre) = (settled.clone(), sampler.index(0..settled.estimates.len()));
+                spoil(&mut tree, sampler.magnitude(1e-5, 3e-2), &mut sampler);
                 let (target, mut accepted, mut refused, mut last) =
-                    (any_setpoints(&tree, &mut dice), 0.0, 1.0, None);
+                    (any_setpoints(&tree, &mut sampler), 0.0, 1.0, None);
                 for _ in 0..12 {
                     let share = f64::midpoint(accepted, refused);
                     let trial = moved(&tree, &target, share);
@@ -113,15 +114,15 @@ fn whatever_is_certified_keeps_the_limits_and_costs_no_more_than_it_says() {
 #[test]
 fn the_bound_is_never_above_the_cost_of_a_feasible_dispatch() {
     let shortfalls: Vec<f64> = feasible_trees()
-        .flat_map_iter(|(settled, mut dice)| {
+        .flat_map_iter(|(settled, mut sampler)| {
             let margin = Margin { voltage_pu: 2e-4, current_share: 1.5e-3 };
             let setpoints = FrozenTree::settled(settled.case.clone().tightened(margin).unwrap()).setpoints;
             let feasible = settled.problem().assess(&setpoints);
             (0..if feasible.worst_excess() <= 0.0 { 40 } else { 0 }).filter_map(move |_| {
                 let mut tree =
-                    moved(&settled, &any_setpoints(&settled, &mut dice), dice.magnitude(1e-5, 3e-2));
-                spoil(&mut tree, dice.magnitude(1e-5, 5e-2), &mut dice);
-                let bound = tree.certify_at(dice.index(0..tree.estimates.len())).ok()?.bound;
+                    moved(&settled, &any_setpoints(&settled, &mut sampler), sampler.magnitude(1e-5, 3e-2));
+                spoil(&mut tree, sampler.magnitude(1e-5, 5e-2), &mut sampler);
+                let bound = tree.certify_at(sampler.index(0..tree.estimates.len())).ok()?.bound;
                 assert!(bound <= feasible.cost + 1e-9 * feasible.cost.abs(), "{bound} is above {feasible:?}");
                 Some(tree.problem().cost_gap(feasible.cost, bound))
             })
@@ -160,22 +161,22 @@ fn wire_form(summary: &Summary) -> Vec<u8> {
 }
 
 /// Overwrites a few bytes. Those that hit an exponent make absurd numbers.
-fn damage(mut bytes: Vec<u8>, dice: &mut Dice) -> Vec<u8> {
-    for _ in 0..dice.index(1..30) {
-        let at = dice.index(0..bytes.len());
-        bytes[at] = dice.index(0..256) as u8;
+fn damage(mut bytes: Vec<u8>, sampler: &mut Sampler) -> Vec<u8> {
+    for _ in 0..sampler.index(1..30) {
+        let at = sampler.index(0..bytes.len());
+        bytes[at] = sampler.index(0..256) as u8;
     }
     bytes
 }
 
 #[test]
 fn absurd_summaries_stop_no_bus() {
-    let (tree, mut dice) = (FrozenTree::settled(random_case(0)), Dice::new(0, 2));
+    let (tree, mut sampler) = (FrozenTree::settled(random_case(0)), Sampler::new(0, 2));
     for bus in 0..tree.estimates.len() {
         let outcome = tree.vote(bus, None, |own, heard| {
             for _ in 0..300 {
                 let spoilt = |(port, summary): &(_, Summary)| {
-                    (*port, damage(wire_form(summary), &mut dice).try_into().unwrap_or(summary.clone()))
+                    (*port, damage(wire_form(summary), &mut sampler).try_into().unwrap_or(summary.clone()))
                 };
                 let heard: Vec<_> = heard.iter().map(spoilt).collect();
                 let _ = (
@@ -192,7 +193,7 @@ fn absurd_summaries_stop_no_bus() {
 
 #[test]
 fn absurd_iterates_leave_the_setpoints_in_range() {
-    let (case, mut dice) = (random_case(0), Dice::new(0, 3));
+    let (case, mut sampler) = (random_case(0), Sampler::new(0, 3));
     let mut solvers: Vec<_> = case.sites().iter().map(Solver::new).collect();
     solvers
         .iter_mut()
@@ -204,7 +205,7 @@ fn absurd_iterates_leave_the_setpoints_in_range() {
             for (port, &(neighbour, far_port)) in case.network().links(bus).iter().enumerate() {
                 let honest = solvers[bus].message(port).unwrap();
                 let message =
-                    Message::from_bytes(&damage(honest.to_bytes(), &mut dice)).filter(|_| round > 20);
+                    Message::from_bytes(&damage(honest.to_bytes(), &mut sampler)).filter(|_| round > 20);
                 assert!(solvers[bus].news(port, message.as_ref().unwrap_or(&honest)) >= 0.0);
                 solvers[neighbour].hear(far_port, message.unwrap_or(honest));
             }

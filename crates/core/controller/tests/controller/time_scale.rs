@@ -1,4 +1,4 @@
-//! A bus hurries only while it knows its links to be fast.
+//! A bus speeds up only while it knows its links to be fast.
 
 use crate::feeder::{BUSES, Feeder};
 use feederwide_controller::EventKind;

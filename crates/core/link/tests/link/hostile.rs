@@ -32,7 +32,7 @@ fn replays_bring_back_no_former_incarnation_and_none_of_its_values() {
     let mut pair = Pair::settled(Profile::Field);
     for end in [0, 1, 0, 0, 1] {
         pair.ends[end].channel.set_loss(1.0);
-        pair.offer(end, 0, b"from a former life", URGENT);
+        pair.offer(end, 0, b"from a former incarnation", URGENT);
         pair.run(millis(1000));
         pair.restart(end, KEY.into());
         pair.ends[end].channel.set_loss(0.02);

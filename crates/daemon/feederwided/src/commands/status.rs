@@ -3,7 +3,7 @@
 use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
 use anyhow::Result;
-use feederwide_client::{Inquiry, Snapshot};
+use feederwide_client::{Snapshot, StatusQuery};
 use feederwide_controller::Phase;
 use feederwide_model::{BusId, DeviceId, HostId, Session};
 use feederwide_node::devices::DeviceState;
@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 /// Which nodes to ask, and what to show.
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if a node does not answer, or anything on one is in trouble.")]
+#[command(after_help = "Exits with 1 if a node does not answer, or anything on one has a problem.")]
 pub struct Args {
     /// The nodes' APIs, each as `host` or `host:port`.
     #[arg(default_value = "127.0.0.1")]
@@ -43,7 +43,7 @@ enum View {
 /// Asks the nodes, and prints their answers.
 pub fn run(args: &Args) -> Result<Exit> {
     let hosts = &args.nodes;
-    let answers = Inquiry::new(args.trust.as_deref()).map_err(bad_input)?.ask(hosts)?;
+    let answers = StatusQuery::new(args.trust.as_deref()).map_err(bad_input)?.ask(hosts)?;
     let mut snapshots = Vec::new();
     for (host, answer) in hosts.iter().zip(answers) {
         match answer {
@@ -61,7 +61,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             output::print(&Vec::from_iter(snapshots.iter().flat_map(ShardRow::all_of)), args.format)
         }
     }?;
-    let is_well = snapshots.len() == hosts.len() && snapshots.iter().all(|node| node.trouble().is_none());
+    let is_well = snapshots.len() == hosts.len() && snapshots.iter().all(|node| node.problem().is_none());
     Ok(if is_well { Exit::Success } else { Exit::CheckFailed })
 }
 
@@ -74,7 +74,7 @@ struct NodeRow<'a> {
     applied_age_s: Option<f64>,
     unproved: Option<String>,
     links_down: usize,
-    trouble: Option<String>,
+    problem: Option<String>,
 }
 
 impl<'a> NodeRow<'a> {
@@ -89,7 +89,7 @@ impl<'a> NodeRow<'a> {
             applied_age_s: buses.iter().filter_map(|bus| Some(bus.applied.as_ref()?.age_s)).reduce(f64::max),
             unproved: buses.iter().find_map(unproved_gap),
             links_down: node.links_down,
-            trouble: snapshot.trouble(),
+            problem: snapshot.problem(),
         }
     }
 }

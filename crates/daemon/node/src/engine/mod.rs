@@ -12,7 +12,7 @@ mod status;
 
 pub(crate) use handle::Handle;
 
-use crate::clock::{self, Alarm};
+use crate::clock::{self, Timer};
 use crate::devices::{self, Command, Driver, Notice};
 use crate::extensions::{Extensions, Observer};
 use crate::forecast::ForecastKind;
@@ -34,11 +34,11 @@ use tokio::sync::{mpsc, oneshot};
 enum Receipt {
     /// A ticket is handed back only to the incarnation that issued it.
     Controller(Location, Epoch, Ticket),
-    Client(Posting),
+    Client(PendingPost),
 }
 
 /// Forecasts whose client is yet to be answered.
-struct Posting {
+struct PendingPost {
     kind: ForecastKind,
     answer: oneshot::Sender<Refusals>,
     refusals: Refusals,
@@ -105,7 +105,7 @@ impl Engine {
 
     /// Runs for ever, unless the operating system's timers or sockets fail.
     pub async fn run(mut self) -> io::Result<()> {
-        let mut alarm = Alarm::new()?;
+        let mut timer = Timer::new()?;
         loop {
             self.turn().map_err(io::Error::other)?;
             if self.replace_if_displaced().map_err(io::Error::other)? {
@@ -120,7 +120,7 @@ impl Engine {
             tokio::task::coop::consume_budget().await;
             tokio::select! {
                 readable = self.wire.readable() => readable.map(|()| self.receive())?,
-                outcome = alarm.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
+                outcome = timer.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
                 receipts = self.store.receipts() => receipts.into_iter().for_each(|receipt| self.saved(receipt)),
                 (shard, notice) = shards::next_notice(&mut self.shards.all) => self.take_notice(shard, notice),
                 Some(request) = self.requests.recv() => self.answer(request),
@@ -224,24 +224,24 @@ impl Engine {
                     .into_iter()
                     .for_each(|shard| shard.hosted.mark_dirty(at.place).on_saved(clock::now(), ticket));
             }
-            Receipt::Client(posting) => self.answer_once_saved(posting),
+            Receipt::Client(post) => self.answer_once_saved(post),
         }
     }
 
     /// A controller that has stopped meanwhile is not waited for: its forecast was also saved as a held one.
-    fn answer_once_saved(&mut self, mut posting: Posting) {
-        let kind = posting.kind;
+    fn answer_once_saved(&mut self, mut post: PendingPost) {
+        let kind = post.kind;
         let is_unsaved = |&(at, session): &(Location, Session)| {
             self.shards.controller(at).is_some_and(|controller| match kind {
                 ForecastKind::Real(_) => controller.saved_session() < session,
                 ForecastKind::Provisional => !controller.has_saved_provisional(),
             })
         };
-        posting.unsaved.retain(is_unsaved);
-        if posting.unsaved.is_empty() {
-            reply(posting.answer, posting.refusals);
+        post.unsaved.retain(is_unsaved);
+        if post.unsaved.is_empty() {
+            reply(post.answer, post.refusals);
         } else {
-            self.store.ask_receipt(Receipt::Client(posting));
+            self.store.ask_receipt(Receipt::Client(post));
         }
     }
 
@@ -253,9 +253,9 @@ impl Engine {
     fn answer(&mut self, request: Request) {
         match request {
             Request::Forecast(forecasts, kind, answer) => {
-                let posting = self.take_forecasts(forecasts, kind, answer);
+                let post = self.take_forecasts(forecasts, kind, answer);
                 self.poll_dirty();
-                self.store.ask_receipt(Receipt::Client(posting));
+                self.store.ask_receipt(Receipt::Client(post));
             }
             Request::Status(answer) => reply(answer, self.status()),
             Request::Buses(only, answer) => reply(answer, self.bus_statuses(only)),
@@ -272,22 +272,22 @@ impl Engine {
         forecasts: Vec<(BusId, Forecast)>,
         kind: ForecastKind,
         answer: oneshot::Sender<Refusals>,
-    ) -> Posting {
-        let mut posting = Posting { kind, answer, refusals: Refusals::new(), unsaved: Vec::new() };
+    ) -> PendingPost {
+        let mut post = PendingPost { kind, answer, refusals: Refusals::new(), unsaved: Vec::new() };
         for (bus, forecast) in forecasts {
             let at = self.shards.locate(bus).expect("the API takes forecasts only for the node's buses");
             if let Some(shard) = &mut self.shards.all[at.shard].running {
                 if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), kind) {
-                    posting.refusals.push((bus, refusal));
+                    post.refusals.push((bus, refusal));
                     continue;
                 }
-                posting.unsaved.push((at, forecast.session));
+                post.unsaved.push((at, forecast.session));
             }
             if let Some(standby) = &mut self.standby {
                 standby.forecasts.hold(bus, forecast, kind, &mut self.store);
             }
         }
-        posting
+        post
     }
 
     /// Changes nothing unless everything can be read.

@@ -63,7 +63,7 @@ impl WireCounters {
 }
 
 /// Copies of a datagram that leave together.
-struct Parcel {
+struct Departure {
     destination: Destination,
     datagram: Rc<[u8]>,
     copies: u16,
@@ -85,7 +85,7 @@ pub(crate) struct Wire {
     routes: Routes,
     scheduler: Box<dyn Scheduler>,
     /// By time, and then in order of scheduling.
-    schedule: BTreeMap<(Instant, u64), Parcel>,
+    schedule: BTreeMap<(Instant, u64), Departure>,
     scheduled: u64,
     counters: WireCounters,
 }
@@ -149,7 +149,7 @@ impl Wire {
             self.scheduled += 1;
             self.schedule.insert(
                 (time, self.scheduled),
-                Parcel { destination, datagram: Rc::clone(datagram), copies },
+                Departure { destination, datagram: Rc::clone(datagram), copies },
             );
         };
         self.scheduler.schedule(now, outgoing, &mut schedule);
@@ -162,7 +162,7 @@ impl Wire {
     /// Sends what is due, and gives `deliver` what is due at the node's own controllers, or else at its leases.
     pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(Option<End>, &[u8])) {
         while let Some(due) = self.schedule.first_entry().filter(|entry| entry.key().0 <= now) {
-            let Parcel { destination, datagram, copies } = due.remove();
+            let Departure { destination, datagram, copies } = due.remove();
             match destination {
                 Destination::Own(end) => {
                     self.counters.internal += u64::from(end.is_some());
@@ -220,7 +220,7 @@ impl Wire {
         let due = (self.scheduler.arrival(clock::now(), from, datagram.len()), self.scheduled);
         self.schedule.insert(
             due,
-            Parcel { destination: Destination::Own(None), datagram: datagram.into(), copies: 1 },
+            Departure { destination: Destination::Own(None), datagram: datagram.into(), copies: 1 },
         );
     }
 

@@ -5,7 +5,7 @@ mod leases;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use crate::bank;
+use crate::gateway;
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::EventKind;
 use feederwide_grid::Case;
@@ -122,7 +122,7 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
         match happening {
             Happening::Reported(bus, event) => push(*bus, What::Report(event.clone()))?,
             Happening::Told(_) | Happening::FellBack(..) => {
-                for (bus, device, mode) in bank::changes(happening) {
+                for (bus, device, mode) in gateway::changes(happening) {
                     push(bus, mode.observed_at(device))?;
                 }
             }
@@ -163,7 +163,7 @@ fn run_plant(case: &Case, timed: &[(f64, Happening)]) -> Vec<feederwide_plant::E
                 plant.forecast(time_s, newest);
             }
             _ => {
-                for (_, device, mode) in bank::changes(happening) {
+                for (_, device, mode) in gateway::changes(happening) {
                     case.network()
                         .device_index(device)
                         .into_iter()

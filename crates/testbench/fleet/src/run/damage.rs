@@ -14,7 +14,7 @@ pub(super) fn back_up(data: &Path) -> io::Result<()> {
     copy_files(data, &data.with_extension("old"))
 }
 
-pub(super) fn inflict(data: &Path, how: DiskDamage, random: &mut impl Rng) -> io::Result<()> {
+pub(super) fn inject(data: &Path, how: DiskDamage, random: &mut impl Rng) -> io::Result<()> {
     match how {
         // No process can make the kernel forget what was written and not yet synced.
         DiskDamage::Intact | DiskDamage::PowerLoss => Ok(()),
@@ -73,7 +73,7 @@ mod tests {
             fs::write(&file, b"old").unwrap();
             back_up(&data).unwrap();
             fs::write(&file, [0; 1000]).unwrap();
-            inflict(&data, how, &mut rand::rngs::StdRng::seed_from_u64(1)).unwrap();
+            inject(&data, how, &mut rand::rngs::StdRng::seed_from_u64(1)).unwrap();
             fs::read(file).ok()
         };
         assert_eq!(after(DiskDamage::Intact).unwrap(), [0; 1000]);

@@ -1,6 +1,6 @@
 //! The readings that batteries add to each forecast, from what the plant's logbook says they were told.
 
-use crate::bank;
+use crate::gateway;
 use feederwide_grid::Case;
 use feederwide_model::{Charge, DeviceId, Session};
 use feederwide_node::{Submission, unix_micros};
@@ -25,7 +25,7 @@ impl<'a> Meters<'a> {
 
     pub fn take(&mut self, entry: &Entry) {
         let network = self.case.network();
-        for (_, device, mode) in bank::changes(&entry.what) {
+        for (_, device, mode) in gateway::changes(&entry.what) {
             let Some(index) = network.device_index(device) else { continue };
             let bus = network.devices()[index].0;
             self.meters[bus].steer(entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start, mode);

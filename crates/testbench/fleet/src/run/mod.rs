@@ -1,27 +1,25 @@
 //! A whole case on this machine, in real time: node processes, their plant and their forecasts.
 
-mod agenda;
-mod conductor;
 mod damage;
 mod meters;
 mod nodes;
+mod orchestrator;
 mod process;
 mod progress;
+mod step_queue;
 mod tail;
 mod usage;
 
-pub use nodes::can_inflict;
+pub use nodes::can_inject;
 pub use progress::SessionOutcome;
 pub use usage::Usage;
 
 use crate::fitting::RECORD_DIR;
-use crate::{Logbooks, PlantPlace, bank, fit_for_bench};
-use agenda::Agenda;
+use crate::{Logbooks, PlantPlace, fit_for_bench, gateway};
 use anyhow::{Context, Result};
-use conductor::Conductor;
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
-use feederwide_faults::{Layout, Strike, list_unforecast, list_unreachable};
+use feederwide_faults::{Layout, ScheduledFault, list_unforecast, list_unreachable};
 use feederwide_grid::Case;
 use feederwide_plant::StageTotal;
 use feederwide_provision::{Division, Host, Settings};
@@ -29,11 +27,13 @@ use feederwide_testnode::EmulationConfig;
 use feederwide_testnode::logbook::{self, Logbook};
 use meters::Meters;
 use nodes::Nodes;
+use orchestrator::Orchestrator;
 use progress::ProgressTracker;
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use step_queue::StepQueue;
 use tail::Tail;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -123,14 +123,19 @@ impl<'a> Run<'a> {
     ///
     /// Nothing is left running, however this process ends. After SIGINT or SIGTERM the record so far is
     /// written, and the result is an error.
-    pub fn perform(&self, strikes: &[Strike], out: &Path, say: &dyn Fn(&str)) -> Result<Summary> {
+    pub fn perform(
+        &self,
+        scheduled_faults: &[ScheduledFault],
+        out: &Path,
+        say: &dyn Fn(&str),
+    ) -> Result<Summary> {
         let dir = out.join(NODES_DIR);
         prepare(&dir).with_context(|| format!("preparing {}", dir.display()))?;
-        list_unreachable(strikes, self.division.case().sites(), out)?;
-        list_unforecast(strikes, self.division.case().sites(), out)?;
+        list_unreachable(scheduled_faults, self.division.case().sites(), out)?;
+        list_unforecast(scheduled_faults, self.division.case().sites(), out)?;
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(BENCH_THREADS).enable_all().build()?;
-        let performance = runtime.block_on(self.conduct(strikes, &dir, say));
+        let performance = runtime.block_on(self.orchestrate(scheduled_faults, &dir, say));
         drop(runtime);
         let excursions =
             Logbooks::read(std::slice::from_ref(&dir)).and_then(|all| all.merge(self.division.case(), out));
@@ -142,30 +147,35 @@ impl<'a> Run<'a> {
         Ok(summary)
     }
 
-    async fn conduct(&self, strikes: &[Strike], dir: &Path, say: &dyn Fn(&str)) -> Result<Summary> {
+    async fn orchestrate(
+        &self,
+        scheduled_faults: &[ScheduledFault],
+        dir: &Path,
+        say: &dyn Fn(&str),
+    ) -> Result<Summary> {
         let (mut interrupts, mut terminations) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let mut conductor = self.assemble(strikes, dir, say)?;
+        let mut orchestrator = self.assemble(scheduled_faults, dir, say)?;
         let began = Instant::now();
         tokio::select! {
-            outcome = conductor.conduct() => outcome?,
+            outcome = orchestrator.orchestrate() => outcome?,
             _ = interrupts.recv() => anyhow::bail!("interrupted"),
             _ = terminations.recv() => anyhow::bail!("terminated"),
         }
-        let (elapsed, usage) = (began.elapsed(), usage::measure(conductor.nodes.processes()).await);
-        Ok(Summary { sessions: conductor.tracker.outcomes(), excursions: Vec::new(), usage, elapsed })
+        let (elapsed, usage) = (began.elapsed(), usage::measure(orchestrator.nodes.processes()).await);
+        Ok(Summary { sessions: orchestrator.tracker.outcomes(), excursions: Vec::new(), usage, elapsed })
     }
 
     fn assemble<'b>(
         &'b self,
-        strikes: &[Strike],
+        scheduled_faults: &[ScheduledFault],
         dir: &Path,
         say: &'b dyn Fn(&str),
-    ) -> Result<Conductor<'b>> {
+    ) -> Result<Orchestrator<'b>> {
         let (Options { links, solver, safe_but_unproved, period, seed, .. }, division) =
             (self.options.clone(), &self.division);
-        let (bank, address) = bank::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
-        let loses_devices = strikes.iter().any(|strike| strike.device.is_some());
+        let (gateway, address) = gateway::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
+        let loses_devices = scheduled_faults.iter().any(|scheduled| scheduled.device.is_some());
         let plant =
             if loses_devices { PlantPlace::SharedAndFaulty(address) } else { PlantPlace::Shared(address) };
         let bundles = division.write_bundles(
@@ -176,13 +186,13 @@ impl<'a> Run<'a> {
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));
         let faults = Logbook::open(dir, "faults", Vec::new())?;
-        Ok(Conductor {
+        Ok(Orchestrator {
             division,
             nodes: Nodes::new(division, &bundles, self.options.program.clone(), faults, seed),
-            bank,
+            gateway,
             revert: self.options.revert,
             tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
-            agenda: Agenda::new(division.case().sessions(), period, strikes),
+            steps: StepQueue::new(division.case().sessions(), period, scheduled_faults),
             tracker: ProgressTracker::new(division.case().network()),
             meters: Meters::new(division.case(), Logbook::open(dir, "meters", Vec::new())?),
             deliveries: tokio::task::JoinSet::new(),
@@ -200,5 +210,5 @@ fn prepare(dir: &Path) -> std::io::Result<()> {
     }
     dir.parent().map_or(Ok(()), fs::create_dir_all)?;
     fs::create_dir(dir)?;
-    bank::allow_many_connections()
+    gateway::allow_many_connections()
 }

@@ -1,10 +1,10 @@
 //! All the node processes of a run, and the faults that are in force on them.
 //!
-//! A script strikes buses, and a signal strikes a process, so a kill or a pause takes every bus of the process.
+//! A script hits buses, and a signal hits a process, so a kill or a pause takes every bus of the process.
 
 use super::process::NodeProcess;
 use anyhow::Result;
-use feederwide_faults::{Direction, DiskDamage, Effect, Strike};
+use feederwide_faults::{Direction, DiskDamage, Effect, ScheduledFault};
 use feederwide_model::{BusId, HostId};
 use feederwide_node::Bundle;
 use feederwide_provision::Division;
@@ -20,7 +20,7 @@ const CROWD: usize = 1000;
 const CROWD_NICENESS: i32 = 19;
 
 /// Whether real processes can be made to suffer this. The rest is for the simulator.
-pub fn can_inflict(effect: Effect) -> bool {
+pub fn can_inject(effect: Effect) -> bool {
     use Effect::{Cut, Forecast, Kill, Loss, Pause, Unreachable};
     matches!(effect, Kill { .. } | Pause {} | Cut { .. } | Loss { .. } | Forecast { .. } | Unreachable {})
 }
@@ -35,7 +35,7 @@ enum State {
 
 /// The faults in force at one node. They may overlap.
 #[derive(Clone, Default)]
-struct Affliction {
+struct ActiveFaults {
     state: State,
     kills: i32,
     pauses: i32,
@@ -48,7 +48,7 @@ pub(super) struct Nodes<'a> {
     division: &'a Division<'a>,
     program: PathBuf,
     processes: Vec<NodeProcess>,
-    afflictions: Vec<Affliction>,
+    active_faults: Vec<ActiveFaults>,
     /// By bus index: the node that last started its controller.
     holders: Vec<usize>,
     logbook: Logbook,
@@ -64,13 +64,13 @@ impl<'a> Nodes<'a> {
         seed: u64,
     ) -> Self {
         let processes = bundles.iter().map(NodeProcess::new).collect();
-        let afflictions = vec![Affliction::default(); bundles.len()];
+        let active_faults = vec![ActiveFaults::default(); bundles.len()];
         let holders = division.host_of().to_vec();
         Self {
             division,
             program,
             processes,
-            afflictions,
+            active_faults,
             holders,
             logbook,
             random: StdRng::seed_from_u64(seed),
@@ -97,26 +97,26 @@ impl<'a> Nodes<'a> {
     }
 
     pub fn is_running(&self, node: usize) -> bool {
-        self.afflictions[node].state == State::Running
+        self.active_faults[node].state == State::Running
     }
 
-    /// Begins or ends a strike. Returns the node if this has brought it back from the dead.
-    pub fn inflict(&mut self, strike: Strike, begins: bool) -> Result<Option<usize>> {
-        let node = self.division.host_of()[strike.bus];
-        let (affliction, change) = (&mut self.afflictions[node], if begins { 1 } else { -1 });
-        let is_machine_wide = self.division.has_standbys() && strike.is_machine_wide();
-        match strike.effect {
+    /// Begins or ends a scheduled fault. Returns the node if this has brought it back from the dead.
+    pub fn inject(&mut self, scheduled: ScheduledFault, begins: bool) -> Result<Option<usize>> {
+        let node = self.division.host_of()[scheduled.bus];
+        let (faults, change) = (&mut self.active_faults[node], if begins { 1 } else { -1 });
+        let is_machine_wide = self.division.has_standbys() && scheduled.is_machine_wide();
+        match scheduled.effect {
             Effect::Cut { direction, .. } if is_machine_wide => self.isolate(node, direction, 1.0, begins)?,
             Effect::Loss { share } if is_machine_wide => self.isolate(node, Direction::Out, share, begins)?,
             Effect::Kill { disk } => {
-                affliction.kills += change;
-                affliction.damage.extend(begins.then_some(disk));
+                faults.kills += change;
+                faults.damage.extend(begins.then_some(disk));
             }
-            Effect::Pause {} => affliction.pauses += change,
+            Effect::Pause {} => faults.pauses += change,
             Effect::Cut { neighbour, direction } => {
-                self.spoil(strike.bus, neighbour, direction, 1.0, begins)?
+                self.spoil(scheduled.bus, neighbour, direction, 1.0, begins)?
             }
-            Effect::Loss { share } => self.spoil(strike.bus, None, Direction::Out, share, begins)?,
+            Effect::Loss { share } => self.spoil(scheduled.bus, None, Direction::Out, share, begins)?,
             _ => {}
         }
         Ok(self.settle(node)?.then_some(node))
@@ -124,13 +124,13 @@ impl<'a> Nodes<'a> {
 
     /// Puts the process in the state that its faults call for, and says whether that took a new incarnation.
     fn settle(&mut self, node: usize) -> Result<bool> {
-        let affliction = &mut self.afflictions[node];
-        let wanted = match (affliction.kills, affliction.pauses) {
+        let faults = &mut self.active_faults[node];
+        let wanted = match (faults.kills, faults.pauses) {
             (0, 0) => State::Running,
-            (0, _) if affliction.state != State::Down => State::Paused,
+            (0, _) if faults.state != State::Down => State::Paused,
             _ => State::Down,
         };
-        let former = std::mem::replace(&mut affliction.state, wanted);
+        let former = std::mem::replace(&mut faults.state, wanted);
         let process = &mut self.processes[node];
         match (former, wanted) {
             _ if former == wanted => {}
@@ -139,7 +139,7 @@ impl<'a> Nodes<'a> {
                 self.note(node, Disturbance::Crash);
             }
             (State::Down, _) => {
-                affliction.damage.drain(..).try_for_each(|how| process.damage_disk(how, &mut self.random))?;
+                faults.damage.drain(..).try_for_each(|how| process.damage_disk(how, &mut self.random))?;
                 self.note(node, Disturbance::Restart);
                 self.start(node)?;
             }
@@ -190,7 +190,7 @@ impl<'a> Nodes<'a> {
     }
 
     fn set_loss(&mut self, node: usize, loss: LinkLoss, begins: bool) -> Result<()> {
-        let losses = &mut self.afflictions[node].losses;
+        let losses = &mut self.active_faults[node].losses;
         if begins {
             losses.push(loss);
         } else if let Some(index) = losses.iter().position(|other| *other == loss) {

@@ -100,7 +100,7 @@ impl NodeProcess {
     }
 
     pub fn damage_disk(&self, how: DiskDamage, random: &mut impl Rng) -> Result<()> {
-        let outcome = damage::inflict(&self.dir.join(DATA_DIR), how, random);
+        let outcome = damage::inject(&self.dir.join(DATA_DIR), how, random);
         outcome.with_context(|| format!("damaging the disk of {}", self.name))
     }
 }

@@ -96,7 +96,7 @@ impl<'a> ProgressTracker<'a> {
         self.sessions.get(&session)
     }
 
-    /// Whether some bus may yet report on a session at its deadline. A newer session does not hurry that.
+    /// Whether some bus may yet report on a session at its deadline. A newer session does not bring that forward.
     pub fn awaits_a_deadline(&self, unix_us: u64) -> bool {
         let is_due =
             |progress: &Progress| unix_us < progress.last_forecast_us + REPORTED_WITHIN.as_micros() as u64;

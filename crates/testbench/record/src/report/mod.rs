@@ -40,7 +40,7 @@ const PAGE: Page = Page {
 /// A record does not say what its links and faults were, so the page names only those breaches that nothing
 /// would excuse.
 const LENIENT: Allowances =
-    Allowances { faults: true, hop_floor_s: 0.0, clock_error_s: 1.0, period_s: 300.0, withheld: Vec::new() };
+    Allowances { faults: true, min_delay_s: 0.0, clock_error_s: 1.0, period_s: 300.0, withheld: Vec::new() };
 
 /// Why there is no page.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! The devices that sessions left out. The proof took each to be at its fallback, so it really must have been.
 
-use super::timeline::{Episode, History};
+use super::timeline::{History, SessionHistory};
 use super::{Allowances, Breach, Promise};
 use crate::Kind;
 use feederwide_model::Session;
@@ -15,8 +15,8 @@ type Changes = BTreeMap<usize, Vec<(f64, bool)>>;
 /// The first breach in each session, and the first fall-back that no fault explains.
 pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
     let changes = changes_of_left_out(history);
-    let in_sessions = history.episodes.iter().filter_map(|(&session, episode)| {
-        let (promise, detail) = check_session(history, episode, &changes, allowances).err()?;
+    let in_sessions = history.sessions.iter().filter_map(|(&session, session_history)| {
+        let (promise, detail) = check_session(history, session_history, &changes, allowances).err()?;
         Some(history.breach(promise, session, detail))
     });
     let unexplained = history.fallbacks.first().filter(|_| !allowances.faults).map(|&(time_s, device)| {
@@ -28,10 +28,12 @@ pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
 }
 
 fn changes_of_left_out(history: &History) -> Changes {
-    let episodes = || history.episodes.values();
-    let mut changes: Changes =
-        episodes().flat_map(|episode| &episode.left_out).map(|&device| (device, Vec::new())).collect();
-    let orders = episodes().flat_map(|episode| &episode.orders);
+    let sessions = || history.sessions.values();
+    let mut changes: Changes = sessions()
+        .flat_map(|session_history| &session_history.left_out)
+        .map(|&device| (device, Vec::new()))
+        .collect();
+    let orders = sessions().flat_map(|session_history| &session_history.orders);
     let told = orders.filter_map(|order| Some((order.device, (order.time_s?, true))));
     let fell_back = history.fallbacks.iter().map(|&(time_s, device)| (device, (time_s, false)));
     for (device, change) in told.chain(fell_back) {
@@ -43,28 +45,30 @@ fn changes_of_left_out(history: &History) -> Changes {
 
 fn check_session(
     history: &History,
-    episode: &Episode,
+    session_history: &SessionHistory,
     changes: &Changes,
     allowances: &Allowances,
 ) -> Result<(), (Promise, String)> {
     let name = |device| history.device(device).0;
-    if let Some(&device) = episode.left_out.first().filter(|_| !allowances.faults) {
+    if let Some(&device) = session_history.left_out.first().filter(|_| !allowances.faults) {
         return Err((
             Promise::Cost,
             format!("device {} was left out, although nothing had failed", name(device)),
         ));
     }
-    if let Some(order) = episode.orders.iter().find(|order| episode.left_out.contains(&order.device)) {
+    if let Some(order) =
+        session_history.orders.iter().find(|order| session_history.left_out.contains(&order.device))
+    {
         return Err((
             Promise::Converged,
             format!("device {} was left out, yet has a setpoint", name(order.device)),
         ));
     }
     let mut applied_s = vec![f64::INFINITY; history.tree.buses.len()];
-    for mark in episode.marks.iter().filter(|mark| mark.kind == Kind::Apply) {
-        applied_s[mark.bus] = applied_s[mark.bus].min(mark.time_s);
+    for event in session_history.events.iter().filter(|event| event.kind == Kind::Apply) {
+        applied_s[event.bus] = applied_s[event.bus].min(event.time_s);
     }
-    for &device in &episode.left_out {
+    for &device in &session_history.left_out {
         let (id, bus) = history.device(device);
         let due_s = history.neighbours(bus).map(|other| applied_s[other]).fold(applied_s[bus], f64::min);
         let by_s = due_s + allowances.clock_error_s + ROUNDING_S;

@@ -28,7 +28,7 @@ pub struct Allowances {
     /// Nodes or links failed, so an outcome may reach some buses late.
     pub faults: bool,
     /// The least delay of a link, which no news can have beaten.
-    pub hop_floor_s: f64,
+    pub min_delay_s: f64,
     /// How far the clocks behind the record may disagree.
     pub clock_error_s: f64,
     /// The time from one forecast to the next. It dates a forecast that reached every bus late.
@@ -40,7 +40,7 @@ pub struct Allowances {
 /// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
 impl Default for Allowances {
     fn default() -> Self {
-        Self { faults: false, hop_floor_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
+        Self { faults: false, min_delay_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A time is infinite for something that never happened, which makes "by then" a plain comparison.
 
-use super::timeline::{Episode, History, Mark};
+use super::timeline::{Event, History, SessionHistory};
 use super::{Allowances, Breach, Promise, SessionRow, VerifyError};
 use crate::Kind;
 use feederwide_central::Optimum;
@@ -26,45 +26,46 @@ pub fn judge(
     session: Session,
     allowances: &Allowances,
 ) -> Result<(SessionRow, Vec<Breach>), VerifyError> {
-    let (source, episode) = (history.bus_id(0), &history.episodes[&session]);
+    let (source, session_history) = (history.bus_id(0), &history.sessions[&session]);
     let solve = |problem| {
         feederwide_central::optimum(&problem).map_err(|why| VerifyError::Central(source, session, why))
     };
     let whole = history.case.problem(history.tree, session);
-    let buses = episode.provisional.iter().map(|bus| history.tree.buses.start + bus);
+    let buses = session_history.provisional.iter().map(|bus| history.tree.buses.start + bus);
     let assumed = history.case.conditions_assuming(session, buses);
     let posed = Problem::new(history.case.network(), history.tree, &assumed)
-        .without(episode.left_out.iter().copied());
+        .without(session_history.left_out.iter().copied());
     let (problem, optimum) = (posed.problem(), solve(posed.problem())?);
     // What a session did without must not take it out of the figures.
     let is_exact = |optimum: &Option<Optimum>| optimum.as_ref().is_some_and(|optimum| optimum.is_exact);
-    let has_assumptions = !(episode.left_out.is_empty() && episode.provisional.is_empty());
+    let has_assumptions = !(session_history.left_out.is_empty() && session_history.provisional.is_empty());
     let unassumed = if has_assumptions && !is_exact(&optimum) { solve(whole)? } else { None };
-    let mut trial = Trial { history, episode, problem, session, allowances, breaches: Vec::new() };
+    let mut check =
+        SessionCheck { history, session_history, problem, session, allowances, breaches: Vec::new() };
     let mut row = SessionRow {
         source,
         session,
         feasible: optimum.is_some() || unassumed.is_some(),
         exact: is_exact(&optimum) || is_exact(&unassumed),
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
-        in_doubt: trial.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
-        left_out: episode.left_out.len(),
-        provisional: episode.provisional.len(),
-        certified_gap_percent: episode.certified_gap.map(|share| 100.0 * share),
-        unproved: episode.is_unproved,
-        reason: episode.reason.as_ref().map(|(_, reason)| reason.clone()),
+        in_doubt: check.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
+        left_out: session_history.left_out.len(),
+        provisional: session_history.provisional.len(),
+        certified_gap_percent: session_history.certified_gap.map(|share| 100.0 * share),
+        unproved: session_history.is_unproved,
+        reason: session_history.reason.as_ref().map(|(_, reason)| reason.clone()),
         ..SessionRow::default()
     };
-    trial.hold(optimum.as_ref(), &mut row);
-    if !episode.provisional.is_empty() {
-        trial.check_provisional(whole, &mut row);
+    check.run(optimum.as_ref(), &mut row);
+    if !session_history.provisional.is_empty() {
+        check.check_provisional(whole, &mut row);
     }
-    Ok((row, trial.breaches))
+    Ok((row, check.breaches))
 }
 
-struct Trial<'a> {
+struct SessionCheck<'a> {
     history: &'a History<'a>,
-    episode: &'a Episode,
+    session_history: &'a SessionHistory,
     /// As it was posed: without what the session did without.
     problem: Problem<'a>,
     session: Session,
@@ -72,8 +73,8 @@ struct Trial<'a> {
     breaches: Vec<Breach>,
 }
 
-impl Trial<'_> {
-    fn hold(&mut self, optimum: Option<&Optimum>, row: &mut SessionRow) {
+impl SessionCheck<'_> {
+    fn run(&mut self, optimum: Option<&Optimum>, row: &mut SessionRow) {
         let start_s = earliest(&self.first(Kind::Forecast));
         if start_s == NEVER {
             if !self.is_withheld() {
@@ -81,14 +82,14 @@ impl Trial<'_> {
             }
             return;
         }
-        let decided_s = earliest(&self.first_where(|mark| is_commit(mark.kind)));
+        let decided_s = earliest(&self.first_where(|event| is_commit(event.kind)));
         if decided_s < NEVER {
             self.check_votes(decided_s);
             self.check_bound_votes();
             row.decided_s = Some(decided_s - start_s);
             row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
             row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
-            let floor_s = self.allowances.hop_floor_s * self.history.tree.diameter as f64;
+            let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
             row.floors = row.seconds.filter(|_| floor_s > 0.0).map(|seconds| seconds / floor_s);
             row.late = !row.is_on_time();
             self.check_timely(decided_s - start_s, row.late);
@@ -104,13 +105,15 @@ impl Trial<'_> {
     /// Only a fault excuses a provisional forecast. The promises are then about that forecast, so what the setpoints do
     /// under the `real` one is measured and not judged.
     fn check_provisional(&mut self, real: Problem, row: &mut SessionRow) {
-        let (episode, is_excused) = (self.episode, self.allowances.faults);
+        let (session_history, is_excused) = (self.session_history, self.allowances.faults);
         let offence = "solved on its provisional forecast, although nothing had failed";
-        self.forbid(Promise::Converged, offence, |bus| !is_excused && episode.provisional.contains(&bus));
+        self.forbid(Promise::Converged, offence, |bus| {
+            !is_excused && session_history.provisional.contains(&bus)
+        });
         let Ok(setpoints) = self.committed_setpoints() else { return };
         let injections =
             real.devices().zip(setpoints).enumerate().map(|(at, ((_, device, range), setpoint))| {
-                if episode.left_out.contains(&at) {
+                if session_history.left_out.contains(&at) {
                     device.fallback(range)
                 } else {
                     device.nearest(range, setpoint)
@@ -123,22 +126,22 @@ impl Trial<'_> {
     }
 
     fn is_withheld(&self) -> bool {
-        let has_no_rows = self.episode.marks.is_empty() && self.episode.orders.is_empty();
+        let has_no_rows = self.session_history.events.is_empty() && self.session_history.orders.is_empty();
         self.allowances.faults && self.allowances.withheld.contains(&self.session) && has_no_rows
     }
 
     /// Every bus voted for the one candidate, in time for the news to have travelled.
     fn check_votes(&mut self, decided_s: f64) {
-        let applications = self.episode.marks.iter().filter(|mark| mark.kind == Kind::Apply);
-        let mut candidates: Vec<Option<u64>> = applications.map(|mark| mark.candidate).collect();
+        let applications = self.session_history.events.iter().filter(|event| event.kind == Kind::Apply);
+        let mut candidates: Vec<Option<u64>> = applications.map(|event| event.candidate).collect();
         candidates.sort_unstable();
         candidates.dedup();
         if candidates.len() > 1 {
             self.breach(Promise::Converged, "buses applied different candidates".to_owned());
         }
-        let counts = |mark: &Mark| candidates.is_empty() || candidates.contains(&mark.candidate);
-        let voted = self.first_where(|mark| mark.kind == Kind::Converged && counts(mark));
-        let Allowances { hop_floor_s, clock_error_s, .. } = *self.allowances;
+        let counts = |event: &Event| candidates.is_empty() || candidates.contains(&event.candidate);
+        let voted = self.first_where(|event| event.kind == Kind::Converged && counts(event));
+        let Allowances { min_delay_s, clock_error_s, .. } = *self.allowances;
         let is_missing = |bus: usize| voted[bus] > decided_s + clock_error_s;
         if self.forbid(
             Promise::Converged,
@@ -148,7 +151,7 @@ impl Trial<'_> {
             return;
         }
         let known =
-            self.history.case.network().latest_arrivals(self.history.tree.buses.clone(), &voted, hop_floor_s);
+            self.history.case.network().latest_arrivals(self.history.tree.buses.clone(), &voted, min_delay_s);
         let applied = self.first(Kind::Apply);
         let is_early = |bus: usize| applied[bus] < known[bus] - clock_error_s - ROUNDING_S;
         self.forbid(Promise::Converged, "applied sooner than the votes could have reached it", is_early);
@@ -157,12 +160,18 @@ impl Trial<'_> {
     /// Each bus applied the very vote of its own that went into the candidate.
     fn check_bound_votes(&mut self) {
         let mut committed = vec![None; self.history.tree.buses.len()];
-        let marks =
-            || self.episode.marks.iter().filter(|mark| mark.candidate.is_some() && mark.vote.is_some());
-        marks().filter(|mark| mark.kind == Kind::Converged).for_each(|mark| committed[mark.bus] = mark.vote);
+        let events = || {
+            self.session_history
+                .events
+                .iter()
+                .filter(|event| event.candidate.is_some() && event.vote.is_some())
+        };
+        events()
+            .filter(|event| event.kind == Kind::Converged)
+            .for_each(|event| committed[event.bus] = event.vote);
         let differs =
-            |mark: &Mark| mark.vote.zip(committed[mark.bus]).is_some_and(|(own, chosen)| own != chosen);
-        let strayed = self.first_where(|mark| mark.kind == Kind::Apply && differs(mark));
+            |event: &Event| event.vote.zip(committed[event.bus]).is_some_and(|(own, chosen)| own != chosen);
+        let strayed = self.first_where(|event| event.kind == Kind::Apply && differs(event));
         self.forbid(Promise::Recovery, "applied another vote than the committed one", |bus| {
             strayed[bus] < NEVER
         });
@@ -200,8 +209,8 @@ impl Trial<'_> {
 
     /// An unproved session gives up the promised tolerance, but not the gap that it claims to have proved.
     fn allowed_gap(&self) -> f64 {
-        match self.episode.certified_gap {
-            _ if !self.episode.is_unproved => tolerance::COST_SHARE,
+        match self.session_history.certified_gap {
+            _ if !self.session_history.is_unproved => tolerance::COST_SHARE,
             Some(proved) => proved + CENTRAL_ACCURACY,
             None => f64::INFINITY,
         }
@@ -210,13 +219,13 @@ impl Trial<'_> {
     fn committed_setpoints(&self) -> Result<Vec<Power>, String> {
         let devices = &self.history.case.network().devices()[self.history.tree.devices.clone()];
         let mut setpoints = vec![None; devices.len()];
-        for order in &self.episode.orders {
+        for order in &self.session_history.orders {
             if *setpoints[order.device].get_or_insert(order.setpoint) != order.setpoint {
                 return Err(format!("device {} has two different setpoints", devices[order.device].1.id));
             }
         }
         for (at, (_, device, range)) in self.problem.devices().enumerate() {
-            if self.episode.left_out.contains(&at) {
+            if self.session_history.left_out.contains(&at) {
                 setpoints[at] = Some(device.fallback(range));
             }
         }
@@ -228,8 +237,8 @@ impl Trial<'_> {
     /// When the last bus applied, and the last device was told.
     fn completed_s(&self) -> f64 {
         let mut told = vec![NEVER; self.history.tree.devices.len()];
-        self.episode.left_out.iter().for_each(|&device| told[device] = f64::NEG_INFINITY);
-        for order in &self.episode.orders {
+        self.session_history.left_out.iter().for_each(|&device| told[device] = f64::NEG_INFINITY);
+        for order in &self.session_history.orders {
             told[order.device] = told[order.device].min(order.time_s.unwrap_or(NEVER));
         }
         told.into_iter().chain(self.first(Kind::Apply)).fold(f64::NEG_INFINITY, f64::max)
@@ -257,13 +266,13 @@ impl Trial<'_> {
     /// Every bus that was up said by its deadline how the session stood.
     fn check_reports(&mut self, start_s: f64) {
         let mut began = self.first(Kind::Forecast);
-        self.episode.provisional.iter().for_each(|&bus| began[bus] = start_s);
+        self.session_history.provisional.iter().for_each(|&bus| began[bus] = start_s);
         let due: Vec<f64> = began.iter().map(|time| time + DEADLINE_S + REPORT_GRACE_S).collect();
         let last_due_s = due.iter().copied().filter(|&time| time < NEVER).fold(start_s, f64::max);
         let (went_down, came_back) =
             (self.last_by(Kind::Crash, last_due_s), self.last_by(Kind::Restart, start_s));
-        let spoke = self.first_where(|mark| {
-            matches!(mark.kind, Kind::Release | Kind::Apply | Kind::Failed | Kind::InDoubt)
+        let spoke = self.first_where(|event| {
+            matches!(event.kind, Kind::Release | Kind::Apply | Kind::Failed | Kind::InDoubt)
         });
         let is_silent = |bus: usize| spoke[bus] > due[bus] && went_down[bus] <= came_back[bus];
         self.forbid(Promise::SafeFailure, "was up and reported nothing by the deadline", is_silent);
@@ -271,13 +280,13 @@ impl Trial<'_> {
 
     /// For each bus, when it first did something of a kind.
     fn first(&self, kind: Kind) -> Vec<f64> {
-        self.first_where(|mark| mark.kind == kind)
+        self.first_where(|event| event.kind == kind)
     }
 
-    fn first_where(&self, counts: impl Fn(&Mark) -> bool) -> Vec<f64> {
+    fn first_where(&self, counts: impl Fn(&Event) -> bool) -> Vec<f64> {
         let mut times = vec![NEVER; self.history.tree.buses.len()];
-        for mark in self.episode.marks.iter().filter(|mark| counts(mark)) {
-            times[mark.bus] = times[mark.bus].min(mark.time_s);
+        for event in self.session_history.events.iter().filter(|event| counts(event)) {
+            times[event.bus] = times[event.bus].min(event.time_s);
         }
         times
     }
@@ -285,8 +294,9 @@ impl Trial<'_> {
     /// For each bus, its last crash or restart up to a time; minus infinity if there is none.
     fn last_by(&self, kind: Kind, until_s: f64) -> Vec<f64> {
         let mut times = vec![f64::NEG_INFINITY; self.history.tree.buses.len()];
-        for mark in self.history.outages.iter().filter(|mark| mark.kind == kind && mark.time_s <= until_s) {
-            times[mark.bus] = times[mark.bus].max(mark.time_s);
+        for event in self.history.outages.iter().filter(|event| event.kind == kind && event.time_s <= until_s)
+        {
+            times[event.bus] = times[event.bus].max(event.time_s);
         }
         times
     }

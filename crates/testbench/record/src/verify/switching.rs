@@ -1,6 +1,6 @@
 //! Replaying which session each bus applies, and what its devices were told meanwhile.
 
-use super::timeline::{History, Mark};
+use super::timeline::{Event, History};
 use super::{Breach, Promise};
 use crate::Kind;
 use feederwide_model::Session;
@@ -12,16 +12,19 @@ const ORDER_SLACK_S: f64 = 1e-3;
 pub fn check(history: &History, clock_error_s: f64) -> (Vec<Breach>, f64) {
     let mut replay = Replay::new(history);
     let switched =
-        delay_applications(&history.moves, clock_error_s).iter().try_for_each(|mark| replay.step(mark));
+        delay_applications(&history.moves, clock_error_s).iter().try_for_each(|event| replay.step(event));
     let unfinished = replay.buses.iter().filter_map(|bus| Some(history.end_s - bus.released_at_s?));
     let longest_changeover_s = unfinished.fold(replay.longest_changeover_s, f64::max);
     (switched.err().into_iter().chain(stray_order(history, clock_error_s)).collect(), longest_changeover_s)
 }
 
 /// Gives each application the benefit of the doubt that it came after its neighbours' releases.
-fn delay_applications(moves: &[Mark], clock_error_s: f64) -> Vec<Mark> {
+fn delay_applications(moves: &[Event], clock_error_s: f64) -> Vec<Event> {
     let mut moves = moves.to_vec();
-    moves.iter_mut().filter(|mark| mark.kind == Kind::Apply).for_each(|mark| mark.time_s += clock_error_s);
+    moves
+        .iter_mut()
+        .filter(|event| event.kind == Kind::Apply)
+        .for_each(|event| event.time_s += clock_error_s);
     moves.sort_by(|a, b| a.time_s.total_cmp(&b.time_s));
     moves
 }
@@ -44,13 +47,13 @@ struct Replay<'a> {
 impl<'a> Replay<'a> {
     fn new(history: &'a History) -> Self {
         let mut buses = vec![BusState::default(); history.tree.buses.len()];
-        for crash in history.outages.iter().filter(|mark| mark.kind == Kind::Crash) {
+        for crash in history.outages.iter().filter(|event| event.kind == Kind::Crash) {
             buses[crash.bus].ever_crashes = true;
         }
         Self { history, buses, longest_changeover_s: 0.0 }
     }
 
-    fn step(&mut self, &Mark { time_s, bus, kind, session, .. }: &Mark) -> Result<(), Breach> {
+    fn step(&mut self, &Event { time_s, bus, kind, session, .. }: &Event) -> Result<(), Breach> {
         let history = self.history;
         let breach = |promise, what: &str| {
             Err(history.breach(
@@ -90,16 +93,16 @@ impl<'a> Replay<'a> {
 /// A device is only ever told setpoints of the session that its bus is applying at that moment.
 fn stray_order(history: &History, clock_error_s: f64) -> Option<Breach> {
     let mut spells = vec![Vec::new(); history.tree.buses.len()];
-    for mark in &history.moves {
-        spells[mark.bus].push((mark.time_s, (mark.kind == Kind::Apply).then_some(mark.session)));
+    for event in &history.moves {
+        spells[event.bus].push((event.time_s, (event.kind == Kind::Apply).then_some(event.session)));
     }
     let applying = |bus: usize, time_s: f64| {
         let begun = spells[bus].partition_point(|&(since, _)| since <= time_s);
         spells[bus][..begun].last().and_then(|&(_, session)| session)
     };
     let slack_s = clock_error_s + ORDER_SLACK_S;
-    history.episodes.iter().find_map(|(&session, episode)| {
-        episode.orders.iter().find_map(|order| {
+    history.sessions.iter().find_map(|(&session, session_history)| {
+        session_history.orders.iter().find_map(|order| {
             let ((device, bus), time_s) = (history.device(order.device), order.time_s?);
             let is_allowed =
                 [-slack_s, 0.0, slack_s].iter().any(|shift| applying(bus, time_s + shift) == Some(session));

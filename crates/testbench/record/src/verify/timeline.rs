@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// An event. `bus` is the tree's own index.
 #[derive(Clone, Copy)]
-pub struct Mark {
+pub struct Event {
     pub time_s: f64,
     pub bus: usize,
     pub kind: Kind,
@@ -27,8 +27,8 @@ pub struct Order {
 
 /// What happened in one session of one tree.
 #[derive(Default)]
-pub struct Episode {
-    pub marks: Vec<Mark>,
+pub struct SessionHistory {
+    pub events: Vec<Event>,
     pub orders: Vec<Order>,
     /// The devices that it left out, by the tree's own indices.
     pub left_out: BTreeSet<usize>,
@@ -45,11 +45,11 @@ pub struct Episode {
 pub struct History<'a> {
     pub case: &'a Case,
     pub tree: &'a Tree,
-    pub episodes: BTreeMap<Session, Episode>,
+    pub sessions: BTreeMap<Session, SessionHistory>,
     /// Releases and applications of every session, in order of time.
-    pub moves: Vec<Mark>,
+    pub moves: Vec<Event>,
     /// Crashes and restarts.
-    pub outages: Vec<Mark>,
+    pub outages: Vec<Event>,
     /// When devices fell back, each with the tree's own index.
     pub fallbacks: Vec<(f64, usize)>,
     pub end_s: f64,
@@ -73,10 +73,10 @@ impl History<'_> {
 
     /// The latest time at which the forecast of `session` can have been issued, given when each session's arrived.
     pub fn issued_by_s(&self, session: Session, period_s: f64) -> f64 {
-        let marks = self.episodes.values().flat_map(|episode| &episode.marks);
-        let periods_to_go = |mark: &Mark| f64::from(session.0) - f64::from(mark.session.0);
-        (marks.filter(|mark| mark.kind == Kind::Forecast))
-            .map(|mark| mark.time_s + period_s * periods_to_go(mark))
+        let events = self.sessions.values().flat_map(|session_history| &session_history.events);
+        let periods_to_go = |event: &Event| f64::from(session.0) - f64::from(event.session.0);
+        (events.filter(|event| event.kind == Kind::Forecast))
+            .map(|event| event.time_s + period_s * periods_to_go(event))
             .fold(f64::INFINITY, f64::min)
     }
 
@@ -96,7 +96,7 @@ impl<'a> Timeline<'a> {
         let start = |tree| History {
             case,
             tree,
-            episodes: case.sessions().map(|session| (session, Episode::default())).collect(),
+            sessions: case.sessions().map(|session| (session, SessionHistory::default())).collect(),
             moves: Vec::new(),
             outages: Vec::new(),
             fallbacks: Vec::new(),
@@ -108,23 +108,23 @@ impl<'a> Timeline<'a> {
     pub fn add_event(&mut self, row: &EventRow) -> Result<(), String> {
         let &EventRow { time_s, bus, kind, session, candidate, vote, .. } = row;
         let (history, bus) = self.find_bus(bus)?;
-        let mark = Mark { time_s, bus, kind, session: session.unwrap_or_default(), candidate, vote };
+        let event = Event { time_s, bus, kind, session: session.unwrap_or_default(), candidate, vote };
         history.end_s = history.end_s.max(time_s);
         if matches!(kind, Kind::Crash | Kind::Restart) {
-            history.outages.push(mark);
+            history.outages.push(event);
             return Ok(());
         }
         if matches!(kind, Kind::Release | Kind::Apply) {
-            history.moves.push(mark);
+            history.moves.push(event);
         }
-        let episode = history.episodes.entry(session.ok_or("session is empty")?).or_default();
-        episode.marks.push(mark);
-        episode.certified_gap = episode.certified_gap.or(row.gap_share);
-        episode.is_unproved |= row.is_unproved;
+        let session_history = history.sessions.entry(session.ok_or("session is empty")?).or_default();
+        session_history.events.push(event);
+        session_history.certified_gap = session_history.certified_gap.or(row.gap_share);
+        session_history.is_unproved |= row.is_unproved;
         if let (Kind::Failed, Some(reason)) = (kind, &row.reason)
-            && episode.reason.as_ref().is_none_or(|(earliest, _)| time_s < *earliest)
+            && session_history.reason.as_ref().is_none_or(|(earliest, _)| time_s < *earliest)
         {
-            episode.reason = Some((time_s, reason.clone()));
+            session_history.reason = Some((time_s, reason.clone()));
         }
         Ok(())
     }
@@ -132,7 +132,7 @@ impl<'a> Timeline<'a> {
     pub fn add_setpoint(&mut self, row: &SetpointRow) -> Result<(), String> {
         let (history, device) = self.find_device(row.device)?;
         let order = Order { time_s: row.time_s, device, setpoint: row.setpoint };
-        history.episodes.entry(row.session).or_default().orders.push(order);
+        history.sessions.entry(row.session).or_default().orders.push(order);
         Ok(())
     }
 
@@ -148,14 +148,14 @@ impl<'a> Timeline<'a> {
             if history.case.provisional_at(session, history.tree.buses.start + bus).is_none() {
                 return Err(format!("bus {id} has no provisional forecast for session {session}"));
             }
-            history.episodes.entry(session).or_default().provisional.insert(bus);
+            history.sessions.entry(session).or_default().provisional.insert(bus);
             return Ok(());
         };
         let (history, device) = self.find_device(id)?;
         if history.bus_id(history.device(device).1) != bus {
             return Err(format!("device {id} is not at bus {bus}"));
         }
-        history.episodes.entry(session).or_default().left_out.insert(device);
+        history.sessions.entry(session).or_default().left_out.insert(device);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Things that are due to happen at a bus, and the one order in which they do.
 
-use super::Agenda;
+use super::EventQueue;
 use crate::host::{DriverNews, Notice, Remote};
 use feederwide_model::{Forecast, Instant};
 use std::cmp::Ordering;
@@ -40,9 +40,9 @@ pub(crate) enum Input {
     /// Something passes between a standby and its bus's devices.
     Remote(Box<Remote>),
     Notice(Box<Notice>),
-    /// One of the host's strikes begins.
+    /// One of the host's scheduled faults begins.
     FaultBegins(usize),
-    /// One of the host's strikes ends.
+    /// One of the host's scheduled faults ends.
     FaultEnds(usize),
 }
 
@@ -57,14 +57,14 @@ impl Origin {
         Self { actor, caused: 0 }
     }
 
-    pub fn post(&mut self, at: Instant, to: u32, input: Input, agenda: &mut Agenda) {
+    pub fn post(&mut self, at: Instant, to: u32, input: Input, queue: &mut EventQueue) {
         self.caused += 1;
-        agenda.post(Event { at, actor: to, cause: (self.actor, self.caused), input });
+        queue.post(Event { at, actor: to, cause: (self.actor, self.caused), input });
     }
 
     /// Posts an event to the actor itself.
-    pub fn schedule(&mut self, at: Instant, input: Input, agenda: &mut Agenda) {
-        self.post(at, self.actor, input, agenda);
+    pub fn schedule(&mut self, at: Instant, input: Input, queue: &mut EventQueue) {
+        self.post(at, self.actor, input, queue);
     }
 }
 

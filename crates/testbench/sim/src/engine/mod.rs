@@ -12,7 +12,7 @@ mod event;
 mod region;
 
 pub(crate) use event::{Event, Input, Origin};
-pub(crate) use region::{Actor, Agenda};
+pub(crate) use region::{Actor, EventQueue};
 
 use crate::Work;
 use crate::host::Host;
@@ -81,16 +81,16 @@ impl Engine {
 
     /// All that the hosts have done so far.
     pub fn work(&mut self) -> Work {
-        self.cells.iter_mut().fold(Work::default(), |sum, cell| sum + cell.region.get_mut().agenda.work)
+        self.cells.iter_mut().fold(Work::default(), |sum, cell| sum + cell.region.get_mut().queue.work)
     }
 
     /// Acts on every actor, between two runs.
-    pub fn visit(&mut self, act: impl Fn(&mut Actor, &mut Agenda) + Sync) {
+    pub fn visit(&mut self, act: impl Fn(&mut Actor, &mut EventQueue) + Sync) {
         self.cells.par_iter_mut().for_each(|cell| {
             let region = cell.region.get_mut();
-            region.actors.iter_mut().for_each(|actor| act(actor, &mut region.agenda));
+            region.actors.iter_mut().for_each(|actor| act(actor, &mut region.queue));
         });
-        self.cells.iter().for_each(|cell| self.post(&mut cell.region.lock().agenda));
+        self.cells.iter().for_each(|cell| self.post(&mut cell.region.lock().queue));
     }
 
     /// Handles every event before `end`, and returns what happened in order of time.
@@ -104,7 +104,7 @@ impl Engine {
         let mut log = Vec::new();
         self.cells
             .iter_mut()
-            .for_each(|cell| log.extend(std::mem::take(&mut cell.region.get_mut().agenda.log)));
+            .for_each(|cell| log.extend(std::mem::take(&mut cell.region.get_mut().queue.log)));
         log.par_sort_by_key(|entry| (entry.at, entry.bus));
         log
     }
@@ -127,9 +127,9 @@ impl Engine {
         // The horizon is read first: all that is due before it is in the inbox by then.
         let Some(horizon) = self.horizon(cell, end) else { return };
         let mut region = cell.region.lock();
-        cell.inbox.lock().drain(..).for_each(|event| region.agenda.post(event));
+        cell.inbox.lock().drain(..).for_each(|event| region.queue.post(event));
         region.run(horizon);
-        self.post(&mut region.agenda);
+        self.post(&mut region.queue);
         cell.reached.store(horizon.as_micros(), SeqCst);
     }
 
@@ -140,8 +140,8 @@ impl Engine {
         Some(horizons.fold(end, Instant::min)).filter(|&horizon| horizon > reached(cell))
     }
 
-    fn post(&self, agenda: &mut Agenda) {
-        for event in agenda.outbox.drain(..) {
+    fn post(&self, queue: &mut EventQueue) {
+        for event in queue.outbox.drain(..) {
             self.cells[self.region_of[event.actor as usize]].inbox.lock().push(event);
         }
     }

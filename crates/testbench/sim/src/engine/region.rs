@@ -30,28 +30,28 @@ impl Actor {
             .collect()
     }
 
-    fn take(&mut self, now: Instant, input: Input, agenda: &mut Agenda) {
+    fn take(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
         match self {
-            Self::Host(host) => host.take(now, input, agenda),
-            Self::Machine(machine) => machine.take(now, input, agenda),
+            Self::Host(host) => host.take(now, input, queue),
+            Self::Machine(machine) => machine.take(now, input, queue),
         }
     }
 
-    fn react(&mut self, now: Instant, agenda: &mut Agenda) {
+    fn react(&mut self, now: Instant, queue: &mut EventQueue) {
         match self {
-            Self::Host(host) => host.react(now, agenda),
-            Self::Machine(machine) => machine.react(now, agenda),
+            Self::Host(host) => host.react(now, queue),
+            Self::Machine(machine) => machine.react(now, queue),
         }
     }
 }
 
 pub(crate) struct Region {
     pub actors: Vec<Actor>,
-    pub agenda: Agenda,
+    pub queue: EventQueue,
 }
 
 /// Where a region's hosts put all that they cause.
-pub(crate) struct Agenda {
+pub(crate) struct EventQueue {
     own: Range<u32>,
     due: BinaryHeap<Event>,
     /// Events for the hosts of other regions.
@@ -63,7 +63,7 @@ pub(crate) struct Agenda {
     pub actions: Vec<Action>,
 }
 
-impl Agenda {
+impl EventQueue {
     pub fn post(&mut self, event: Event) {
         if self.own.contains(&event.actor) { self.due.push(event) } else { self.outbox.push(event) }
     }
@@ -73,7 +73,7 @@ impl Region {
     /// `actors` are numbered from `first`.
     pub fn new(first: u32, actors: Vec<Actor>) -> Self {
         let own = first..first + actors.len() as u32;
-        let agenda = Agenda {
+        let queue = EventQueue {
             own,
             due: BinaryHeap::new(),
             outbox: Vec::new(),
@@ -81,18 +81,18 @@ impl Region {
             work: Work::default(),
             actions: Vec::new(),
         };
-        Self { actors, agenda }
+        Self { actors, queue }
     }
 
     /// Handles every event before `horizon`.
     pub fn run(&mut self, horizon: Instant) {
-        while self.agenda.due.peek().is_some_and(|next| next.at < horizon) {
-            let Event { at, actor, input, .. } = self.agenda.due.pop().expect("it was just seen");
-            let own = &mut self.actors[(actor - self.agenda.own.start) as usize];
-            self.agenda.work.events += 1;
-            own.take(at, input, &mut self.agenda);
-            if self.agenda.due.peek().is_none_or(|next| (next.at, next.actor) != (at, actor)) {
-                own.react(at, &mut self.agenda);
+        while self.queue.due.peek().is_some_and(|next| next.at < horizon) {
+            let Event { at, actor, input, .. } = self.queue.due.pop().expect("it was just seen");
+            let own = &mut self.actors[(actor - self.queue.own.start) as usize];
+            self.queue.work.events += 1;
+            own.take(at, input, &mut self.queue);
+            if self.queue.due.peek().is_none_or(|next| (next.at, next.actor) != (at, actor)) {
+                own.react(at, &mut self.queue);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! With standbys: how a host starts and stops its controller as its machine gains and loses the lease.
 
 use super::{HANDLING, Host};
-use crate::engine::{Agenda, Input};
+use crate::engine::{EventQueue, Input};
 use crate::log::{HostEvent, Outage};
 use feederwide_controller::Slot;
 use feederwide_faults::DiskDamage;
@@ -73,13 +73,13 @@ impl Host {
 
     /// The time between a standby and the devices, which it reaches over the network.
     pub(super) fn remote_delay(&self) -> Duration {
-        self.place.links.floor() + HANDLING
+        self.place.links.min_delay() + HANDLING
     }
 
-    pub(super) fn take_notice(&mut self, notice: Notice, now: Instant, agenda: &mut Agenda) {
+    pub(super) fn take_notice(&mut self, notice: Notice, now: Instant, queue: &mut EventQueue) {
         match notice {
             _ if self.faults.now.dead => {}
-            Notice::Start(epoch, expiry) => self.start(epoch, expiry, now, agenda),
+            Notice::Start(epoch, expiry) => self.start(epoch, expiry, now, queue),
             Notice::Store(slot, record) if !self.faults.now.disk_full => self.disk.put(slot, record),
             Notice::Store(..) | Notice::Stop => {}
             Notice::Copy { .. } | Notice::Settled(..) | Notice::Outbid(..) => {
@@ -88,27 +88,27 @@ impl Host {
         }
     }
 
-    fn start(&mut self, epoch: Epoch, expiry: Expiry, now: Instant, agenda: &mut Agenda) {
-        self.follow_lease(now, agenda);
+    fn start(&mut self, epoch: Epoch, expiry: Expiry, now: Instant, queue: &mut EventQueue) {
+        self.follow_lease(now, queue);
         let Some(candidacy) = self.candidacy.as_mut().filter(|_| expiry.is_after(now)) else { return };
         (candidacy.lease, candidacy.is_up_on_record, candidacy.is_settled) = (Some(expiry), true, false);
         let (shard, host) = (candidacy.shard, self.config.host);
-        self.log(now, HostEvent::LeaseGained { shard, host }, agenda);
+        self.log(now, HostEvent::LeaseGained { shard, host }, queue);
         self.config.epoch = epoch;
-        self.boot(now, agenda);
+        self.boot(now, queue);
         for (slot, record) in self.disk.contents() {
-            self.copy(slot, &record, now, agenda);
+            self.copy(slot, &record, now, queue);
         }
     }
 
     /// Stops the controller if its lease is over, and puts on record whether it runs.
-    pub(super) fn follow_lease(&mut self, now: Instant, agenda: &mut Agenda) {
+    pub(super) fn follow_lease(&mut self, now: Instant, queue: &mut EventQueue) {
         let Some(candidacy) = &mut self.candidacy else { return };
         let has_ended = candidacy.lease.take_if(|expiry| !expiry.is_after(now)).is_some();
         let is_up = self.controller.is_some() && !has_ended && !self.faults.now.paused;
         if std::mem::replace(&mut candidacy.is_up_on_record, is_up) != is_up {
             let down = HostEvent::Down(self.faults.now.outage().unwrap_or(Outage::Lease));
-            self.log(now, if is_up { HostEvent::Up(Outage::Pause) } else { down }, agenda);
+            self.log(now, if is_up { HostEvent::Up(Outage::Pause) } else { down }, queue);
         }
         if has_ended && self.controller.is_some() {
             self.kill(DiskDamage::Intact);
@@ -116,17 +116,17 @@ impl Host {
     }
 
     /// Has the machine copy a record that the controller is saving.
-    pub(super) fn copy(&mut self, slot: Slot, record: &[u8], now: Instant, agenda: &mut Agenda) {
+    pub(super) fn copy(&mut self, slot: Slot, record: &[u8], now: Instant, queue: &mut EventQueue) {
         let Some((candidacy, controller)) = self.candidacy.as_ref().zip(self.controller.as_ref()) else {
             return;
         };
         let (key, record) = ((self.config.site.bus, slot.0), controller.standby_copy(slot, record));
         let copy = Notice::Copy { shard: candidacy.shard, key, record, is_urgent: candidacy.is_border };
-        self.origin.post(now, candidacy.machine.start, Input::Notice(Box::new(copy)), agenda);
+        self.origin.post(now, candidacy.machine.start, Input::Notice(Box::new(copy)), queue);
     }
 
     /// Tells the machine what it needs to know after a poll of the controller.
-    pub(super) fn brief_machine(&mut self, now: Instant, agenda: &mut Agenda) {
+    pub(super) fn brief_machine(&mut self, now: Instant, queue: &mut EventQueue) {
         let is_home = self.is_home();
         let Some((candidacy, controller)) = self.candidacy.as_mut().zip(self.controller.as_ref()) else {
             return;
@@ -136,7 +136,7 @@ impl Host {
         let settled = has_changed.then_some(Notice::Settled(candidacy.shard, is_settled));
         let outbid = controller.rival().map(|rival| Notice::Outbid(candidacy.shard, rival.epoch));
         for notice in settled.into_iter().chain(outbid) {
-            self.origin.post(now, candidacy.machine.start, Input::Notice(Box::new(notice)), agenda);
+            self.origin.post(now, candidacy.machine.start, Input::Notice(Box::new(notice)), queue);
         }
     }
 }

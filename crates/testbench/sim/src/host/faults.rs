@@ -5,11 +5,11 @@
 
 use super::wire::Detour;
 use super::{HANDLING, Host, Wire};
-use crate::engine::{Agenda, Input, Origin};
+use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
-use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, Strike, Trigger};
+use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Forecast, Instant, Session};
 use rand::Rng;
@@ -23,7 +23,7 @@ pub(super) struct Faults {
     pub now: Conditions,
     /// Until when a straggler is busy with its last poll.
     pub busy_until: Instant,
-    strikes: Vec<(Strike, Stage)>,
+    scheduled_faults: Vec<(ScheduledFault, Stage)>,
     /// Datagrams to be replayed, each with the host and port it was for.
     recording: Vec<(u32, u32, Vec<u8>)>,
 }
@@ -51,21 +51,24 @@ pub(super) struct Conditions {
 }
 
 impl Faults {
-    pub fn new(strikes: &[Strike]) -> Self {
-        Self { strikes: strikes.iter().map(|&strike| (strike, Stage::Dormant)).collect(), ..Self::default() }
+    pub fn new(scheduled_faults: &[ScheduledFault]) -> Self {
+        Self {
+            scheduled_faults: scheduled_faults.iter().map(|&scheduled| (scheduled, Stage::Dormant)).collect(),
+            ..Self::default()
+        }
     }
 
-    pub fn strike(&self, index: usize) -> Strike {
-        self.strikes[index].0
+    pub fn scheduled(&self, index: usize) -> ScheduledFault {
+        self.scheduled_faults[index].0
     }
 
-    /// Arms the strikes that wait for an event of `session`. Returns those that wait for a time, with that time.
+    /// Arms the scheduled faults that wait for an event of `session`. Returns those that wait for a time, with that time.
     pub fn arm(&mut self, session: Session, now: Instant) -> Vec<(usize, Instant)> {
         let mut timed = Vec::new();
-        for (index, (strike, stage)) in self.strikes.iter_mut().enumerate() {
-            match strike.on {
-                _ if strike.session != session || matches!(strike.effect, Effect::Forecast { .. }) => {}
-                Trigger::Start => timed.push((index, now + strike.after)),
+        for (index, (scheduled, stage)) in self.scheduled_faults.iter_mut().enumerate() {
+            match scheduled.on {
+                _ if scheduled.session != session || matches!(scheduled.effect, Effect::Forecast { .. }) => {}
+                Trigger::Start => timed.push((index, now + scheduled.after)),
                 _ => *stage = Stage::Armed(now + DEADLINE),
             }
         }
@@ -75,11 +78,13 @@ impl Faults {
     /// After what waits the forecast of `session` arrives: usually once, at once.
     fn forecast_waits(&self, session: Session) -> Vec<Duration> {
         let mut waits = vec![Duration::ZERO];
-        for (strike, _) in self.strikes.iter().filter(|(strike, _)| strike.session == session) {
-            match strike.effect {
-                Effect::Forecast { delivery: Delivery::Late } => waits = Vec::from_iter(strike.lasts),
+        for (scheduled, _) in
+            self.scheduled_faults.iter().filter(|(scheduled, _)| scheduled.session == session)
+        {
+            match scheduled.effect {
+                Effect::Forecast { delivery: Delivery::Late } => waits = Vec::from_iter(scheduled.lasts),
                 Effect::Forecast { delivery: Delivery::Twice } => {
-                    waits.push(strike.lasts.unwrap_or_default())
+                    waits.push(scheduled.lasts.unwrap_or_default())
                 }
                 Effect::Forecast { delivery: Delivery::Never } => waits.clear(),
                 _ => {}
@@ -88,9 +93,9 @@ impl Faults {
         waits
     }
 
-    /// Moves a strike on.
+    /// Moves a scheduled fault on.
     pub fn enter(&mut self, index: usize, stage: Stage) {
-        self.strikes[index].1 = stage;
+        self.scheduled_faults[index].1 = stage;
         self.now = self.conditions();
     }
 
@@ -99,8 +104,8 @@ impl Faults {
         let mut loss = links.loss();
         (wire.deaf, wire.detour) = (false, Detour::default());
         let is_spared = wire.is_internal;
-        for strike in self.active().filter(|strike| !(is_spared && strike.is_machine_wide())) {
-            match strike.effect {
+        for scheduled in self.active().filter(|scheduled| !(is_spared && scheduled.is_machine_wide())) {
+            match scheduled.effect {
                 Effect::Loss { share } => loss = loss.max(share),
                 Effect::Cut { neighbour, direction } if neighbour.is_none() || neighbour == other => {
                     wire.deaf |= direction != Direction::Out;
@@ -122,14 +127,14 @@ impl Faults {
         earliest: Instant,
         random: &mut impl Rng,
         origin: &mut Origin,
-        agenda: &mut Agenda,
+        queue: &mut EventQueue,
     ) {
         if self.now.recording {
             return;
         }
         for (actor, port, bytes) in std::mem::take(&mut self.recording) {
             let delay = HANDLING + Duration::from_millis(random.random_range(0..2000));
-            origin.post(earliest + delay, actor, Input::Datagram { port, bytes }, agenda);
+            origin.post(earliest + delay, actor, Input::Datagram { port, bytes }, queue);
         }
     }
 
@@ -145,14 +150,17 @@ impl Faults {
         }
     }
 
-    fn active(&self) -> impl Iterator<Item = Strike> {
-        self.strikes.iter().filter(|(_, stage)| *stage == Stage::Active).map(|&(strike, _)| strike)
+    fn active(&self) -> impl Iterator<Item = ScheduledFault> {
+        self.scheduled_faults
+            .iter()
+            .filter(|(_, stage)| *stage == Stage::Active)
+            .map(|&(scheduled, _)| scheduled)
     }
 
     fn conditions(&self) -> Conditions {
         let mut all = Conditions::default();
-        for strike in self.active() {
-            match strike.effect {
+        for scheduled in self.active() {
+            match scheduled.effect {
                 Effect::Kill { .. } => all.dead = true,
                 Effect::Pause {} => all.paused = true,
                 Effect::Straggle { factor } => all.slowdown = Some(factor),
@@ -181,95 +189,96 @@ impl Conditions {
 }
 
 impl Host {
-    pub fn plan_faults(&mut self, strikes: &[Strike]) {
-        if strikes.iter().any(|strike| strike.effect == Effect::Kill { disk: DiskDamage::Old }) {
+    pub fn plan_faults(&mut self, scheduled_faults: &[ScheduledFault]) {
+        if scheduled_faults.iter().any(|scheduled| scheduled.effect == Effect::Kill { disk: DiskDamage::Old })
+        {
             self.disk.keep_backups();
         }
         if self.candidacy.is_none()
-            && !strikes.iter().any(|strike| matches!(strike.effect, Effect::Kill { .. }))
+            && !scheduled_faults.iter().any(|scheduled| matches!(scheduled.effect, Effect::Kill { .. }))
         {
             self.disk.make_write_only();
         }
-        self.faults = Faults::new(strikes);
+        self.faults = Faults::new(scheduled_faults);
     }
 
     /// Sets off the faults that begin with a session, and arms those that wait for an event of it.
-    pub fn start_session(&mut self, session: Session, now: Instant, agenda: &mut Agenda) {
+    pub fn start_session(&mut self, session: Session, now: Instant, queue: &mut EventQueue) {
         for (index, at) in self.faults.arm(session, now) {
-            self.schedule(at, Input::FaultBegins(index), agenda);
+            self.schedule(at, Input::FaultBegins(index), queue);
         }
     }
 
     /// Sends a session's forecast on its way to every machine that can run the bus.
-    pub fn send_forecast(&mut self, forecast: &Forecast, now: Instant, agenda: &mut Agenda) {
+    pub fn send_forecast(&mut self, forecast: &Forecast, now: Instant, queue: &mut EventQueue) {
         for wait in self.faults.forecast_waits(forecast.session) {
-            self.post_to_candidates(now + wait, || Input::Forecast(Box::new(forecast.clone()), now), agenda);
+            self.post_to_candidates(now + wait, || Input::Forecast(Box::new(forecast.clone()), now), queue);
         }
     }
 
     /// Likewise for a provisional forecast, which no fault holds up.
-    pub fn send_provisional_forecast(&mut self, forecast: &Forecast, now: Instant, agenda: &mut Agenda) {
-        self.post_to_candidates(now, || Input::ProvisionalForecast(Box::new(forecast.clone())), agenda);
+    pub fn send_provisional_forecast(&mut self, forecast: &Forecast, now: Instant, queue: &mut EventQueue) {
+        self.post_to_candidates(now, || Input::ProvisionalForecast(Box::new(forecast.clone())), queue);
     }
 
-    fn post_to_candidates(&mut self, at: Instant, input: impl Fn() -> Input, agenda: &mut Agenda) {
+    fn post_to_candidates(&mut self, at: Instant, input: impl Fn() -> Input, queue: &mut EventQueue) {
         let actors =
             if self.candidacy.is_some() { self.candidates().to_vec() } else { vec![self.place.actor] };
-        actors.into_iter().for_each(|actor| self.origin.post(at, actor, input(), agenda));
+        actors.into_iter().for_each(|actor| self.origin.post(at, actor, input(), queue));
     }
 
-    /// The controller has just reported an event. A fault with no wait strikes before its next action.
+    /// The controller has just reported an event. A fault with no wait hits before its next action.
     pub(super) fn set_off_faults(
         &mut self,
         kind: EventKind,
         session: Session,
         now: Instant,
-        agenda: &mut Agenda,
+        queue: &mut EventQueue,
     ) {
         let Some(trigger) = Trigger::pulled_by(kind) else { return };
-        for index in 0..self.faults.strikes.len() {
-            let (strike, stage) = self.faults.strikes[index];
-            if (strike.bus, strike.on, strike.session) == (self.place.bus, trigger, session)
+        for index in 0..self.faults.scheduled_faults.len() {
+            let (scheduled, stage) = self.faults.scheduled_faults[index];
+            if (scheduled.bus, scheduled.on, scheduled.session) == (self.place.bus, trigger, session)
                 && matches!(stage, Stage::Armed(until) if now <= until)
             {
-                self.faults.strikes[index].1 = Stage::Dormant;
+                self.faults.scheduled_faults[index].1 = Stage::Dormant;
                 let machine = self
                     .candidacy
                     .as_ref()
-                    .filter(|_| strike.is_machine_wide())
+                    .filter(|_| scheduled.is_machine_wide())
                     .map(|own| own.machine.clone());
                 for actor in machine.unwrap_or_default().filter(|&actor| actor != self.place.actor) {
-                    self.origin.post(now + strike.after, actor, Input::FaultBegins(index), agenda);
+                    self.origin.post(now + scheduled.after, actor, Input::FaultBegins(index), queue);
                 }
-                if strike.after.is_zero() {
-                    self.begin_fault(index, now, agenda);
+                if scheduled.after.is_zero() {
+                    self.begin_fault(index, now, queue);
                 } else {
-                    self.schedule(now + strike.after, Input::FaultBegins(index), agenda);
+                    self.schedule(now + scheduled.after, Input::FaultBegins(index), queue);
                 }
             }
         }
     }
 
-    pub(super) fn begin_fault(&mut self, index: usize, now: Instant, agenda: &mut Agenda) {
-        let (strike, _) = self.faults.strikes[index];
-        match strike.effect {
+    pub(super) fn begin_fault(&mut self, index: usize, now: Instant, queue: &mut EventQueue) {
+        let (scheduled, _) = self.faults.scheduled_faults[index];
+        match scheduled.effect {
             Effect::Kill { disk } => self.kill(disk),
             Effect::ClockStep { by_s } => self.clock.step(by_s, now),
             _ => {}
         }
-        if let Some(lasts) = strike.lasts {
-            self.schedule(now + lasts, Input::FaultEnds(index), agenda);
+        if let Some(lasts) = scheduled.lasts {
+            self.schedule(now + lasts, Input::FaultEnds(index), queue);
         }
-        self.enter(index, Stage::Active, now, agenda);
+        self.enter(index, Stage::Active, now, queue);
     }
 
-    pub(super) fn end_fault(&mut self, index: usize, now: Instant, agenda: &mut Agenda) {
-        self.enter(index, Stage::Dormant, now, agenda);
-        self.faults.replay(now + self.place.links.floor(), &mut self.random, &mut self.origin, agenda);
+    pub(super) fn end_fault(&mut self, index: usize, now: Instant, queue: &mut EventQueue) {
+        self.enter(index, Stage::Dormant, now, queue);
+        self.faults.replay(now + self.place.links.min_delay(), &mut self.random, &mut self.origin, queue);
         if self.controller.is_none() && !self.faults.now.dead {
-            self.power_on(now, agenda);
+            self.power_on(now, queue);
         }
-        self.begin_sync(now, agenda);
+        self.begin_sync(now, queue);
     }
 
     pub(super) fn kill(&mut self, damage: DiskDamage) {
@@ -280,20 +289,20 @@ impl Host {
         self.disk.crash(damage, &mut self.random);
     }
 
-    /// Moves a strike on, and brings the host into line with the faults that are active then.
-    fn enter(&mut self, index: usize, stage: Stage, now: Instant, agenda: &mut Agenda) {
+    /// Moves a scheduled fault on, and brings the host into line with the faults that are active then.
+    fn enter(&mut self, index: usize, stage: Stage, now: Instant, queue: &mut EventQueue) {
         let before = self.faults.now;
         self.faults.enter(index, stage);
-        self.cut_off_device(self.faults.strike(index), stage == Stage::Active, now, agenda);
+        self.cut_off_device(self.faults.scheduled(index), stage == Stage::Active, now, queue);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         for (wire, &other) in self.wires.iter_mut().zip(&self.config.site.neighbours) {
             self.faults.impair(wire, Some(other), self.place.links);
         }
         if self.candidacy.is_some() {
-            self.follow_lease(now, agenda);
+            self.follow_lease(now, queue);
         } else if before.outage() != self.faults.now.outage() {
             let changes = [before.outage().map(HostEvent::Up), self.faults.now.outage().map(HostEvent::Down)];
-            changes.into_iter().flatten().for_each(|change| self.log(now, change, agenda));
+            changes.into_iter().flatten().for_each(|change| self.log(now, change, queue));
         }
     }
 }

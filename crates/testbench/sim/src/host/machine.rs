@@ -4,11 +4,11 @@ use super::candidacy::{Expiry, Notice};
 use super::clock::Clock;
 use super::faults::{Faults, Stage};
 use super::{SOCKET_DATAGRAMS, Wire};
-use crate::engine::{Agenda, Input, Origin};
+use crate::engine::{EventQueue, Input, Origin};
 use feederwide_channel::Profile;
 use feederwide_controller::Slot;
 use feederwide_failover::{Action, Config, Failover};
-use feederwide_faults::{Effect, Strike};
+use feederwide_faults::{Effect, ScheduledFault};
 use feederwide_model::{BusId, Epoch, HostId, Instant, Session, Train};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
@@ -20,7 +20,7 @@ pub(crate) struct Machine {
     /// `None` while the machine is dead.
     failover: Option<Failover>,
     clock: Clock,
-    /// The earliest [`Input::Wake`] on the agenda.
+    /// The earliest [`Input::Wake`] in the event queue.
     alarm: Option<Instant>,
     /// Inputs that have not been handed over, because the machine is paused.
     backlog: Vec<Input>,
@@ -47,7 +47,7 @@ impl Machine {
         config: Config,
         buses: BTreeMap<BusId, (HostId, u32)>,
         (links, wires): (Profile, Vec<Wire>),
-        strikes: &[Strike],
+        scheduled_faults: &[ScheduledFault],
         random: Pcg64Mcg,
     ) -> Self {
         Self {
@@ -60,7 +60,7 @@ impl Machine {
             buses,
             links,
             wires,
-            faults: Faults::new(strikes),
+            faults: Faults::new(scheduled_faults),
             random,
             config,
         }
@@ -71,7 +71,7 @@ impl Machine {
     }
 
     /// Starts a process, on a clock that has nothing to do with that of the last.
-    pub fn boot(&mut self, now: Instant, agenda: &mut Agenda) {
+    pub fn boot(&mut self, now: Instant, queue: &mut EventQueue) {
         self.clock = Clock::showing(Instant::from_micros(self.random.random_range(0..1 << 30)), now);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         let clock_epoch = Epoch(now.as_micros() / 1000);
@@ -83,22 +83,22 @@ impl Machine {
         ));
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = Duration::from_micros(self.random.random_range(0..100_000));
-        self.set_alarm(now + offset, agenda);
+        self.set_alarm(now + offset, queue);
     }
 
     /// Sets off the faults that begin with a session.
-    pub fn start_session(&mut self, session: Session, now: Instant, agenda: &mut Agenda) {
+    pub fn start_session(&mut self, session: Session, now: Instant, queue: &mut EventQueue) {
         for (index, at) in self.faults.arm(session, now) {
-            self.origin.schedule(at, Input::FaultBegins(index), agenda);
+            self.origin.schedule(at, Input::FaultBegins(index), queue);
         }
     }
 
     /// Takes one input. [`react`](Self::react) follows the last input of each instant.
-    pub fn take(&mut self, now: Instant, input: Input, agenda: &mut Agenda) {
+    pub fn take(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
         match input {
             Input::Wake => self.alarm = self.alarm.filter(|&alarm| alarm > now),
-            Input::FaultBegins(index) => self.begin_fault(index, now, agenda),
-            Input::FaultEnds(index) => self.end_fault(index, now, agenda),
+            Input::FaultBegins(index) => self.begin_fault(index, now, queue),
+            Input::FaultEnds(index) => self.end_fault(index, now, queue),
             Input::Datagram { port, ref bytes } => {
                 if !self.wires[port as usize].deaf && self.backlog.len() < SOCKET_DATAGRAMS {
                     self.faults.overhear(self.origin.actor, port, bytes);
@@ -110,7 +110,7 @@ impl Machine {
     }
 
     /// Lets the failover act on its inputs and its timer, if it can.
-    pub fn react(&mut self, now: Instant, agenda: &mut Agenda) {
+    pub fn react(&mut self, now: Instant, queue: &mut EventQueue) {
         let Some(failover) = &mut self.failover else { return self.backlog.clear() };
         if self.faults.now.paused {
             return;
@@ -119,34 +119,34 @@ impl Machine {
         self.backlog.drain(..).for_each(|input| deliver(input, failover, &mut self.running, reading));
         let mut actions = Vec::new();
         let wake = failover.poll(reading, &mut actions);
-        actions.into_iter().for_each(|action| self.perform(action, now, agenda));
+        actions.into_iter().for_each(|action| self.perform(action, now, queue));
         self.publish_leases(now);
-        self.set_alarm(self.clock.when(wake, now).max(now + Duration::from_micros(1)), agenda);
+        self.set_alarm(self.clock.when(wake, now).max(now + Duration::from_micros(1)), queue);
     }
 
-    fn perform(&mut self, action: Action, now: Instant, agenda: &mut Agenda) {
+    fn perform(&mut self, action: Action, now: Instant, queue: &mut EventQueue) {
         match action {
             Action::Transmit { to, datagram, copies, gap } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
-                agenda.work.failover_bytes += train.wire_bytes();
+                queue.work.failover_bytes += train.wire_bytes();
                 let wire =
                     self.wires.iter_mut().find(|wire| wire.ends[0].0 == to).expect("it sends to peers only");
                 let (peer, origin) = (wire.ends[0].1, &mut self.origin);
-                let arrives = |at, input| origin.post(at, peer, input, agenda);
+                let arrives = |at, input| origin.post(at, peer, input, queue);
                 wire.send(now, (peer, datagram, train), (&mut self.faults, &mut self.random), arrives);
             }
             Action::Start { shard, epoch } => {
                 let expiry = Expiry::default();
-                let unsettled = self.tell_hosts(shard, || Notice::Start(epoch, expiry.clone()), now, agenda);
+                let unsettled = self.tell_hosts(shard, || Notice::Start(epoch, expiry.clone()), now, queue);
                 self.running.insert(shard, Running { expiry, unsettled });
             }
             Action::Stop { shard } => {
                 self.running.remove(&shard).into_iter().for_each(|running| running.expiry.set(now));
-                self.tell_hosts(shard, || Notice::Stop, now, agenda);
+                self.tell_hosts(shard, || Notice::Stop, now, queue);
             }
             Action::Store { key: (bus, slot), record, .. } => {
                 let store = Input::Notice(Box::new(Notice::Store(Slot(slot), record)));
-                self.origin.post(now, self.buses[&bus].1, store, agenda);
+                self.origin.post(now, self.buses[&bus].1, store, queue);
             }
         }
     }
@@ -157,12 +157,12 @@ impl Machine {
         shard: HostId,
         notice: impl Fn() -> Notice,
         now: Instant,
-        agenda: &mut Agenda,
+        queue: &mut EventQueue,
     ) -> usize {
         let hosts = self.buses.values().filter(|(of, _)| *of == shard);
         hosts
             .clone()
-            .for_each(|&(_, actor)| self.origin.post(now, actor, Input::Notice(Box::new(notice())), agenda));
+            .for_each(|&(_, actor)| self.origin.post(now, actor, Input::Notice(Box::new(notice())), queue));
         hosts.count()
     }
 
@@ -175,25 +175,25 @@ impl Machine {
         }
     }
 
-    fn begin_fault(&mut self, index: usize, now: Instant, agenda: &mut Agenda) {
-        let strike = self.faults.strike(index);
-        match strike.effect {
+    fn begin_fault(&mut self, index: usize, now: Instant, queue: &mut EventQueue) {
+        let scheduled = self.faults.scheduled(index);
+        match scheduled.effect {
             Effect::Kill { .. } => self.failover = None,
             Effect::ClockStep { by_s } => self.clock.step(by_s, now),
             _ => {}
         }
-        if let Some(lasts) = strike.lasts {
-            self.origin.schedule(now + lasts, Input::FaultEnds(index), agenda);
+        if let Some(lasts) = scheduled.lasts {
+            self.origin.schedule(now + lasts, Input::FaultEnds(index), queue);
         }
         self.enter(index, Stage::Active, now);
     }
 
-    fn end_fault(&mut self, index: usize, now: Instant, agenda: &mut Agenda) {
+    fn end_fault(&mut self, index: usize, now: Instant, queue: &mut EventQueue) {
         self.enter(index, Stage::Dormant, now);
-        self.faults.replay(now + self.links.floor(), &mut self.random, &mut self.origin, agenda);
+        self.faults.replay(now + self.links.min_delay(), &mut self.random, &mut self.origin, queue);
         if self.failover.is_none() && !self.faults.now.dead {
             self.running.clear();
-            self.boot(now, agenda);
+            self.boot(now, queue);
         }
     }
 
@@ -206,10 +206,10 @@ impl Machine {
         }
     }
 
-    fn set_alarm(&mut self, at: Instant, agenda: &mut Agenda) {
+    fn set_alarm(&mut self, at: Instant, queue: &mut EventQueue) {
         if self.alarm.is_none_or(|alarm| at < alarm) {
             self.alarm = Some(at);
-            self.origin.schedule(at, Input::Wake, agenda);
+            self.origin.schedule(at, Input::Wake, queue);
         }
     }
 }

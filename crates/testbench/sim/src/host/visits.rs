@@ -3,10 +3,10 @@
 
 use super::Host;
 use super::devices::{Held, Request};
-use crate::engine::{Agenda, Input};
+use crate::engine::{EventQueue, Input};
 use crate::log::HostEvent;
 use feederwide_controller::{Order, Ticket};
-use feederwide_faults::{Strike, Trigger};
+use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_model::Instant;
 use std::time::Duration;
 
@@ -30,27 +30,27 @@ impl Host {
         (order, already_released): (Order, Vec<usize>),
         ticket: Ticket,
         now: Instant,
-        agenda: &mut Agenda,
+        queue: &mut EventQueue,
     ) {
         self.driver.iter_mut().for_each(|driver| driver.command(now, ticket, &order, &already_released));
-        self.run_devices(now, agenda);
-        self.log(now, HostEvent::Told(order), agenda);
+        self.run_devices(now, queue);
+        self.log(now, HostEvent::Told(order), queue);
     }
 
     /// Lets the driver work, if its process is running, and notes what the devices have done.
-    pub(super) fn run_devices(&mut self, now: Instant, agenda: &mut Agenda) {
-        let next_visit = if self.faults.now.paused { None } else { self.run_driver(now, agenda) };
+    pub(super) fn run_devices(&mut self, now: Instant, queue: &mut EventQueue) {
+        let next_visit = if self.faults.now.paused { None } else { self.run_driver(now, queue) };
         for (device, mode) in self.devices.take_changes(now) {
             self.meter.steer(now.as_secs_f64(), device, mode);
-            self.log(now, HostEvent::Device(device, mode), agenda);
+            self.log(now, HostEvent::Device(device, mode), queue);
         }
         if let Some(at) = next_visit.into_iter().chain(self.devices.next_expiry()).min() {
-            self.set_alarm(at, agenda);
+            self.set_alarm(at, queue);
         }
     }
 
     /// Returns when the driver is next due.
-    fn run_driver(&mut self, now: Instant, agenda: &mut Agenda) -> Option<Instant> {
+    fn run_driver(&mut self, now: Instant, queue: &mut EventQueue) -> Option<Instant> {
         let (from, incarnation) = (self.place.actor, self.incarnation);
         while let Some((device, request)) = self.driver.as_mut()?.next_request(now) {
             if !self.is_home() {
@@ -58,7 +58,7 @@ impl Host {
                     self.devices_actor(),
                     Remote::Request { from, incarnation, device, request },
                     now,
-                    agenda,
+                    queue,
                 );
             } else if let Ok(held) = self.devices.serve(now, device, request) {
                 self.driver.as_mut()?.answered(now, device, held);
@@ -68,17 +68,17 @@ impl Host {
             self.schedule(
                 now + self.faults.slowed(DEVICE_ROUND_TRIP),
                 Input::Driver { incarnation, news },
-                agenda,
+                queue,
             );
         }
         self.driver.as_ref()?.next_due()
     }
 
-    pub(super) fn take_remote(&mut self, remote: Remote, now: Instant, agenda: &mut Agenda) {
+    pub(super) fn take_remote(&mut self, remote: Remote, now: Instant, queue: &mut EventQueue) {
         match remote {
             Remote::Request { from, incarnation, device, request } => {
                 if let Ok(held) = self.devices.serve(now, device, request) {
-                    self.post_remote(from, Remote::Answer { incarnation, device, held }, now, agenda);
+                    self.post_remote(from, Remote::Answer { incarnation, device, held }, now, queue);
                 }
             }
             Remote::Answer { incarnation, device, held } => {
@@ -89,17 +89,23 @@ impl Host {
         }
     }
 
-    /// A strike begins or ends, which may be of a device. One that the clock sets off does so at all of a bus's hosts.
-    pub(super) fn cut_off_device(&mut self, strike: Strike, begins: bool, now: Instant, agenda: &mut Agenda) {
-        let Some(device) = strike.device else { return };
+    /// A scheduled fault begins or ends, which may be of a device. One that the clock sets off does so at all of a bus's hosts.
+    pub(super) fn cut_off_device(
+        &mut self,
+        scheduled: ScheduledFault,
+        begins: bool,
+        now: Instant,
+        queue: &mut EventQueue,
+    ) {
+        let Some(device) = scheduled.device else { return };
         if self.is_home() {
             self.devices.cut_off(device, begins);
-        } else if strike.on != Trigger::Start {
-            self.post_remote(self.devices_actor(), Remote::CutOff { device, begins }, now, agenda);
+        } else if scheduled.on != Trigger::Start {
+            self.post_remote(self.devices_actor(), Remote::CutOff { device, begins }, now, queue);
         }
     }
 
-    fn post_remote(&mut self, to: u32, remote: Remote, now: Instant, agenda: &mut Agenda) {
-        self.origin.post(now + self.remote_delay(), to, Input::Remote(Box::new(remote)), agenda);
+    fn post_remote(&mut self, to: u32, remote: Remote, now: Instant, queue: &mut EventQueue) {
+        self.origin.post(now + self.remote_delay(), to, Input::Remote(Box::new(remote)), queue);
     }
 }

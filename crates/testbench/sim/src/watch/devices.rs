@@ -1,6 +1,6 @@
 //! The first three promises, judged by the orders that devices really got and not by what buses report.
 
-use super::Offence;
+use super::Violation;
 use crate::log::{HostEvent, Outage};
 use feederwide_controller::{EventKind, Order};
 use feederwide_grid::Network;
@@ -32,7 +32,7 @@ impl<'a> Devices<'a> {
         Self { network, certified, holding, buses: vec![Bus::default(); network.sites().len()] }
     }
 
-    pub fn see(&mut self, bus: usize, happening: &HostEvent) -> Result<(), Offence> {
+    pub fn see(&mut self, bus: usize, happening: &HostEvent) -> Result<(), Violation> {
         let tree = self.network.tree_of(bus);
         match happening {
             HostEvent::Report(event)
@@ -52,7 +52,7 @@ impl<'a> Devices<'a> {
         Ok(())
     }
 
-    fn release(&mut self, tree: usize, bus: usize) -> Result<(), Offence> {
+    fn release(&mut self, tree: usize, bus: usize) -> Result<(), Violation> {
         match std::mem::take(&mut self.buses[bus]) {
             Bus { applying: Some(session), has_died: false }
                 if self.certified[tree].last() <= Some(&session) =>
@@ -63,7 +63,7 @@ impl<'a> Devices<'a> {
         }
     }
 
-    fn apply(&mut self, tree: usize, bus: usize, session: Session) -> Result<(), Offence> {
+    fn apply(&mut self, tree: usize, bus: usize, session: Session) -> Result<(), Violation> {
         self.buses[bus] = Bus { applying: Some(session), has_died: false };
         if !self.certified[tree].contains(&session) {
             return Err((

@@ -1,6 +1,6 @@
 //! The fourth promise across each link: no iterate that a bus takes in is stale, and none that it sends is reset.
 
-use super::Offence;
+use super::Violation;
 use crate::host::IterateDigest;
 use crate::log::Observation;
 use feederwide_grid::Network;
@@ -32,8 +32,8 @@ impl<'a> Iterates<'a> {
         Self { network, buses: (0..network.sites().len()).map(bus).collect() }
     }
 
-    pub fn see(&mut self, bus: usize, observation: &Observation) -> Result<(), Offence> {
-        let offence = |session: Session, deed: &str| Err((Promise::Recovery, session, deed.to_owned()));
+    pub fn see(&mut self, bus: usize, observation: &Observation) -> Result<(), Violation> {
+        let violation = |session: Session, what: &str| Err((Promise::Recovery, session, what.to_owned()));
         match *observation {
             Observation::Booted { resumed } => self.boot(bus, resumed),
             Observation::Said(port, iterate_digest) => {
@@ -41,7 +41,7 @@ impl<'a> Iterates<'a> {
                 own.is_warm = true;
                 own.said[port].push_back(iterate_digest);
                 if own.owed.iter().any(|&other| other != port) {
-                    return offence(
+                    return violation(
                         iterate_digest.0,
                         "sent reset values before it had heard its other neighbours",
                     );
@@ -52,11 +52,11 @@ impl<'a> Iterates<'a> {
                 let (peer, peer_port) = self.network.links(bus)[port];
                 let said = &mut self.buses[peer].said[peer_port];
                 let Some(position) = said.iter().position(|&one| one == iterate_digest) else {
-                    return offence(iterate_digest.0, "took in an iterate that a newer one had replaced");
+                    return violation(iterate_digest.0, "took in an iterate that a newer one had replaced");
                 };
                 said.drain(..position);
             }
-            Observation::Wrong(session, ref deed) => return offence(session, deed),
+            Observation::Wrong(session, ref what) => return violation(session, what),
         }
         Ok(())
     }
@@ -83,8 +83,8 @@ mod tests {
     const OLD: IterateDigest = (Session(1), 10);
     const NEW: IterateDigest = (Session(1), 11);
 
-    /// The position of the first offence on a chain of three buses.
-    fn first_offence(observations: &[(usize, Observation)]) -> Option<usize> {
+    /// The position of the first violation on a chain of three buses.
+    fn first_violation(observations: &[(usize, Observation)]) -> Option<usize> {
         let case =
             generate(&Recipe { buses: 3, shape: Shape::Chain, sessions: 1, ..Recipe::default() }).unwrap();
         let mut iterates = Iterates::new(case.network());
@@ -100,15 +100,15 @@ mod tests {
             (1, Heard(0, NEW)),
             (1, Heard(0, OLD)),
         ];
-        assert_eq!(first_offence(&story), Some(4));
+        assert_eq!(first_violation(&story), Some(4));
     }
 
     #[test]
     fn a_wiped_bus_must_listen_before_it_speaks() {
         let wiped = || Booted { resumed: false };
-        assert_eq!(first_offence(&[(0, Said(0, OLD)), (1, wiped()), (1, Said(1, NEW))]), Some(2));
+        assert_eq!(first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Said(1, NEW))]), Some(2));
         assert_eq!(
-            first_offence(&[(0, Said(0, OLD)), (1, wiped()), (1, Heard(0, OLD)), (1, Said(1, NEW))]),
+            first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Heard(0, OLD)), (1, Said(1, NEW))]),
             None
         );
     }

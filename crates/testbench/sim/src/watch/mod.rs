@@ -14,7 +14,7 @@ use iterates::Iterates;
 const BREACHES_KEPT: usize = 20;
 
 /// A promise, the session in which a bus broke it, and what that bus did.
-type Offence = (Promise, Session, String);
+type Violation = (Promise, Session, String);
 
 pub(crate) struct Watch<'a> {
     case: &'a Case,
@@ -34,12 +34,12 @@ impl<'a> Watch<'a> {
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
             other => self.devices.see(entry.bus, other),
         };
-        if let Err((promise, session, deed)) = checked
+        if let Err((promise, session, what)) = checked
             && self.breaches.len() < BREACHES_KEPT
         {
             let (network, sites) = (self.case.network(), self.case.sites());
             let source = network.trees()[network.tree_of(entry.bus)].source;
-            let detail = format!("bus {} {deed} at {:.6} s", sites[entry.bus].bus, entry.at.as_secs_f64());
+            let detail = format!("bus {} {what} at {:.6} s", sites[entry.bus].bus, entry.at.as_secs_f64());
             self.breaches.push(Breach { promise, source, session, detail });
         }
     }

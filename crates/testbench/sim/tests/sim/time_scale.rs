@@ -1,4 +1,4 @@
-//! The solver hurries on fast links, and nowhere else.
+//! The solver speeds up on fast links, and nowhere else.
 
 use crate::{checked, sunny, verdicts, with_script};
 use feederwide_channel::Profile;
@@ -92,7 +92,7 @@ fn a_delay_can_be_all_jitter_and_can_spare_all_neighbours_but_one() {
     assert!(to_each.iter().any(|&time_s| time_s < to_all - 0.5), "{to_each:?} against {to_all}");
 }
 
-/// A slow hop in ten: the fast buses between them hurry all the same.
+/// A slow hop in ten: the fast buses between them speed up all the same.
 #[test]
 fn mixed_links_do_not_set_the_solver_swinging() {
     for by_s in [0.05, 0.5] {

@@ -4,7 +4,7 @@
 //! delta-wye and centre-tapped transformers, capacitors, and loads and devices on every kind of connection.
 
 use super::{Case, Conditions};
-use crate::generate::Dice;
+use crate::generate::Sampler;
 use crate::{BusSpec, Network, PhaseSpec};
 use feederwide_model::{Complex, Connection, Line, PhaseLoad, Phases, Power};
 use nalgebra::DMatrix;
@@ -23,7 +23,7 @@ const TAP_STEP: f64 = 0.00625;
 impl Case {
     /// A feeder of the same shape, loads and devices, with about the same voltage drops, but unbalanced at random.
     pub fn unbalanced(mut self, seed: u64) -> Self {
-        let (mut dice, mut specs) = (Dice::new(seed, 0), self.network.specs());
+        let (mut sampler, mut specs) = (Sampler::new(seed, 0), self.network.specs());
         let mut buses_below = vec![1.0; specs.len()];
         for bus in (0..specs.len()).rev() {
             self.parent(bus).into_iter().for_each(|parent| buses_below[parent] += buses_below[bus]);
@@ -33,16 +33,16 @@ impl Case {
             let is_lateral = buses_below[bus] < LATERAL_SHARE * tree.buses.len() as f64;
             let parent = self.parent(bus).and_then(|parent| specs[parent].phases.as_ref());
             let (phases, ratio) = parent.map_or((digits("123"), Vec::new()), |parent| {
-                draw_branch(&parent.phases, is_lateral, &mut dice)
+                draw_branch(&parent.phases, is_lateral, &mut sampler)
             });
-            wire(&mut specs[bus], phases, ratio, &mut dice);
+            wire(&mut specs[bus], phases, ratio, &mut sampler);
         }
         let provisional = self.provisional.values_mut().map(|provisional| &mut provisional.conditions);
         let mut sessions: Vec<_> = self.conditions.iter_mut().chain(provisional).collect();
         for (bus, spec) in specs.iter().flat_map(|spec| &spec.phases).enumerate() {
-            spread_load(&mut sessions, bus, &spec.phases, &mut dice);
-            if spec.angles_deg.is_empty() && dice.chance(SWITCHED_SHARE) {
-                draw_positions(&mut sessions, bus, &spec.phases, &mut dice);
+            spread_load(&mut sessions, bus, &spec.phases, &mut sampler);
+            if spec.angles_deg.is_empty() && sampler.chance(SWITCHED_SHARE) {
+                draw_positions(&mut sessions, bus, &spec.phases, &mut sampler);
             }
         }
         Self { network: Network::new(specs).expect("every phase is fed"), ..self }
@@ -50,13 +50,13 @@ impl Case {
 }
 
 /// The phases of a bus whose parent has these, and the ratio between the two.
-fn draw_branch(parent: &Phases, is_lateral: bool, dice: &mut Dice) -> (Phases, Vec<f64>) {
+fn draw_branch(parent: &Phases, is_lateral: bool, sampler: &mut Sampler) -> (Phases, Vec<f64>) {
     let count = parent.count();
     let all_but = |left_out| parent.select(&Vec::from_iter((0..count).filter(|at| *at != left_out)));
-    match dice.index(0..12) {
+    match sampler.index(0..12) {
         0 => {
             let taps =
-                DMatrix::from_fn(count, count, |row, column| f64::from(row == column) * draw_tap(dice));
+                DMatrix::from_fn(count, count, |row, column| f64::from(row == column) * draw_tap(sampler));
             (parent.clone(), taps.as_slice().to_vec())
         }
         1 if count == 3 => (
@@ -64,19 +64,19 @@ fn draw_branch(parent: &Phases, is_lateral: bool, dice: &mut Dice) -> (Phases, V
             [1.0, 0.0, -1.0, -1.0, 1.0, 0.0, 0.0, -1.0, 1.0].map(|turns| turns / 3f64.sqrt()).to_vec(),
         ),
         2..=5 if is_lateral && count == 1 => (digits("12"), vec![1.0, -1.0]),
-        2..=5 if is_lateral => (parent.select(&[dice.index(0..count)]), Vec::new()),
-        6 if is_lateral && count == 3 => (all_but(dice.index(0..count)), Vec::new()),
+        2..=5 if is_lateral => (parent.select(&[sampler.index(0..count)]), Vec::new()),
+        6 if is_lateral && count == 3 => (all_but(sampler.index(0..count)), Vec::new()),
         _ => (parent.clone(), Vec::new()),
     }
 }
 
 /// Gives a bus these phases. Each carries its share of the flow, so its impedance is that many times the balanced one.
-fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, dice: &mut Dice) {
+fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, sampler: &mut Sampler) {
     let count = phases.count();
     let line = spec.feed.map_or(Line { r_pu: 0.0, x_pu: 0.0, i_max_pu: None }, |(_, line)| line);
-    let (own, coupling) = (count as f64 * Complex::new(line.r_pu, line.x_pu), dice.between(0.0, 0.3));
+    let (own, coupling) = (count as f64 * Complex::new(line.r_pu, line.x_pu), sampler.between(0.0, 0.3));
     let device_rating: f64 = spec.devices.iter().map(|device| device.s_max_mva).sum();
-    let shunt = if dice.chance(0.2) { Complex::new(0.002, 0.1) * device_rating } else { Complex::ZERO };
+    let shunt = if sampler.chance(0.2) { Complex::new(0.002, 0.1) * device_rating } else { Complex::ZERO };
     let wired = PhaseSpec {
         impedance: DMatrix::from_fn(count, count, |row, column| {
             own * if row == column { 1.0 } else { coupling }
@@ -84,7 +84,11 @@ fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, dice: &mut Dice) {
         ratio,
         shunt: DMatrix::from_diagonal_element(count, count, shunt / count as f64),
         angles_deg: if spec.feed.is_none() { vec![0.0, -120.0, 120.0] } else { Vec::new() },
-        connections: spec.devices.iter().map(|device| (device.id, draw_connection(&phases, dice))).collect(),
+        connections: spec
+            .devices
+            .iter()
+            .map(|device| (device.id, draw_connection(&phases, sampler)))
+            .collect(),
         phases,
     };
     let rating = line.i_max_pu.map(|rating| RATING_ROOM * rating / count as f64);
@@ -97,10 +101,10 @@ fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, dice: &mut Dice) {
 }
 
 /// Half of a bus's load is on one connection, and the rest is spread over its phases.
-fn spread_load(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, dice: &mut Dice) {
+fn spread_load(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, sampler: &mut Sampler) {
     let grounded =
         phases.digits().iter().map(|&phase| (Connection::Ground(phase), 0.5 / phases.count() as f64));
-    let shares: Vec<_> = grounded.chain([(draw_connection(phases, dice), 0.5)]).collect();
+    let shares: Vec<_> = grounded.chain([(draw_connection(phases, sampler), 0.5)]).collect();
     for conditions in sessions {
         let Power { p, q } = conditions.loads[bus];
         for &(connection, share) in shares.iter().filter(|_| (p, q) != (0.0, 0.0)) {
@@ -110,23 +114,23 @@ fn spread_load(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, di
 }
 
 /// In each session, one phase of a bus has its regulator in another position, and perhaps a capacitor.
-fn draw_positions(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, dice: &mut Dice) {
-    let idle = PhaseLoad::new(Connection::Ground(dice.pick(phases.digits())), Power::default());
+fn draw_positions(sessions: &mut [&mut Conditions], bus: usize, phases: &Phases, sampler: &mut Sampler) {
+    let idle = PhaseLoad::new(Connection::Ground(sampler.pick(phases.digits())), Power::default());
     for conditions in sessions {
         let (capacitor_mvar, tap_pu) =
-            (dice.pick(&[0.0, 0.3]) * conditions.loads[bus].q, Some(draw_tap(dice)));
+            (sampler.pick(&[0.0, 0.3]) * conditions.loads[bus].q, Some(draw_tap(sampler)));
         conditions.add_phase_load(bus, PhaseLoad { capacitor_mvar, tap_pu, ..idle });
     }
 }
 
-fn draw_tap(dice: &mut Dice) -> f64 {
-    1.0 + TAP_STEP * dice.pick(&[-1.0, 0.0, 1.0])
+fn draw_tap(sampler: &mut Sampler) -> f64 {
+    1.0 + TAP_STEP * sampler.pick(&[-1.0, 0.0, 1.0])
 }
 
-fn draw_connection(phases: &Phases, dice: &mut Dice) -> Connection {
-    let (first, second) = (dice.pick(phases.digits()), dice.pick(phases.digits()));
+fn draw_connection(phases: &Phases, sampler: &mut Sampler) -> Connection {
+    let (first, second) = (sampler.pick(phases.digits()), sampler.pick(phases.digits()));
     match phases.count() {
-        3 if dice.chance(0.7) => dice.pick(&[Connection::Wye, Connection::Delta]),
+        3 if sampler.chance(0.7) => sampler.pick(&[Connection::Wye, Connection::Delta]),
         _ if first == second => Connection::Ground(first),
         _ => Connection::Between(first.min(second), first.max(second)),
     }

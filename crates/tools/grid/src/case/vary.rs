@@ -2,7 +2,7 @@
 
 use super::{Case, Conditions};
 use crate::Network;
-use crate::generate::Dice;
+use crate::generate::Sampler;
 use feederwide_model::{BusId, DeviceKind};
 use std::f64::consts::FRAC_1_SQRT_2;
 
@@ -52,20 +52,20 @@ impl Case {
     /// session, and by all its solar devices.
     pub fn mistaken(mut self, error: f64, seed: u64) -> Self {
         for (stream, conditions) in (0..).zip(&mut self.conditions) {
-            mistake(conditions, &self.network, error * FRAC_1_SQRT_2, &mut Dice::new(seed, stream));
+            mistake(conditions, &self.network, error * FRAC_1_SQRT_2, &mut Sampler::new(seed, stream));
         }
         self
     }
 }
 
-fn mistake(conditions: &mut Conditions, network: &Network, sigma: f64, dice: &mut Dice) {
-    let (demand, sun) = (dice.factor(sigma), dice.factor(sigma));
+fn mistake(conditions: &mut Conditions, network: &Network, sigma: f64, sampler: &mut Sampler) {
+    let (demand, sun) = (sampler.factor(sigma), sampler.factor(sigma));
     for bus in 0..conditions.loads.len() {
-        conditions.scale_load(bus, demand * dice.factor(sigma));
+        conditions.scale_load(bus, demand * sampler.factor(sigma));
     }
     let devices = network.devices().iter().zip(&mut conditions.ranges);
     for ((_, device), range) in devices.filter(|((_, device), _)| device.kind == DeviceKind::Solar) {
-        let factor = sun * dice.factor(sigma);
+        let factor = sun * sampler.factor(sigma);
         let available = |p: f64| (factor * p).min(device.s_max_mva.max(p));
         (range.p_ref, range.p_max) = (available(range.p_ref), available(range.p_max));
         range.p_min = range.p_min.min(range.p_max);

@@ -1,6 +1,6 @@
 //! The loads and devices at each bus.
 
-use super::Dice;
+use super::Sampler;
 use feederwide_model::{Device, DeviceId, DeviceKind, Power};
 
 const MEAN_PEAK_MW: f64 = 0.003;
@@ -13,35 +13,35 @@ pub(super) struct Customers {
 }
 
 impl Customers {
-    pub fn draw(buses: usize, dice: &mut Dice) -> Self {
+    pub fn draw(buses: usize, sampler: &mut Sampler) -> Self {
         let mut peaks = vec![Power::default(); buses];
         for peak in &mut peaks[1..] {
-            let p = MEAN_PEAK_MW * dice.factor(1.1);
+            let p = MEAN_PEAK_MW * sampler.factor(1.1);
             *peak = Power { p, q: 0.33 * p };
         }
         let mut devices = vec![Vec::new(); buses];
         for id in 0..buses * 3 / 4 {
-            devices[dice.index(1..buses)].push(draw_device(DeviceId(id as u64), MEAN_PEAK_MW, dice));
+            devices[sampler.index(1..buses)].push(draw_device(DeviceId(id as u64), MEAN_PEAK_MW, sampler));
         }
         Self { peaks, devices }
     }
 }
 
 /// A random solar inverter, battery or flexible load, among loads whose peaks are about `typical_mw`.
-pub fn draw_device(id: DeviceId, typical_mw: f64, dice: &mut Dice) -> Device {
+pub fn draw_device(id: DeviceId, typical_mw: f64, sampler: &mut Sampler) -> Device {
     // The size against a typical load; the price of a first MWh; what using all of the device adds to that.
-    let (kind, size, offer, wear) = match dice.index(0..5) {
+    let (kind, size, offer, wear) = match sampler.index(0..5) {
         0 => (DeviceKind::Battery, 0.9, 95.0, 60.0),
         1 => (DeviceKind::Flex, 0.9, 170.0, 80.0),
         _ => (DeviceKind::Solar, 3.2, -15.0, 10.0),
     };
-    let s_max_mva = size * typical_mw * dice.factor(0.9);
+    let s_max_mva = size * typical_mw * sampler.factor(0.9);
     Device {
         id,
         kind,
         s_max_mva,
         q_per_p: (kind == DeviceKind::Flex).then_some(0.2),
-        cost_p: offer * dice.between(0.7, 1.3),
+        cost_p: offer * sampler.between(0.7, 1.3),
         cost_pp: wear / s_max_mva,
         cost_qq: 2.0 / s_max_mva,
         fallback_mw: None,

@@ -1,6 +1,6 @@
 //! A day of demand, broken cloud, battery charge and prices, in five-minute slots.
 
-use super::Dice;
+use super::Sampler;
 use crate::{Conditions, Network};
 use feederwide_model::{Device, DeviceKind, DeviceRange, Power};
 use std::f64::consts::{PI, TAU};
@@ -21,10 +21,10 @@ pub struct Day<'a> {
 impl<'a> Day<'a> {
     /// A day on `network`, whose buses have these loads at the evening peak.
     pub fn new(network: &'a Network, peaks: &'a [Power], seed: u64) -> Self {
-        let mut dice = Dice::new(seed, 1);
-        let clouds =
-            [(); 4].map(|()| (dice.between(2.0, 9.0), dice.between(0.1, 0.6), dice.between(0.0, TAU)));
-        let charge_phases = network.devices().iter().map(|_| dice.between(-1.0, 1.0)).collect();
+        let mut sampler = Sampler::new(seed, 1);
+        let clouds = [(); 4]
+            .map(|()| (sampler.between(2.0, 9.0), sampler.between(0.1, 0.6), sampler.between(0.0, TAU)));
+        let charge_phases = network.devices().iter().map(|_| sampler.between(-1.0, 1.0)).collect();
         Self { network, peaks, seed, clouds, charge_phases }
     }
 
@@ -35,10 +35,10 @@ impl<'a> Day<'a> {
     }
 
     fn slot(&self, slot: u64, loss_price: f64) -> Conditions {
-        let mut dice = Dice::new(self.seed, 2 + slot);
+        let mut sampler = Sampler::new(self.seed, 2 + slot);
         let hour = hour_of(slot);
         let loads = self.peaks.iter().map(|peak| {
-            let share = demand(hour) * dice.factor(0.1);
+            let share = demand(hour) * sampler.factor(0.1);
             Power { p: peak.p * share, q: peak.q * share }
         });
         let loads = loads.collect();
@@ -46,7 +46,7 @@ impl<'a> Day<'a> {
         let ranges = devices.map(|((bus, device), phase)| match device.kind {
             DeviceKind::Solar => solar(device, clear_sky(hour) * self.through_cloud(*bus, slot)),
             DeviceKind::Battery => battery(device, 0.5 + 0.5 * (TAU * (hour - 10.0) / 24.0 + phase).sin()),
-            DeviceKind::Flex => flex(device, demand(hour) * dice.factor(0.1)),
+            DeviceKind::Flex => flex(device, demand(hour) * sampler.factor(0.1)),
         });
         let half_hour = hour_of(slot - slot % (SLOTS_AN_HOUR / 2));
         Conditions {

@@ -6,13 +6,13 @@
 
 mod customers;
 mod day;
-mod dice;
 mod lines;
+mod sampler;
 mod shape;
 
 pub use customers::draw_device;
 pub use day::Day;
-pub use dice::Dice;
+pub use sampler::Sampler;
 pub use shape::Shape;
 
 use crate::{BusSpec, Case, Network};
@@ -80,10 +80,10 @@ pub fn generate(recipe: &Recipe) -> Result<Case, RecipeError> {
             "the start must be an hour from 0 to 24, and the loss price finite",
         ));
     }
-    let mut dice = Dice::new(recipe.seed, 0);
-    let parents = shape::grow(recipe.shape, recipe.buses, recipe.depth, &mut dice)?;
-    let customers = customers::Customers::draw(parents.len(), &mut dice);
-    let lines = lines::size(&parents, &customers, &mut dice);
+    let mut sampler = Sampler::new(recipe.seed, 0);
+    let parents = shape::grow(recipe.shape, recipe.buses, recipe.depth, &mut sampler)?;
+    let customers = customers::Customers::draw(parents.len(), &mut sampler);
+    let lines = lines::size(&parents, &customers, &mut sampler);
     let specs = customers.devices.iter().enumerate().map(|(bus, devices)| {
         let (v_min_pu, v_max_pu) =
             if bus == 0 { (SOURCE_VOLTAGE_PU, SOURCE_VOLTAGE_PU) } else { VOLTAGE_BAND_PU };

@@ -1,6 +1,6 @@
 //! Growing a tree. Bus 0 is the source, and parents come before their children.
 
-use super::{Dice, RecipeError};
+use super::{RecipeError, Sampler};
 use strum::{VariantArray, VariantNames};
 
 /// How the buses of a generated tree are joined.
@@ -44,7 +44,7 @@ pub(super) fn grow(
     shape: Shape,
     buses: usize,
     depth: usize,
-    dice: &mut Dice,
+    sampler: &mut Sampler,
 ) -> Result<Vec<usize>, RecipeError> {
     let depth = match shape {
         Shape::Chain => buses.saturating_sub(1).max(1),
@@ -59,15 +59,15 @@ pub(super) fn grow(
     match shape {
         _ if depth == 1 => tree.attach_until(buses, depth, |_| (0, 1)),
         Shape::Feeders | Shape::Twin | Shape::Feeder => {
-            tree.feeders(buses, &trunks(shape, buses, depth), dice)
+            tree.feeders(buses, &trunks(shape, buses, depth), sampler)
         }
         Shape::Comb | Shape::Hubs | Shape::Bushy | Shape::Chain | Shape::Star => {
             tree.chain(0, depth);
-            let hubs = [(); 3].map(|()| dice.index(1..depth));
+            let hubs = [(); 3].map(|()| sampler.index(1..depth));
             tree.attach_until(buses, depth, |grown| match shape {
-                Shape::Comb => (dice.index(1..depth), 1),
-                Shape::Hubs => (hubs[dice.index(0..3).min(dice.index(0..3))], 1),
-                _ => (dice.index(0..grown), 1),
+                Shape::Comb => (sampler.index(1..depth), 1),
+                Shape::Hubs => (hubs[sampler.index(0..3).min(sampler.index(0..3))], 1),
+                _ => (sampler.index(0..grown), 1),
             });
         }
     }
@@ -111,7 +111,7 @@ impl Growth {
     }
 
     /// Trunks with laterals off laterals. A feeder's share of the laterals grows with the root of its depth.
-    fn feeders(&mut self, buses: usize, depths: &[usize], dice: &mut Dice) {
+    fn feeders(&mut self, buses: usize, depths: &[usize], sampler: &mut Sampler) {
         let mut spare = buses - 1 - depths.iter().sum::<usize>();
         for (feeder, &depth) in depths.iter().enumerate() {
             let weights: f64 = depths[feeder..].iter().map(|&depth| (depth as f64).sqrt()).sum();
@@ -120,7 +120,7 @@ impl Growth {
             let first = self.parents.len();
             self.chain(0, depth);
             self.attach_until(first + depth + laterals, depth, |grown| {
-                (dice.index(first..grown), 1 + (6.0 * dice.factor(1.0)) as usize)
+                (sampler.index(first..grown), 1 + (6.0 * sampler.factor(1.0)) as usize)
             });
         }
     }

@@ -50,7 +50,7 @@ pub struct Exchange<'a> {
     stalled_link: [usize; 2],
     stalled_until: u64,
     held: Vec<Letter>,
-    dice: StdRng,
+    sampler: StdRng,
     hop: u64,
     pub messages: u64,
 }
@@ -70,7 +70,7 @@ impl<'a> Exchange<'a> {
             stalled_link: halfway_link(case, tree),
             stalled_until: 0,
             held: Vec::new(),
-            dice: StdRng::seed_from_u64(1),
+            sampler: StdRng::seed_from_u64(1),
             hop: 0,
             messages: 0,
         }
@@ -142,7 +142,7 @@ impl<'a> Exchange<'a> {
                 self.messages += 1;
                 let letter =
                     Letter { from: index, to: neighbour - first, port: far_port, sent_at: self.hop, message };
-                self.in_flight[self.dice.random_range(0..self.timing.delay)].push(letter);
+                self.in_flight[self.sampler.random_range(0..self.timing.delay)].push(letter);
             }
         }
     }

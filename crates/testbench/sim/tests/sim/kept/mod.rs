@@ -36,6 +36,6 @@ fn the_subproblem_of_a_weak_line_does_not_cycle() {
 }
 
 #[test]
-fn an_age_that_outlives_its_witness_does_not_disown_a_commit() {
+fn an_age_that_outlives_its_survivor_does_not_disown_a_commit() {
     assert_recovers("rolling-wipe", Profile::Uniform, 83027);
 }

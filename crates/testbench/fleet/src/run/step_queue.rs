@@ -1,7 +1,7 @@
 //! What a run has still to do, and when: forecasts, and the beginnings and ends of faults.
 
 use feederwide_controller::Event;
-use feederwide_faults::{Delivery, DiskDamage, Effect, Strike, Trigger};
+use feederwide_faults::{Delivery, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,62 +15,67 @@ pub(super) enum Step {
     ForecastAt(Session, usize),
     /// The disk of this bus is copied, one period before the session in which it is rolled back.
     BackUp(usize),
-    Begin(Strike),
-    End(Strike),
+    Begin(ScheduledFault),
+    End(ScheduledFault),
 }
 
 /// Times count from the first forecast.
 #[derive(Default)]
-pub(super) struct Agenda {
+pub(super) struct StepQueue {
     steps: BTreeMap<(Duration, usize), Step>,
     added: usize,
-    /// The strikes that wait for an event at their bus, and until when: as in the simulator, the deadline.
-    armed: BTreeMap<(Session, usize), (Duration, Vec<Strike>)>,
+    /// The scheduled faults that wait for an event at their bus, and until when: as in the simulator, the deadline.
+    armed: BTreeMap<(Session, usize), (Duration, Vec<ScheduledFault>)>,
     withheld: BTreeSet<(Session, usize)>,
 }
 
-impl Agenda {
-    pub fn new(sessions: impl Iterator<Item = Session>, period: Duration, strikes: &[Strike]) -> Self {
-        let mut agenda = Self::default();
-        for &strike in strikes {
-            agenda.plan(strike, period);
+impl StepQueue {
+    pub fn new(
+        sessions: impl Iterator<Item = Session>,
+        period: Duration,
+        scheduled_faults: &[ScheduledFault],
+    ) -> Self {
+        let mut steps = Self::default();
+        for &scheduled in scheduled_faults {
+            steps.plan(scheduled, period);
         }
-        sessions.for_each(|session| agenda.add(period * (session.0 - 1), Step::Forecast(session)));
-        agenda
+        sessions.for_each(|session| steps.add(period * (session.0 - 1), Step::Forecast(session)));
+        steps
     }
 
-    fn plan(&mut self, strike: Strike, period: Duration) {
-        let (key, start) = ((strike.session, strike.bus), period * (strike.session.0 - 1));
-        if let Effect::Forecast { delivery } = strike.effect {
+    fn plan(&mut self, scheduled: ScheduledFault, period: Duration) {
+        let (key, start) = ((scheduled.session, scheduled.bus), period * (scheduled.session.0 - 1));
+        if let Effect::Forecast { delivery } = scheduled.effect {
             if delivery != Delivery::Twice {
                 self.withheld.insert(key);
             }
-            if let Some(delay) = strike.lasts.filter(|_| delivery != Delivery::Never) {
-                self.add(start + delay, Step::ForecastAt(strike.session, strike.bus));
+            if let Some(delay) = scheduled.lasts.filter(|_| delivery != Delivery::Never) {
+                self.add(start + delay, Step::ForecastAt(scheduled.session, scheduled.bus));
             }
             return;
         }
-        if strike.effect == (Effect::Kill { disk: DiskDamage::Old }) {
-            self.add(start.saturating_sub(period), Step::BackUp(strike.bus));
+        if scheduled.effect == (Effect::Kill { disk: DiskDamage::Old }) {
+            self.add(start.saturating_sub(period), Step::BackUp(scheduled.bus));
         }
-        match strike.on {
-            Trigger::Start => self.set_off(strike, start),
-            _ => self.armed.entry(key).or_insert((start + DEADLINE, Vec::new())).1.push(strike),
+        match scheduled.on {
+            Trigger::Start => self.set_off(scheduled, start),
+            _ => self.armed.entry(key).or_insert((start + DEADLINE, Vec::new())).1.push(scheduled),
         }
     }
 
-    /// Sets off the strikes that were waiting for this event at this bus.
+    /// Sets off the scheduled faults that were waiting for this event at this bus.
     pub fn observe(&mut self, now: Duration, bus: usize, event: &Event) {
         let Some(trigger) = Trigger::pulled_by(event.kind) else { return };
         let Some((until, armed)) = self.armed.get_mut(&(event.session, bus)) else { return };
-        let fired: Vec<_> = armed.extract_if(.., |strike| strike.on == trigger && now <= *until).collect();
-        fired.into_iter().for_each(|strike| self.set_off(strike, now));
+        let fired: Vec<_> =
+            armed.extract_if(.., |scheduled| scheduled.on == trigger && now <= *until).collect();
+        fired.into_iter().for_each(|scheduled| self.set_off(scheduled, now));
     }
 
-    fn set_off(&mut self, strike: Strike, time: Duration) {
-        self.add(time + strike.after, Step::Begin(strike));
-        if let Some(lasts) = strike.lasts {
-            self.add(time + strike.after + lasts, Step::End(strike));
+    fn set_off(&mut self, scheduled: ScheduledFault, time: Duration) {
+        self.add(time + scheduled.after, Step::Begin(scheduled));
+        if let Some(lasts) = scheduled.lasts {
+            self.add(time + scheduled.after + lasts, Step::End(scheduled));
         }
     }
 
@@ -99,9 +104,9 @@ mod tests {
 
     const PERIOD: Duration = Duration::from_secs(100);
 
-    fn strike(on: Trigger, effect: Effect) -> Strike {
+    fn scheduled(on: Trigger, effect: Effect) -> ScheduledFault {
         let (after, lasts) = (Duration::from_secs(1), Some(Duration::from_secs(5)));
-        Strike {
+        ScheduledFault {
             bus: 7,
             device: None,
             session: Session(2),
@@ -113,17 +118,16 @@ mod tests {
         }
     }
 
-    fn drain(agenda: &mut Agenda) -> Vec<(u64, Step)> {
-        std::iter::from_fn(|| Some((agenda.next_time()?.as_secs(), agenda.take_due(Duration::MAX)?)))
-            .collect()
+    fn drain(steps: &mut StepQueue) -> Vec<(u64, Step)> {
+        std::iter::from_fn(|| Some((steps.next_time()?.as_secs(), steps.take_due(Duration::MAX)?))).collect()
     }
 
     #[test]
     fn a_disk_is_copied_before_it_is_rolled_back_and_a_late_forecast_is_withheld() {
-        let kill = strike(Trigger::Start, Effect::Kill { disk: DiskDamage::Old });
-        let late = strike(Trigger::Start, Effect::Forecast { delivery: Delivery::Late });
-        let mut agenda = Agenda::new([Session(2)].into_iter(), PERIOD, &[kill, late]);
-        assert!(agenda.is_withheld(Session(2), 7) && !agenda.is_withheld(Session(1), 7));
+        let kill = scheduled(Trigger::Start, Effect::Kill { disk: DiskDamage::Old });
+        let late = scheduled(Trigger::Start, Effect::Forecast { delivery: Delivery::Late });
+        let mut steps = StepQueue::new([Session(2)].into_iter(), PERIOD, &[kill, late]);
+        assert!(steps.is_withheld(Session(2), 7) && !steps.is_withheld(Session(1), 7));
         let expected = [
             (0, Step::BackUp(7)),
             (100, Step::Forecast(Session(2))),
@@ -131,13 +135,13 @@ mod tests {
             (105, Step::ForecastAt(Session(2), 7)),
             (106, Step::End(kill)),
         ];
-        assert_eq!(drain(&mut agenda), expected);
+        assert_eq!(drain(&mut steps), expected);
     }
 
     #[test]
     fn a_trigger_fires_once_and_only_for_its_own_bus_and_event() {
-        let pause = strike(Trigger::Release, Effect::Pause {});
-        let mut agenda = Agenda::new(std::iter::empty(), PERIOD, &[pause]);
+        let pause = scheduled(Trigger::Release, Effect::Pause {});
+        let mut steps = StepQueue::new(std::iter::empty(), PERIOD, &[pause]);
         let seen = [
             (8, EventKind::Release),
             (7, EventKind::Converged),
@@ -145,21 +149,21 @@ mod tests {
             (7, EventKind::Release),
         ];
         for (second, (bus, kind)) in (110..).zip(seen) {
-            agenda.observe(
+            steps.observe(
                 Duration::from_secs(second),
                 bus,
                 &crate::records::tests::event(kind, Session(2), None),
             );
         }
-        assert_eq!(drain(&mut agenda), [(113, Step::Begin(pause)), (118, Step::End(pause))]);
+        assert_eq!(drain(&mut steps), [(113, Step::Begin(pause)), (118, Step::End(pause))]);
     }
 
     #[test]
     fn an_event_after_the_deadline_sets_nothing_off() {
-        let mut agenda =
-            Agenda::new(std::iter::empty(), PERIOD, &[strike(Trigger::Release, Effect::Pause {})]);
+        let mut steps =
+            StepQueue::new(std::iter::empty(), PERIOD, &[scheduled(Trigger::Release, Effect::Pause {})]);
         let release = crate::records::tests::event(EventKind::Release, Session(2), None);
-        agenda.observe(Duration::from_secs(161), 7, &release);
-        assert_eq!(agenda.next_time(), None);
+        steps.observe(Duration::from_secs(161), 7, &release);
+        assert_eq!(steps.next_time(), None);
     }
 }

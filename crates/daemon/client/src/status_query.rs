@@ -12,7 +12,7 @@ static SEATS: Semaphore = Semaphore::const_new(512);
 
 /// A way to reach nodes.
 #[derive(Clone)]
-pub struct Inquiry(Transport);
+pub struct StatusQuery(Transport);
 
 /// All that one node says of itself.
 pub struct Snapshot {
@@ -22,7 +22,7 @@ pub struct Snapshot {
     pub buses: Vec<BusStatus>,
 }
 
-impl Inquiry {
+impl StatusQuery {
     /// Over HTTPS if given a PEM file of certificates to trust, and otherwise over HTTP.
     pub fn new(trusted: Option<&Path>) -> Result<Self> {
         Transport::trusting(trusted).map(Self)
@@ -32,8 +32,8 @@ impl Inquiry {
     pub fn ask(&self, hosts: &[Endpoint]) -> Result<Vec<Result<Snapshot>>> {
         let runtime = tokio::runtime::Runtime::new()?;
         let ask = |host: &Endpoint| {
-            let (inquiry, host) = (self.clone(), host.clone());
-            runtime.spawn(async move { inquiry.ask_one(&host).await })
+            let (query, host) = (self.clone(), host.clone());
+            runtime.spawn(async move { query.ask_one(&host).await })
         };
         let asked: Vec<_> = hosts.iter().map(ask).collect();
         Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
@@ -48,15 +48,15 @@ impl Inquiry {
 
 impl Snapshot {
     /// The first thing on this node that wants an operator's attention, causes before their effects.
-    pub fn trouble(&self) -> Option<String> {
+    pub fn problem(&self) -> Option<String> {
         let of_buses =
-            [second_copy, device_trouble, link_trouble, void_proof, session_trouble, missing_forecast];
-        self.failover_trouble()
+            [second_copy, device_problem, link_problem, void_proof, session_problem, missing_forecast];
+        self.failover_problem()
             .or_else(|| Some(format!("no connection to the broker: {}", self.node.broker_problem.as_ref()?)))
-            .or_else(|| of_buses.iter().find_map(|trouble| self.buses.iter().find_map(trouble)))
+            .or_else(|| of_buses.iter().find_map(|problem| self.buses.iter().find_map(problem)))
     }
 
-    fn failover_trouble(&self) -> Option<String> {
+    fn failover_problem(&self) -> Option<String> {
         let failover = self.node.failover.as_ref()?;
         let stopped = failover.stopped().map(|shard| format!("nobody runs the buses of host {}", shard.home));
         let standing_in = failover.standing_in().map(|shard| format!("it stands in for host {}", shard.home));
@@ -69,7 +69,7 @@ fn second_copy(bus: &BusStatus) -> Option<String> {
     (bus.phase == Phase::Displaced).then(|| "a second copy of this node has taken its place".to_owned())
 }
 
-fn device_trouble(bus: &BusStatus) -> Option<String> {
+fn device_problem(bus: &BusStatus) -> Option<String> {
     bus.devices.iter().find_map(|status| {
         Some(format!(
             "device {}: {}",
@@ -83,12 +83,12 @@ fn void_proof(bus: &BusStatus) -> Option<String> {
     Some(format!("the proof is void at bus {}: {}", bus.bus, bus.proof_void.as_ref()?))
 }
 
-fn link_trouble(bus: &BusStatus) -> Option<String> {
+fn link_problem(bus: &BusStatus) -> Option<String> {
     let link = bus.links.iter().find(|link| !link.up)?;
     Some(format!("bus {} does not hear bus {}", bus.bus, link.neighbour))
 }
 
-fn session_trouble(bus: &BusStatus) -> Option<String> {
+fn session_problem(bus: &BusStatus) -> Option<String> {
     let BusStatus { bus, session, phase, reason, .. } = bus;
     match phase {
         Phase::Joining => Some(format!("bus {bus} is still joining")),

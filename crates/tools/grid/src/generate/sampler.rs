@@ -6,9 +6,9 @@ use rand_distr::StandardNormal;
 use std::ops::Range;
 
 /// A seeded source of random numbers, the same on every machine.
-pub struct Dice(ChaCha8Rng);
+pub struct Sampler(ChaCha8Rng);
 
-impl Dice {
+impl Sampler {
     /// Streams of one seed are independent of each other.
     pub fn new(seed: u64, stream: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

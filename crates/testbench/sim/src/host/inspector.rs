@@ -17,7 +17,7 @@ pub(super) type SavedIterates = Arc<Mutex<BTreeMap<u64, IterateDigest>>>;
 
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
-pub(super) struct Witness {
+pub(super) struct Inspector {
     pub saved: SavedIterates,
     /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
@@ -32,7 +32,7 @@ pub(super) struct Witness {
     pub observations: Vec<Observation>,
 }
 
-impl Witness {
+impl Inspector {
     /// A controller must resume from exactly the iterate on its disk, or from none if that is damaged.
     pub fn booted(&mut self, controller: &Controller, disk: &[(Slot, Vec<u8>)], ports: usize) {
         let on_disk = disk.iter().find(|(slot, _)| *slot == ITERATE_SLOT);
@@ -40,7 +40,7 @@ impl Witness {
         let (session, solver) = controller.iterate();
         if expected.map_or(session != Session(0), |expected| expected != (session, estimate_digest(solver))) {
             let saved = expected.map_or(Session(0), |(session, _)| session);
-            self.accuse(session, format!("did not resume from its saved iterate of session {saved}"));
+            self.flag(session, format!("did not resume from its saved iterate of session {saved}"));
         }
         (self.session, self.saved_session, self.has_forecast) = (session, session, false);
         (self.said, self.heard) = (vec![None; ports], vec![None; ports]);
@@ -61,7 +61,7 @@ impl Witness {
         let heard = controller.heard(port).map(|(session, message)| (session, message_digest(message)));
         if let Some(iterate_digest) = heard.filter(|_| heard != self.heard[port]) {
             if iterate_digest.0 < controller.iterate().0 {
-                self.accuse(
+                self.flag(
                     controller.iterate().0,
                     format!("took in an iterate of session {}", iterate_digest.0),
                 );
@@ -89,7 +89,7 @@ impl Witness {
                         && vote.session == self.session
                         && vote.session > self.saved_session =>
                 {
-                    self.accuse(vote.session, "voted without having saved an iterate".into());
+                    self.flag(vote.session, "voted without having saved an iterate".into());
                 }
                 _ => {}
             }
@@ -98,7 +98,7 @@ impl Witness {
             let said = controller.said(port).map(|(session, message)| (session, message_digest(message)));
             if let Some(iterate_digest) = said.filter(|_| said != self.said[port]) {
                 if iterate_digest.0 != self.session {
-                    self.accuse(self.session, format!("sent an iterate of session {}", iterate_digest.0));
+                    self.flag(self.session, format!("sent an iterate of session {}", iterate_digest.0));
                 }
                 self.said[port] = said;
                 self.observations.push(Observation::Said(port, iterate_digest));
@@ -106,8 +106,8 @@ impl Witness {
         }
     }
 
-    fn accuse(&mut self, session: Session, deed: String) {
-        self.observations.push(Observation::Wrong(session, deed));
+    fn flag(&mut self, session: Session, what: String) {
+        self.observations.push(Observation::Wrong(session, what));
     }
 }
 

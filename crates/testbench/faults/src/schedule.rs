@@ -16,7 +16,7 @@ pub struct Layout<'a> {
     pub sites: &'a [Site],
     /// The machine of each, counted from 0.
     pub machines: &'a [usize],
-    /// Whether machines have standbys. Random faults then strike whole machines more often.
+    /// Whether machines have standbys. Random faults then hit whole machines more often.
     pub has_standbys: bool,
     /// The centre of each tree, as an index into `sites`.
     pub centres: &'a [usize],
@@ -28,7 +28,7 @@ pub struct Layout<'a> {
 
 /// One fault at one bus, or at one of its devices.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Strike {
+pub struct ScheduledFault {
     /// The bus, as an index into [`Layout::sites`].
     pub bus: usize,
     /// With [`Effect::Unreachable`], the device, as an index into the bus's [`Site::devices`].
@@ -47,13 +47,13 @@ pub struct Strike {
     pub is_aimed_at_machine: bool,
 }
 
-impl Strike {
+impl ScheduledFault {
     /// Whether it delays or withholds the bus's forecast.
     pub fn holds_up_forecast(&self) -> bool {
         matches!(self.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })
     }
 
-    /// Whether it strikes all that runs on the bus's home machine, in a run with standbys. Otherwise it strikes that
+    /// Whether it hits all that runs on the bus's home machine, in a run with standbys. Otherwise it hits that
     /// one bus, wherever its controller runs.
     pub fn is_machine_wide(&self) -> bool {
         use Effect::*;
@@ -71,9 +71,9 @@ impl Strike {
 
 impl Script {
     /// Draws the buses and waits that the script leaves open.
-    pub fn strikes(&self, layout: &Layout, seed: u64) -> Result<Vec<Strike>, ScriptError> {
+    pub fn scheduled_faults(&self, layout: &Layout, seed: u64) -> Result<Vec<ScheduledFault>, ScriptError> {
         let mut random = Pcg64Mcg::seed_from_u64(!seed);
-        let mut strikes = Vec::new();
+        let mut scheduled_faults = Vec::new();
         let each_session = self.faults.iter().enumerate().flat_map(|(index, fault)| {
             let last = fault.session.filter(|_| fault.every.is_none()).map_or(layout.sessions, |only| only.0);
             let first = fault.session.map_or(1, |first| first.0);
@@ -89,7 +89,7 @@ impl Script {
             for (bus, device) in targets {
                 let drawn_s = fault.after_s + fault.spread_s * random.random::<f64>();
                 let target = if is_aimed_at_machine { (layout.machines[bus], None) } else { (bus, device) };
-                strikes.push(Strike {
+                scheduled_faults.push(ScheduledFault {
                     bus,
                     device,
                     session,
@@ -101,22 +101,30 @@ impl Script {
                 });
             }
         }
-        Ok(strikes)
+        Ok(scheduled_faults)
     }
 }
 
-/// Writes `unreachable.txt` into the folder of a record: the number of each device that `strikes` can cut off, one to
+/// Writes `unreachable.txt` into the folder of a record: the number of each device that `scheduled_faults` can cut off, one to
 /// a line. With it, someone who checks the record can tell that no other device was left out.
-pub fn list_unreachable(strikes: &[Strike], sites: &[Site], folder: &Path) -> io::Result<()> {
-    let devices = strikes.iter().filter_map(|strike| Some(sites[strike.bus].devices[strike.device?].id));
+pub fn list_unreachable(
+    scheduled_faults: &[ScheduledFault],
+    sites: &[Site],
+    folder: &Path,
+) -> io::Result<()> {
+    let devices = scheduled_faults
+        .iter()
+        .filter_map(|scheduled| Some(sites[scheduled.bus].devices[scheduled.device?].id));
     let lines: String = BTreeSet::from_iter(devices).iter().map(|device| format!("{device}\n")).collect();
     fs::write(folder.join("unreachable.txt"), lines)
 }
 
-/// Writes `unforecast.txt` likewise: the number of each bus whose forecast `strikes` delay or withhold.
-pub fn list_unforecast(strikes: &[Strike], sites: &[Site], folder: &Path) -> io::Result<()> {
-    let buses =
-        strikes.iter().filter(|strike| strike.holds_up_forecast()).map(|strike| sites[strike.bus].bus);
+/// Writes `unforecast.txt` likewise: the number of each bus whose forecast `scheduled_faults` delay or withhold.
+pub fn list_unforecast(scheduled_faults: &[ScheduledFault], sites: &[Site], folder: &Path) -> io::Result<()> {
+    let buses = scheduled_faults
+        .iter()
+        .filter(|scheduled| scheduled.holds_up_forecast())
+        .map(|scheduled| sites[scheduled.bus].bus);
     let lines: String = BTreeSet::from_iter(buses).iter().map(|bus| format!("{bus}\n")).collect();
     fs::write(folder.join("unforecast.txt"), lines)
 }

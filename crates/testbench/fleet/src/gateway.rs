@@ -1,6 +1,6 @@
 //! Simulated devices, outside the node that drives them. They note in a logbook what they were really told.
 //!
-//! The bank is their gateway too: it keeps their setpoints up for as long as it reaches them, also while their node is down.
+//! They stand behind a gateway, which keeps their setpoints up for as long as it reaches them, also while their node is down.
 //!
 //! The physics is worked out from those notes afterwards, so that it never competes with the nodes for a core.
 
@@ -25,7 +25,7 @@ const BACKLOG: u32 = 4096;
 
 /// A handle on running devices.
 #[derive(Clone)]
-pub(crate) struct Bank(Arc<Mutex<State>>);
+pub(crate) struct Gateway(Arc<Mutex<State>>);
 
 struct State {
     logbook: Logbook,
@@ -46,12 +46,12 @@ struct Unit {
 }
 
 /// Starts devices that listen at `address` and keep the logbook `name` in `dir`. Also returns the address bound.
-pub(crate) fn start(address: SocketAddr, dir: &Path, name: &str) -> Result<(Bank, SocketAddr)> {
+pub(crate) fn start(address: SocketAddr, dir: &Path, name: &str) -> Result<(Gateway, SocketAddr)> {
     let listener = listen(address).with_context(|| format!("binding the plant to {address}"))?;
-    let bank = Bank::new(Logbook::open(dir, name, Vec::new()).context("opening the plant's logbook")?);
+    let gateway = Gateway::new(Logbook::open(dir, name, Vec::new()).context("opening the plant's logbook")?);
     let address = listener.local_addr()?;
-    tokio::spawn(serve(listener, bank.clone()));
-    Ok((bank, address))
+    tokio::spawn(serve(listener, gateway.clone()));
+    Ok((gateway, address))
 }
 
 /// Simulates the devices of any node that connects to `address`, for ever, with their logbook in `dir`.
@@ -76,29 +76,31 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-async fn serve(listener: TcpListener, bank: Bank) {
+async fn serve(listener: TcpListener, gateway: Gateway) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(obey(stream, bank.clone()))),
+            Ok((stream, _)) => drop(tokio::spawn(obey(stream, gateway.clone()))),
             Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     }
 }
 
 /// Ends when the node hangs up or dies. A line that its death cut short is no order.
-async fn obey(stream: TcpStream, bank: Bank) -> Result<()> {
+async fn obey(stream: TcpStream, gateway: Gateway) -> Result<()> {
     let mut lines = BufReader::with_capacity(1024, stream).lines();
     while let Some(line) = lines.next_line().await? {
         let answer = match serde_json::from_str(&line)? {
-            Request::Orders(commands) => vec![bank.state().take(commands)],
-            Request::Look { look } => [serde_json::to_vec(&bank.state().look(&look))?, vec![b'\n']].concat(),
+            Request::Orders(commands) => vec![gateway.state().take(commands)],
+            Request::Look { look } => {
+                [serde_json::to_vec(&gateway.state().look(&look))?, vec![b'\n']].concat()
+            }
         };
         lines.get_mut().write_all(&answer).await?;
     }
     Ok(())
 }
 
-impl Bank {
+impl Gateway {
     fn new(logbook: Logbook) -> Self {
         Self(Arc::new(Mutex::new(State { logbook, epochs: HashMap::new(), units: HashMap::new() })))
     }
@@ -109,10 +111,10 @@ impl Bank {
         let unit = state.units.entry(device).or_default();
         unit.outages += u64::from(unit.faults == 0);
         unit.faults += 1;
-        let (bank, outage) = (self.clone(), unit.outages);
+        let (gateway, outage) = (self.clone(), unit.outages);
         tokio::spawn(async move {
             tokio::time::sleep(revert).await;
-            bank.state().run_out_timer(device, outage);
+            gateway.state().run_out_timer(device, outage);
         });
     }
 
@@ -192,7 +194,7 @@ fn only_to(command: &Command, positions: &[usize]) -> Command {
     Command { devices: positions.iter().map(|&at| command.devices[at]).collect(), order, ..command.clone() }
 }
 
-/// The devices that changed their mode in a happening of a bank's logbook, and their bus.
+/// The devices that changed their mode in a happening of a gateway's logbook, and their bus.
 pub(crate) fn changes(happening: &Happening) -> Vec<(BusId, DeviceId, Mode)> {
     match happening {
         Happening::Told(command) => {
@@ -214,10 +216,10 @@ mod tests {
     #[test]
     fn a_bus_s_devices_refuse_a_lower_epoch_than_they_have_seen() {
         let dir = tempfile::tempdir().unwrap();
-        let bank = Bank::new(Logbook::open(dir.path(), "plant", Vec::new()).unwrap());
+        let gateway = Gateway::new(Logbook::open(dir.path(), "plant", Vec::new()).unwrap());
         let answers = [(1, 5), (1, 5), (1, 4), (2, 4)].map(|(bus, epoch)| {
             let (bus, epoch) = (BusId(bus), Epoch(epoch));
-            bank.state().take(vec![Command {
+            gateway.state().take(vec![Command {
                 bus,
                 devices: Vec::new(),
                 order: Order::Release,

@@ -1,13 +1,13 @@
-//! The course of a run: start the nodes, wait until they are ready, keep to the agenda, and know when it is over.
+//! The course of a run: start the nodes, wait until they are ready, take each step when it is due, and know when it is over.
 
-use super::agenda::{Agenda, Step};
 use super::meters::Meters;
 use super::nodes::Nodes;
 use super::progress::ProgressTracker;
+use super::step_queue::{Step, StepQueue};
 use super::tail::Tail;
-use crate::bank::Bank;
+use crate::gateway::Gateway;
 use anyhow::{Result, ensure};
-use feederwide_faults::Strike;
+use feederwide_faults::ScheduledFault;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_node::{Submission, unix_micros};
@@ -19,8 +19,8 @@ use std::time::Duration;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// The longest wait for the survey of heights, which takes about a diameter's worth of hops.
-const SURVEY_TIME: Duration = Duration::from_secs(900);
+/// The longest wait for the buses to find their centre, which takes about a diameter's worth of hops.
+const CENTRE_TIME: Duration = Duration::from_secs(900);
 
 /// After the last step, an outcome that has not reached a bus within this time never will.
 const LONGEST_WAIT: Duration = DEADLINE.saturating_mul(2);
@@ -31,15 +31,15 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 const LOOK_EVERY_MIN: Duration = Duration::from_millis(5);
 const LOOK_EVERY_PER_NODE: Duration = Duration::from_micros(80);
 
-pub(super) struct Conductor<'a> {
+pub(super) struct Orchestrator<'a> {
     pub division: &'a Division<'a>,
     pub nodes: Nodes<'a>,
-    pub bank: Bank,
+    pub gateway: Gateway,
     /// How long a device that is out of reach keeps its setpoint.
     pub revert: Duration,
     /// One for each node, and then the plant's.
     pub tails: Vec<Tail>,
-    pub agenda: Agenda,
+    pub steps: StepQueue,
     pub tracker: ProgressTracker<'a>,
     pub meters: Meters<'a>,
     pub deliveries: JoinSet<Result<()>>,
@@ -50,21 +50,21 @@ pub(super) struct Conductor<'a> {
     pub say: &'a dyn Fn(&str),
 }
 
-impl Conductor<'_> {
-    pub async fn conduct(&mut self) -> Result<()> {
+impl Orchestrator<'_> {
+    pub async fn orchestrate(&mut self) -> Result<()> {
         let began = Instant::now();
         for node in 0..self.node_count() {
             self.nodes.start(node)?;
             // Lets Ctrl-C be noticed while thousands start.
             yield_now().await;
         }
-        self.await_survey().await?;
+        self.await_centres().await?;
         (self.say)(&format!(
             "{} nodes are ready after {:.1} s",
             self.node_count(),
             began.elapsed().as_secs_f64()
         ));
-        self.keep_to_agenda().await
+        self.take_due_steps().await
     }
 
     fn node_count(&self) -> usize {
@@ -76,12 +76,12 @@ impl Conductor<'_> {
     }
 
     /// The nodes are asked one after the other, since all must be ready anyway.
-    async fn await_survey(&mut self) -> Result<()> {
+    async fn await_centres(&mut self) -> Result<()> {
         let (began, mut reported) = (Instant::now(), Instant::now());
         for node in 0..self.node_count() {
             while !self.nodes.processes()[node].client.status().await.is_ok_and(|status| status.ready) {
                 self.nodes.processes().iter_mut().try_for_each(|process| process.check_alive())?;
-                ensure!(began.elapsed() < SURVEY_TIME, "node {node} never found the centre of its tree");
+                ensure!(began.elapsed() < CENTRE_TIME, "node {node} never found the centre of its tree");
                 if reported.elapsed() >= PROGRESS_EVERY {
                     reported = Instant::now();
                     (self.say)("the buses are finding the centres of their trees");
@@ -92,11 +92,11 @@ impl Conductor<'_> {
         Ok(())
     }
 
-    async fn keep_to_agenda(&mut self) -> Result<()> {
+    async fn take_due_steps(&mut self) -> Result<()> {
         let origin = Instant::now();
         let (mut stepped, mut looked, mut reported) = (origin, origin, origin);
         loop {
-            while let Some(step) = self.agenda.take_due(origin.elapsed()) {
+            while let Some(step) = self.steps.take_due(origin.elapsed()) {
                 self.carry_out(step)?;
                 stepped = Instant::now();
             }
@@ -108,7 +108,7 @@ impl Conductor<'_> {
                 self.report();
                 reported = Instant::now();
             }
-            let next_step = self.agenda.next_time().map(|time| origin + time);
+            let next_step = self.steps.next_time().map(|time| origin + time);
             if next_step.is_none() && (self.is_over() || stepped.elapsed() > LONGEST_WAIT) {
                 return Ok(());
             }
@@ -134,12 +134,14 @@ impl Conductor<'_> {
                 }
             }
             Step::BackUp(bus) => self.nodes.processes()[host_of[bus]].back_up_disk()?,
-            Step::Begin(Strike { bus, device: Some(nth), .. }) => {
-                self.bank.cut_off(device(bus, nth), self.revert)
+            Step::Begin(ScheduledFault { bus, device: Some(nth), .. }) => {
+                self.gateway.cut_off(device(bus, nth), self.revert)
             }
-            Step::End(Strike { bus, device: Some(nth), .. }) => self.bank.reconnect(device(bus, nth)),
-            Step::Begin(strike) | Step::End(strike) => {
-                if let Some(revived) = self.nodes.inflict(strike, matches!(step, Step::Begin(_)))? {
+            Step::End(ScheduledFault { bus, device: Some(nth), .. }) => {
+                self.gateway.reconnect(device(bus, nth))
+            }
+            Step::Begin(scheduled) | Step::End(scheduled) => {
+                if let Some(revived) = self.nodes.inject(scheduled, matches!(step, Step::Begin(_)))? {
                     self.deliver_current(revived);
                     let current = self.current.map_or(0, |(session, _)| session.0);
                     self.deliver_provisional(revived, current..=current + 1);
@@ -152,7 +154,7 @@ impl Conductor<'_> {
     fn deliver_current(&mut self, node: usize) {
         if let Some((session, until)) = self.current.filter(|&(_, until)| Instant::now() < until) {
             let buses = self.division.runnable_on()[node].iter().copied();
-            let buses: Vec<_> = buses.filter(|&bus| !self.agenda.is_withheld(session, bus)).collect();
+            let buses: Vec<_> = buses.filter(|&bus| !self.steps.is_withheld(session, bus)).collect();
             self.deliver(node, session, &buses, until);
         }
     }
@@ -193,7 +195,7 @@ impl Conductor<'_> {
                     (Happening::LeaseGained(buses, _), _) => self.nodes.note_holder(index, buses),
                     (Happening::Reported(bus, event), _) => {
                         let bus = self.division.case().network().bus_index(*bus);
-                        bus.into_iter().for_each(|bus| self.agenda.observe(origin.elapsed(), bus, event));
+                        bus.into_iter().for_each(|bus| self.steps.observe(origin.elapsed(), bus, event));
                     }
                     _ => {}
                 }
