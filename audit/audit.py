@@ -12,18 +12,38 @@ import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
+import checks
+import fleet.checks
+import fleet.forgeries
 import forgeries
-from checks import CHECKS, DEADLINE_S, breaches
+from checks import DEADLINE_S, breaches
+from fleet.record import FleetRecord
+from fleet.trial import Drills, FleetTrial
 from record import Record
 from sprint import Sprint
 from trial import Trial
 
 SMALL_LINKS = {"lan": 4, "field": 8, "bursty": 8}
+FLEET_SIZES = [(24, 8), (48, 16), (20, 5), (96, 8)]
+
+
+@dataclass
+class Suite:
+    """How one kind of trial is read, checked and doctored."""
+
+    title: str
+    read: type
+    checks: dict
+    forgeries: dict
+
+
+SMALL, LARGE = (Suite(f"{size} networks", Record, checks.CHECKS, vars(forgeries)) for size in ("Small", "Large"))
+FLEETS = Suite("Fleets with standbys and Modbus devices", FleetRecord, fleet.checks.CHECKS, vars(forgeries) | vars(fleet.forgeries))
 
 
 def parse_arguments():
@@ -38,6 +58,8 @@ def parse_arguments():
     parser.add_argument("--large-nodes", type=int, default=10, help="its processes")
     parser.add_argument("--large-links", default="lan", help="its link profile")
     parser.add_argument("--large-period-s", type=float, default=12, help="its period; `field` needs about 70")
+    parser.add_argument("--fleets", type=int, default=8, help="trials with standbys and Modbus devices, under random faults")
+    parser.add_argument("--drills", type=int, default=12, help="more of those, each with five faults, one at a time")
     parser.add_argument("--recheck", type=Path, nargs="+", metavar="RECORD", help="run nothing, and check these again")
     return parser.parse_args()
 
@@ -56,6 +78,11 @@ def plan(arguments):
     for seed in range(arguments.seed, arguments.seed + arguments.sprints):
         (buses, nodes), period_s = [(30, 8), (120, 4), (600, 6)][seed % 3], SMALL_LINKS["lan"]
         trials.append(Trial(seed, buses, nodes, "lan", period_s, round(arguments.storm_s / period_s), Sprint))
+    fleet_periods = round(1.5 * arguments.storm_s / FleetTrial.period_s)
+    for kind, count, rounds in ((FleetTrial, arguments.fleets, fleet_periods), (Drills, arguments.drills, 5)):
+        for seed in range(arguments.seed, arguments.seed + count):
+            links = list(SMALL_LINKS)[seed // 2 % len(SMALL_LINKS)]
+            trials.append(kind(seed, *FLEET_SIZES[seed % len(FLEET_SIZES)], links, rounds))
     return trials
 
 
@@ -67,7 +94,9 @@ def run_and_check(trial, binary, folder, subnet):
 
 def check(folder):
     gc.disable()  # A large record is millions of objects, and has no cycles.
-    record = Record(folder)
+    is_fleet = folder.name.endswith((FleetTrial.label, Drills.label))
+    record = (FleetRecord if is_fleet else Record)(folder)
+    suite = FLEETS if is_fleet else LARGE if len(record.node_of) > 1000 else SMALL
     counts = Counter({
         "trials": 1,
         "sessions": len(record.issues),
@@ -83,7 +112,9 @@ def check(folder):
     counts.update("absurd forecasts" for issue in record.issues.values() if issue["kind"] == "absurd")
     for fault in record.notes["fault"]:
         counts.update([f"fault: {fault['kind']} {fault['disk'] or ''}".strip(), f"faults at: {fault['moment']}"])
-    if "-lan-" in folder.name:
+    if is_fleet:
+        counts.update(record.counts())
+    elif "-lan-" in folder.name:
         struck = [session for fault in record.notes["fault"] if (session := record.session_being_solved(fault))]
         counts["on lan: faults"] = len(record.notes["fault"])
         counts["on lan: faults in a session's sprint"] = len(struck)
@@ -91,11 +122,29 @@ def check(folder):
         counts["on lan: sessions struck in their sprint, and committed"] = len(record.commits.keys() & struck)
     counts.update(f"nuisance: {note['kind']}" for note in record.notes["nuisance"])
     worst = {"cost gap, %": 100 * max(record.gaps.values(), default=0)}
+    worst["delay of the audit itself, s"] = max((note["seconds"] for note in record.notes["lag"]), default=0)
     for verdict in record.verdicts.values():
         for limit, excess in verdict.excess.items():
             name = f"{limit} excess, share of tolerance"
             worst[name] = max(worst.get(name, 0), excess)
-    return dict(folder=folder, counts=counts, worst=worst, breaches=breaches(record), buses=len(record.node_of))
+    found = breaches(record, suite.checks)
+    return dict(folder=folder, counts=counts, worst=worst, breaches=found, buses=len(record.node_of), suite=suite.title)
+
+
+def unnoticed(suite, folder):
+    """The checks that pass although the record in `folder`, which must be a clean one, was doctored to fail them."""
+    missed = []
+    for name, function in suite.checks.items():
+        record = suite.read(folder)
+        suite.forgeries[name](record)
+        missed += [] if any(function(record)) else [name]
+    return missed
+
+
+def is_model(result):
+    """Whether a record has all that the forgeries need."""
+    is_complete = result["suite"] == SMALL.title or result["counts"]["degraded: applied everywhere in time"]
+    return is_complete and result["counts"]["sessions applied everywhere"] > 3
 
 
 def report(title, results):
@@ -122,15 +171,17 @@ def main():
         with ProcessPoolExecutor(len(trials)) as pool:
             folders = [out / trial.name for trial in trials]
             results = list(pool.map(run_and_check, trials, [binary] * len(trials), folders, subnets))
-    for title, is_large in (("Small networks", False), ("Large networks", True)):
-        if chosen := [result for result in results if (result["buses"] > 1000) == is_large]:
-            report(title, chosen)
+    for suite in (SMALL, LARGE, FLEETS):
+        if chosen := [result for result in results if result["suite"] == suite.title]:
+            report(suite.title, chosen)
 
-    clean = [result for result in results if not result["breaches"]]
-    models = [result for result in clean if result["counts"]["sessions applied everywhere"] > 3 and result["buses"] < 1000]
-    missed = forgeries.unnoticed(min(models, key=lambda result: abs(result["buses"] - 30))["folder"]) if models else []
+    clean, missed = [result for result in results if not result["breaches"]], []
     print(f"\n{len(clean)} of {len(results)} trials kept every promise.")
-    print(f"Doctored records: {len(CHECKS) - len(missed) if models else 0} of {len(CHECKS)} checks were shown to fail.", *missed)
+    for suite in (SMALL, FLEETS):
+        if models := [result for result in clean if result["suite"] == suite.title and is_model(result)]:
+            names = unnoticed(suite, min(models, key=lambda result: abs(result["buses"] - 30))["folder"])
+            print(f"{suite.title}: {len(suite.checks) - len(names)} of {len(suite.checks)} checks failed on a doctored record.", *names)
+            missed += names
     if not arguments.out and not arguments.recheck:
         for result in clean:
             shutil.rmtree(result["folder"])

@@ -31,14 +31,19 @@ class Node:
         self.process, self.life = None, 0
         self.token = (self.bundle / "token").read_text().strip()
         self.forecasts = [json.loads(line) for line in (self.bundle / "forecasts.jsonl").read_text().splitlines()]
-        self.sites = json.loads((self.bundle / "sites.json").read_text())["sites"]
+        self.part = json.loads((self.bundle / "sites.json").read_text())
+        # With standbys, a bundle also has the buses of the hosts that this one stands by for.
+        own = self.part.get("failover") and self.part["failover"]["shards"][str(number)]
+        self.sites = [site for site in self.part["sites"] if not own or site["bus"] in own]
         self.buses = [site["bus"] for site in self.sites]
         self.watchers, self.view, self.seen_life = [], {}, None
 
     def rewire(self):
         """Moves the node to this bench's own addresses, and points it at the relays of its peers."""
-        part = json.loads((self.bundle / "sites.json").read_text())
+        part = self.part
         part["peers"] = {bus: f"{self.bench.node_of[int(bus)].host}:{RELAY_PORT}" for bus in part["peers"]}
+        if plan := part.get("failover"):
+            plan["addresses"] = {host: f"{self.bench.nodes[int(host)].host}:{RELAY_PORT}" for host in plan["addresses"]}
         (self.bundle / "sites.json").write_text(json.dumps(part))
         settings = (self.bundle / "node.toml").read_text()
         settings = re.sub(r'listen = ".*"', f'listen = "{self.host}:{NODE_PORT}"', settings)
@@ -119,14 +124,25 @@ class Node:
             path.write_bytes(content)
 
 
-class Relay(asyncio.DatagramProtocol):
+class Relay:
     """Carries datagrams to one node, a few milliseconds late, and keeps some for a stranger to use."""
 
     def __init__(self, bench, node):
         self.bench, self.node, self.overheard = bench, node, deque(maxlen=4000)
+        self.socket = bench.cleanup.enter_context(socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK))
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 21)
+        self.socket.bind((node.host, RELAY_PORT))
+        asyncio.get_running_loop().add_reader(self.socket, self.drain)
+        bench.cleanup.callback(asyncio.get_running_loop().remove_reader, self.socket)
 
-    def connection_made(self, transport):
-        self.transport = transport
+    def drain(self):
+        """Takes all that is waiting, or a busy audit would be a link that is seconds slow. Copies in a row go as one."""
+        last = None
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(2000):
+                if (received := self.socket.recvfrom(2048)) != last or self.bench.losses:
+                    self.datagram_received(*received)
+                last = received
 
     def datagram_received(self, datagram, sender):
         if len(self.overheard) < 2000 or self.bench.noise.random() < 0.05:
@@ -141,7 +157,8 @@ class Relay(asyncio.DatagramProtocol):
             self.inject(datagram)
 
     def inject(self, datagram):
-        self.transport.sendto(datagram, (self.node.host, NODE_PORT))
+        with contextlib.suppress(OSError):
+            self.socket.sendto(datagram, (self.node.host, NODE_PORT))
 
 
 class Bench:
@@ -160,18 +177,27 @@ class Bench:
         loop = asyncio.get_running_loop()
         loop.set_exception_handler(lambda _, context: self.mishaps.append(context))
         for node in self.nodes:
-            self.note("node", node=node.number, ports={site["bus"]: site["neighbours"] for site in node.sites})
+            ports = {site["bus"]: site["neighbours"] for site in node.sites}
+            self.note("node", node=node.number, ports=ports, buses_held=len(node.part["sites"]))
             node.rewire()
-            transport, relay = await loop.create_datagram_endpoint(lambda: Relay(self, node), (node.host, RELAY_PORT))
-            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 21)
-            self.relays.append(relay)
-            await asyncio.start_server(self.play_devices, node.host, PLANT_PORT, limit=1 << 26)
+            self.relays.append(Relay(self, node))
+            await self.connect_devices(node)
         for node in self.nodes:
             node.start()
+        self.lag_watcher = asyncio.create_task(self.watch_lag())
         return self
+
+    async def watch_lag(self):
+        """Notes when the audit itself was held up, and with it all links and devices."""
+        while True:
+            due = time.time() + 0.1
+            await asyncio.sleep(0.1)
+            if (lag_s := time.time() - due) > 0.25:
+                self.note("lag", seconds=lag_s)
 
     async def __aexit__(self, *_):
         self.note("end")
+        self.lag_watcher.cancel()
         for node in self.nodes:
             if node.process:
                 node.kill()
@@ -183,6 +209,9 @@ class Bench:
 
     def note(self, what, **details):
         self.journal.write(json.dumps(dict(what=what, time=time.time(), **details)) + "\n")
+
+    async def connect_devices(self, node):
+        await asyncio.start_server(self.play_devices, node.host, PLANT_PORT, limit=1 << 26)
 
     async def play_devices(self, reader, writer):
         """Takes lines of orders. A line that a kill cut short reaches no device."""

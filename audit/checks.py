@@ -3,8 +3,6 @@
 import math
 from collections import defaultdict
 
-from clients import POISON
-
 DEADLINE_S, GRACE_S = 60, 1
 ANSWERS = {
     "valid": {200, 409}, "conflicting": {409}, "no token": {401}, "wrong token": {401}, "another node's token": {401},
@@ -147,7 +145,7 @@ def doubt_needs_a_vote(record):
     voted = {(bus, session) for bus, session, _ in record.votes}
     for session, issue in record.issues.items():
         for event in record.events.get((session, "in_doubt"), []):
-            restarted = {start["node"] for start in record.notes["start"] if issue["time"] <= start["time"] <= event["time"]}
+            restarted = record.restarted(issue["time"], event["time"])
             is_unknowable = session not in record.commits and restarted >= set(record.node_of.values())
             if (event["bus"], session) not in voted and not is_unknowable:
                 yield f"bus {event['bus']} was in doubt of session {session} without having voted"
@@ -238,7 +236,7 @@ def bad_posts_are_refused(record):
         if (post["kind"], post["status"]) == ("valid", 409) and is_newest:
             yield f"node {post['node']} refused the newest forecast, {post['session']}"
     for bus, views in record.views.items():
-        if any(max(view.session, view.forecast) >= POISON for view in views):
+        if any(max(view.session, view.forecast) > max(record.issues) for view in views):
             yield f"bus {bus} took a forecast that was refused"
 
 
@@ -246,8 +244,8 @@ def bad_posts_are_refused(record):
 def nodes_stay_up_and_bounded(record):
     """The bounds are the audit's own, at several times what a quiet node needs."""
     buses = defaultdict(int)
-    for node in record.node_of.values():
-        buses[node] += 1
+    for note in record.notes["node"]:
+        buses[note["node"]] = note["buses_held"]
     for death in record.notes["died"]:
         yield f"node {death['node']} ended by itself, with code {death['code']}"
     for note in record.notes["memory"]:
@@ -263,17 +261,21 @@ def nodes_stay_up_and_bounded(record):
 
 @check
 def network_recovers(record):
-    """The last session is applied, unless even the central optimum's setpoints are not right."""
-    session = max(record.issues)
+    yield from must_be_applied(record, max(record.issues))
+
+
+def must_be_applied(record, session):
+    """In time and everywhere, unless even the central optimum's setpoints are not right."""
     problem = record.problem(session)
     if record.seconds.get(session, math.inf) > DEADLINE_S and (best := problem.optimum()):
         verdict = problem.judge(*best[1:])
         if max(verdict.excess.values()) <= 1 and problem.gap(verdict.cost, best[0]) <= 0.01:
-            reasons = {views[-1].reason for views in record.views.values()} - {None}
-            yield f"the last session, {session}, was not applied in time: {min(reasons, default='no reason given')}"
+            reasons = {view.reason for views in record.views.values() for view in views if view.session == session} - {None}
+            kind = record.issues[session]["kind"]
+            yield f"session {session} ({kind}) was not applied in time: {min(reasons, default='no reason given')}"
 
 
-def breaches(record):
+def breaches(record, checks):
     """By check, those that found any."""
-    found = {name: list(function(record)) for name, function in CHECKS.items()}
+    found = {name: list(function(record)) for name, function in checks.items()}
     return {name: sentences for name, sentences in found.items() if sentences}

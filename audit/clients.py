@@ -7,8 +7,9 @@ import time
 
 from bench import NODE_PORT
 
-# Every bad post carries a session this far ahead, so one that was taken after all shows in the status.
-POISON = 1_000_000
+# Every bad post carries a session this far ahead, so one that was taken after all shows in the status. A node refuses
+# a jump of more than 100 for that reason alone, which would hide whether it noticed what else is wrong.
+POISON = 90
 
 
 async def request(node, line, headers=(), body=b"", life=None, patience_s=20):
@@ -113,7 +114,8 @@ async def watch_status(bench, node, every_s):
             fields = ("session", "forecast", "phase", "reason", "is_centre")
             now = {bus["bus"]: {name: bus[name] for name in fields} | _applied(bus["applied"]) for bus in buses}
             changed = {bus: view for bus, view in now.items() if node.view.get(bus) != view}
-            bench.note("status", node=node.number, life=life, asked=asked, changed=changed)
+            gone = sorted(node.view.keys() - now.keys())
+            bench.note("status", node=node.number, life=life, asked=asked, changed=changed, gone=gone)
             node.view, node.seen_life = now, life
         await asyncio.sleep(0.02)
         while node.seen_life == node.life and time.time() < asked + every_s:
@@ -122,4 +124,5 @@ async def watch_status(bench, node, every_s):
 
 def _applied(applied):
     setpoints = applied and [[one["device"], one["p_kw"] / 1e3, one["q_kvar"] / 1e3] for one in applied["setpoints"]]
-    return dict(applied=applied and applied["session"], setpoints=setpoints)
+    assumed = {name: applied and applied[name] for name in ("left_out", "is_provisional")}
+    return dict(applied=applied and applied["session"], setpoints=setpoints, **assumed)

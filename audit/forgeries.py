@@ -3,9 +3,7 @@
 import re
 from dataclasses import replace
 
-from checks import CHECKS
 from clients import POISON
-from record import Record
 
 
 def last(record):
@@ -117,13 +115,3 @@ def nodes_stay_up_and_bounded(record):
 
 def network_recovers(record):
     record.notes["order"].remove(last_applies(record)[0])
-
-
-def unnoticed(folder):
-    """The checks that pass although the record in `folder`, which must be a clean one, was doctored to fail them."""
-    missed = []
-    for name, check in CHECKS.items():
-        record = Record(folder)
-        globals()[name](record)
-        missed += [] if any(check(record)) else [name]
-    return missed

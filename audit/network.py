@@ -73,6 +73,7 @@ class Network:
         self.sited = sparse.csr_array((np.ones(len(at)), (at, range(len(at)))), (len(self.buses), len(at)))
         self.is_solar = np.array([row["kind"] == "solar" for row in devices])
         self.s_max, self.q_per_p = column(devices, "s_max_kva") / 1e3, column(devices, "q_per_p", np.nan)
+        self.cap = np.array([float(row.get("fallback_kw") or np.inf) for row in devices]) / 1e3
         self.cost_p, self.cost_pp, self.cost_qq = (column(devices, f"cost_{name}") for name in ("p", "pp", "qq"))
 
     def subtree_sums(self, values):
@@ -91,9 +92,9 @@ class Verdict:
 
 
 class Problem:
-    """One session: a network and the forecast that the client sent."""
+    """One session: a network and the forecast that the client sent. Devices that are `left_out` are fixed at their fallbacks."""
 
-    def __init__(self, network, forecast):
+    def __init__(self, network, forecast, left_out=()):
         self.net, self.energy_price, self.loss_price = network, forecast["energy_price"], forecast["loss_price"]
         self.load_p, self.load_q = np.zeros((2, len(network.buses)))
         ranges = {}
@@ -104,6 +105,10 @@ class Problem:
                 at = network.index[row["bus"]]
                 self.load_p[at], self.load_q[at] = row["p_kw"] / 1e3, row["q_kvar"] / 1e3
         self.p_ref, self.p_min, self.p_max = np.array([ranges[device] for device in network.devices]).T / 1e3
+        is_fixed = np.isin(network.devices, left_out)
+        fallback = np.clip(np.minimum(self.p_ref, network.cap), self.p_min, self.p_max)
+        self.p_min, self.p_max = (np.where(is_fixed, fallback, bound) for bound in (self.p_min, self.p_max))
+        self.q_per_p = np.where(is_fixed, np.nan_to_num(network.q_per_p), network.q_per_p)
 
     def power_flow(self, p, q):
         """Returns `v` and `l` by backward and forward sweeps, or None if they do not settle."""
@@ -131,7 +136,7 @@ class Problem:
         if flow is None:
             return Verdict(np.inf, {"power flow": np.inf})
         voltage, current = np.sqrt(flow)
-        off_ratio = np.nan_to_num(np.abs(q - net.q_per_p * p))
+        off_ratio = np.nan_to_num(np.abs(q - self.q_per_p * p))
         return Verdict(self.cost(p, q, flow[1]), {
             "voltage": np.maximum(voltage - net.v_max, net.v_min - voltage)[1:].max(initial=0) / 0.001,
             "current": (current / net.i_max - 1).max() / 0.005,
@@ -149,13 +154,13 @@ class Problem:
         r, x, per_size = sparse.diags_array(net.r), sparse.diags_array(net.x), sparse.diags_array(1 / size)
         source = np.eye(1, len(size))[0] * net.v_min[0] ** 2
         sending = sparse.csr_array(net.up + sparse.coo_array(([1.0], ([0], [0])), net.up.shape)) @ v
-        tied, rated = np.flatnonzero(~np.isnan(net.q_per_p)), np.flatnonzero(np.isfinite(net.i_max))
+        tied, rated = np.flatnonzero(~np.isnan(self.q_per_p)), np.flatnonzero(np.isfinite(net.i_max))
 
         model.equal(per_size @ (flow_p - r @ l - net.up.T @ flow_p + net.sited @ p), self.load_p / size)
         model.equal(per_size @ (flow_q - x @ l - net.up.T @ flow_q + net.sited @ q), self.load_q / size)
         model.equal(v - net.up @ v + 2 * (r @ flow_p + x @ flow_q) - (r @ r + x @ x) @ l, source)
         per_rating = sparse.diags_array(1 / net.s_max)
-        model.equal((per_rating @ (q - sparse.diags_array(np.nan_to_num(net.q_per_p)) @ p))[tied], np.zeros(len(tied)))
+        model.equal((per_rating @ (q - sparse.diags_array(np.nan_to_num(self.q_per_p)) @ p))[tied], np.zeros(len(tied)))
         model.at_most(v[1:], net.v_max[1:] ** 2)
         model.at_most(-v[1:], -net.v_min[1:] ** 2)
         model.at_most(sparse.diags_array(net.i_max[rated] ** -2) @ l[rated], np.ones(len(rated)))

@@ -24,6 +24,7 @@ VOTE = re.compile(rb'"reported":\[(\d+),{"kind":"converged","session":(\d+),"can
 class View:
     """What the status said of a bus, unchanged over some answers of one life of its node."""
 
+    node: int
     first_answered: float
     last_asked: float
     session: int
@@ -33,6 +34,8 @@ class View:
     is_centre: bool | None
     applied: int | None
     setpoints: list | None
+    left_out: list | None
+    is_provisional: bool | None
 
 
 class Record:
@@ -54,8 +57,10 @@ class Record:
         self.views, newest = defaultdict(list), defaultdict(dict)
         for answer in self.notes["status"]:
             current = newest[answer["node"]]
+            for bus in answer["gone"]:
+                del current[bus]
             for bus, fields in answer.pop("changed").items():
-                current[int(bus)] = View(answer["time"], answer["asked"], **fields)
+                current[int(bus)] = View(answer["node"], answer["time"], answer["asked"], **fields)
                 self.views[int(bus)].append(current[int(bus)])
             for view in current.values():
                 view.last_asked = answer["asked"]
@@ -69,7 +74,9 @@ class Record:
                     if b'"reported"' not in line or not line.endswith(b"}]}}\n"):
                         continue
                     if vote := VOTE.search(line):
-                        self.votes.setdefault(tuple(map(int, vote.groups())), line)
+                        # A successor reports a saved vote again. A line begins with its time, so this keeps the first.
+                        key = tuple(map(int, vote.groups()))
+                        self.votes[key] = min(line, self.votes.get(key, line))
                     else:
                         event = _event(line)
                         self.events[event["session"], event["kind"]].append(event)
@@ -204,6 +211,10 @@ class Record:
             ends = [self.issues[session]["time"] + SPRINT_S, *(event["time"] for event in self.events.get((session, "failed"), []))]
             ends += [self.decided(session)] if session in self.commits else []
             return session if time < min(ends) and fault["moment"] != "decision" else None
+
+    def restarted(self, start, end):
+        """The nodes whose controllers were started in this time."""
+        return {note["node"] for note in self.notes["start"] if start <= note["time"] <= end}
 
     def faults_between(self, node, start, end, *kinds):
         overlapping = (fault for fault in self.faults[node] if fault["time"] <= end and fault["ended"] >= start)

@@ -17,6 +17,9 @@ FLOOD_DATAGRAMS, FLOOD_REQUESTS, IDLE_CONNECTIONS = 10_000, 300, 140
 class Storm:
     """Draws faults for one session at a time. `calm` ends them all."""
 
+    # How long a fault lasts, in periods.
+    DURATIONS = [0.03, 0.1, 0.1, 0.3, 0.3, 0.7, 1.3]
+
     def __init__(self, bench, forecaster, dice, period_s):
         self.bench, self.forecaster, self.dice, self.period_s = bench, forecaster, dice, period_s
         self.tasks, self.busy = [], set()
@@ -58,7 +61,7 @@ class Storm:
         spread = dice.choice(["one"] * 5 + ["neighbourhood"] * 2 + ["all"])
         node = self.bench.node_of[centre] if moment == "decision" else dice.choice(self.bench.nodes)
         victims = dict(one=[node], neighbourhood=[node, *self.peers(node)], all=self.bench.nodes)[spread]
-        lasts_s, disk = self.period_s * dice.choice([0.03, 0.1, 0.1, 0.3, 0.3, 0.7, 1.3]), dice.choice(DISKS)
+        lasts_s, disk = self.period_s * dice.choice(self.DURATIONS), dice.choice(DISKS)
         plans = [(victim, dice.choice([disk, disk, disk, "intact"]), lasts_s * dice.uniform(0.7, 1.3)) for victim in victims]
 
         def hit():
@@ -135,8 +138,8 @@ class Storm:
         return lambda: node.pause(False)
 
     def hurt_links(self, node, kind):
-        outward = [(node.host, peer.host) for peer in self.peers(node) if kind != "cut in"]
-        inward = [(peer.host, node.host) for peer in self.peers(node) if kind != "cut out"]
+        outward = [(node.host, other.host) for other in self.bench.nodes if kind != "cut in"]
+        inward = [(other.host, node.host) for other in self.bench.nodes if kind != "cut out"]
         losses = [(direction, 0.3 if kind == "lossy" else 1.0) for direction in outward + inward]
         self.bench.losses.extend(losses)
         return lambda: [self.bench.losses.remove(loss) for loss in losses]

@@ -1,0 +1,179 @@
+"""The checks of a fleet's record. Those of the other trials that hold unchanged are used as they are."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+
+import checks
+from checks import DEADLINE_S, GRACE_S, are_same, must_be_applied
+
+from . import markers
+
+UNCHANGED = [
+    "every_bus_voted", "limits_hold", "decided_in_time", "failed_means_never_committed", "doubt_needs_a_vote",
+    "cost_is_near_optimal", "bad_posts_are_refused", "nodes_stay_up_and_bounded",
+]
+CHECKS = {name: checks.CHECKS[name] for name in UNCHANGED}
+PROVISIONAL_AFTER_S, DEVICE_TOLERANCE_MW = 3, 1e-6
+
+
+def check(function):
+    CHECKS[function.__name__] = function
+    return function
+
+
+def setpoints(record):
+    """Each change in a device's setpoint, with the sessions that the new one can be from, or None if there is none."""
+    last = defaultdict(lambda: (None, None))
+    for change in record.notes["device"]:
+        if last[change["device"]] != (held := (change["p"], change["q"])):
+            last[change["device"]] = held
+            yield change, None if held == (None, None) else record.sessions_of(change)
+
+
+@check
+def registers_hold_a_commit(record):
+    for change, sessions in setpoints(record):
+        if sessions == set():
+            yield f"device {change['device']} held {change['p']} MW and {change['q']} Mvar, which no commit so far has"
+
+
+@check
+def adjacent_devices_agree(record):
+    following = {}
+    for change, sessions in setpoints(record):
+        following[change["device"]] = sessions
+        for bus in [change["bus"], *record.network.neighbours[change["bus"]]] if sessions else []:
+            for other in record.devices_at[bus]:
+                if following.get(other) and not following[other] & sessions:
+                    yield f"device {change['device']} took session {max(sessions)} while device {other} held {max(following[other])}"
+
+
+@check
+def devices_never_go_back(record):
+    reached = defaultdict(int)
+    for change, sessions in setpoints(record):
+        if sessions and max(sessions) < reached[change["bus"]]:
+            yield f"device {change['device']} took session {max(sessions)} after its bus had {reached[change['bus']]}"
+        reached[change["bus"]] = max(reached[change["bus"]], min(sessions or [0]))
+
+
+@check
+def only_the_holder_acts(record):
+    """Once another host has gained a lease, its former holder writes nothing, reports nothing and shows no status."""
+    acts = [(write["arrived"] - GRACE_S, write["arrived"], write["node"], record.bus_of[write["device"]], "wrote") for write in record.notes["write"]]
+    acts += [(time, time, node, bus, "reported") for time, node, bus in record.reports]
+    for bus, views in record.views.items():
+        acts += [(view.last_asked, max(view.first_answered, view.last_asked + GRACE_S), view.node, bus, "showed a status") for view in views]
+    for start, end, node, bus, verb in acts:
+        if node not in record.holders(bus, start, end):
+            yield f"host {node} {verb} for bus {bus} at {end:.3f}, when host {record.holders(bus, end, end)} had its lease"
+
+
+@check
+def devices_keep_their_setpoints(record):
+    """Through takeovers and handbacks. A timer runs out only at a device out of reach, or under more faults than are borne."""
+    for held, release in record.releases():
+        is_for_a_commit = any(session > held["session"] and record.decided(session) <= release["time"] for session in record.commits)
+        if release["cause"] == "write" and not is_for_a_commit and not record.may_forget(held, release):
+            yield f"bus {held['bus']} was released from session {held['session']} with no newer commit"
+    for device, history in record.history.items():
+        for held, change in pairwise(history):
+            if change["cause"] == "timer" and held["p"] is not None and change["p"] is None:
+                span = change["time"] - DEADLINE_S / 2, change["time"]
+                if not record.was_unreachable(device, *span) and not record.is_stormy(*span):
+                    yield f"the timer of device {device} ran out at {change['time']:.3f}, although it was in reach"
+
+
+@check
+def fleet_carries_on(record):
+    """With standbys standing in, hosts returning, devices out of reach or forecasts missing, as also without faults."""
+    for session, issue in record.issues.items():
+        if issue["kind"] in ("cold", "standing in", "returning", "degraded", "healing", "last"):
+            yield from must_be_applied(record, session)
+
+
+@check
+def healthy_homes_keep_their_leases(record):
+    """Loss and delay alone do not end a lease, and nor do the faults of other hosts, if the fleet bears them."""
+    for time, node, home in record.lease_ends:
+        if node == home and not record.faults_between(node, time - 10, time) and not record.is_stormy(time, time):
+            yield f"host {node} lost its own lease at {time:.3f}, with no fault"
+
+
+@check
+def shards_return_home(record):
+    for note in record.notes["homecoming"]:
+        if note["away"]:
+            yield f"hosts {note['away']} did not run their own buses {DEADLINE_S} s after the faults had ended and a session had been applied"
+
+
+@check
+def holders_report(record):
+    """By the deadline every bus has said how the session stands, if it had caught up and kept its holder.
+
+    In a `starved` session so has a bus that a standby took over in its first seconds.
+    """
+    for session, issue in record.issues.items():
+        start, due = issue["time"], issue["time"] + DEADLINE_S + 2 * GRACE_S
+        events = (event for kind in ("release", "apply", "failed", "in_doubt") for event in record.events.get((session, kind), []))
+        silent = record.node_of.keys() - {event["bus"] for event in events if event["time"] <= due} - set(issue["unprovided"])
+        for bus in silent if issue["kind"] != "storm" and due < record.notes["end"][0]["time"] else []:
+            holder, *successors = record.holders(bus, start, due)
+            is_undisturbed = not successors and not record.faults_between(holder, start, due)
+            shown = [view for view in record.views[bus] if view.node == holder and view.first_answered < start < view.last_asked + 1]
+            if issue["kind"] == "starved" or (is_undisturbed and shown and shown[-1].phase != "joining"):
+                yield f"bus {bus} said nothing of session {session} ({issue['kind']}) by its deadline"
+
+
+@check
+def left_out_devices_fall_back(record):
+    """When a bus or its neighbour applies, a device that the session leaves out has no setpoint, and keeps its cap."""
+    caps = dict(zip(record.network.devices, record.network.cap))
+    for order in (order for order in record.notes["order"] if order["session"]):
+        near = [order["bus"], *record.network.neighbours[order["bus"]]]
+        for device in (device for device in record.left_out(order["session"]) if record.bus_of[device] in near):
+            state = record.state(device, order["time"])
+            is_capped = caps[device] == math.inf or state["cap"] is not None and abs(state["cap"] - caps[device]) <= DEVICE_TOLERANCE_MW
+            if state["p"] is not None or state["q"] is not None or not is_capped:
+                yield f"session {order['session']} left out device {device}, which was at {state} when bus {order['bus']} applied"
+
+
+@check
+def only_lost_devices_are_left_out(record):
+    """So a device that answers again joins the next session. In a storm, a late write can also get one left out."""
+    for session in record.commits:
+        span = record.issues[session]["time"] - 4, record.decided(session)
+        for device in record.left_out(session):
+            if not record.was_unreachable(device, *span) and not record.is_stormy(span[0] - DEADLINE_S / 4, span[1]):
+                yield f"session {session} left out device {device}, which was in reach"
+
+
+@check
+def votes_rest_on_a_posted_forecast(record):
+    """A vote says truly which forecast it rests on. That is the provisional one only if the real one did not come in 3 s."""
+    for session, votes in record.chosen.items():
+        issue = record.issues[session]
+        for bus, vote in votes.items():
+            is_provisional, marker = vote.get("is_provisional", False), record.voted[session][markers.FIRST + bus]
+            if marker and (markers.session_of(marker["p"]), markers.is_provisional(marker["p"])) != (session, is_provisional):
+                yield f"the vote of bus {bus} in session {session} rests on another forecast than it says"
+            if bus in issue["unprovided" if is_provisional else "unforecast"]:
+                yield f"the vote of bus {bus} in session {session} rests on a forecast that was never sent"
+            is_needless = bus not in issue["unforecast"] and issue["kind"] != "storm"
+            if is_provisional and (is_needless or vote["time"] < issue["time"] + PROVISIONAL_AFTER_S):
+                yield f"bus {bus} did not wait for its real forecast in session {session}"
+
+
+@check
+def status_shows_the_commit(record):
+    """With the devices that it leaves out and the forecast that it rests on, and never one that the devices have passed."""
+    for bus, views in record.views.items():
+        for view in (view for view in views if view.applied):
+            vote = record.chosen.get(view.applied, {}).get(bus)
+            left_out = vote and [id for id in record.devices_at[bus] if record.voted[view.applied][id] is None]
+            is_true = vote and are_same(view.setpoints, record.plans[view.applied][bus])
+            if not is_true or (view.left_out, view.is_provisional) != (left_out, vote.get("is_provisional", False)):
+                yield f"host {view.node} showed for bus {bus} what session {view.applied} did not commit"
+            if any((order["session"] or 0) > view.applied and order["time"] < view.last_asked for order in record.orders[bus]):
+                yield f"host {view.node} showed session {view.applied} for bus {bus}, whose devices had a newer one"

@@ -1,0 +1,90 @@
+"""Shows that every check of a fleet can fail. Each function doctors a true record, and is named for the check that must notice."""
+
+from forgeries import last, session_of
+
+from . import markers
+
+
+def first_setpoint(record):
+    """That of a marker, as it would be if it were written again at the end."""
+    change = next(change for change in record.notes["device"] if markers.is_marker(change["device"]) and change["p"])
+    return change | dict(time=record.notes["end"][0]["time"])
+
+
+def registers_hold_a_commit(record):
+    """A device is one step off."""
+    next(change for change in record.notes["device"] if change["p"] and not markers.is_marker(change["device"]))["p"] += 1e-7
+
+
+def adjacent_devices_agree(record):
+    """One device is never released."""
+    device = first_setpoint(record)["device"]
+    record.notes["device"] = [change for change in record.notes["device"] if change["device"] != device or change["p"]]
+
+
+def devices_never_go_back(record):
+    record.notes["device"].append(first_setpoint(record))
+
+
+def only_the_holder_acts(record):
+    """A standby renews a timer long after it has handed back."""
+    write = record.notes["write"][-1]
+    home = record.node_of[record.bus_of[write["device"]]]
+    write["node"] = next(node for node in record.candidates[home] if node != write["node"])
+    write["arrived"] += 10
+
+
+def devices_keep_their_setpoints(record):
+    change = first_setpoint(record)
+    record.notes["device"].append(change | dict(time=change["time"] + 60, p=None, cause="timer"))
+
+
+def fleet_carries_on(record):
+    """A device never gets its last setpoint."""
+    record.notes["device"].remove([change for change in record.notes["device"] if markers.is_marker(change["device"])][-1])
+
+
+def healthy_homes_keep_their_leases(record):
+    record.lease_ends.append((record.notes["end"][0]["time"] + 10, 0, 0))
+
+
+def shards_return_home(record):
+    record.notes["homecoming"][-1]["away"].append(0)
+
+
+def holders_report(record):
+    for kind in ("failed", "in_doubt"):
+        for event in record.events.get((session_of(record, "starved"), kind), []):
+            event["time"] += 63
+
+
+def left_out_devices_fall_back(record):
+    """The timers of the lost devices never run out."""
+    record.notes["device"] = [change for change in record.notes["device"] if change["cause"] != "timer"]
+
+
+def only_lost_devices_are_left_out(record):
+    record.voted[last(record)][record.network.devices[0]] = None
+
+
+def votes_rest_on_a_posted_forecast(record):
+    for vote in record.chosen[session_of(record, "degraded")].values():
+        vote.pop("is_provisional", None)
+
+
+def status_shows_the_commit(record):
+    for view in (view for views in record.views.values() for view in views):
+        view.left_out = []
+
+
+def cost_is_near_optimal(record):
+    """Every device that can is driven to its least injection, and as much reactive power as its rating leaves."""
+    problem, net = record.problem(last(record)), record.network
+    for device, p_min, s_max in zip(net.devices, problem.p_min, net.s_max):
+        record.voted[last(record)][device] = dict(p=p_min, q=max(s_max**2 - p_min**2, 0) ** 0.5)
+
+
+def doubt_needs_a_vote(record):
+    session = session_of(record, "starved")
+    issue = record.issues[session]
+    record.events[session, "in_doubt"].append(dict(bus=issue["unprovided"][0], time=issue["time"] + 60))

@@ -1,0 +1,181 @@
+"""What a fleet's trial left behind. The markers' registers stand in for the orders that the other trials see."""
+
+import json
+import math
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+
+from checks import DEADLINE_S
+from network import Problem
+from record import SAVED_WITHIN_S, Record
+
+from . import markers
+
+
+def is_same_power(one, other):
+    return math.isclose(one, other, rel_tol=1e-9, abs_tol=1e-13)
+
+
+class FleetRecord(Record):
+    def __init__(self, folder):
+        super().__init__(folder)
+        shards = self.notes["shard"]
+        self.candidates = {shard["home"]: shard["candidates"] for shard in shards}
+        self.devices_at = {int(bus): ids for shard in shards for bus, ids in shard["devices"].items()}
+        self.bus_of = {id: bus for bus, ids in self.devices_at.items() for id in ids}
+        marked = (change for change in self.notes["device"] if markers.is_marker(change["device"]))
+        self.notes["order"] = [change | dict(session=markers.session_of(change["p"])) for change in marked]
+        self.gains, self.lease_ends, self.reports = defaultdict(list), [], []
+        for path in folder.glob("*.logbook"):
+            self._read_leases(int(path.stem[1:]), path)
+        for gains in self.gains.values():
+            gains.sort()
+
+    def _read_leases(self, node, path):
+        """`gains` has, by shard, when each lease began and on which host. `reports` has who reported for which bus when."""
+        with open(path, "rb") as logbook:
+            for entry in (json.loads(line) for line in logbook if line.endswith(b"]}}\n")):
+                what, time = entry["what"], entry["unix_us"] / 1e6
+                if "lease_gained" in what:
+                    self.gains[self.node_of[what["lease_gained"][0][0]]].append((time, node))
+                elif "lease_ended" in what:
+                    self.lease_ends.append((time, node, self.node_of[what["lease_ended"][0][0]]))
+                elif "reported" in what:
+                    self.reports.append((time, node, what["reported"][0]))
+
+    def holders(self, bus, start, end):
+        """The host that last gained the bus's lease before `start`, and each that gained it up to `end`."""
+        gains = self.gains[self.node_of[bus]]
+        first, last = (bisect_right(gains, (time, math.inf)) for time in (start, end))
+        return [node for _, node in gains[max(0, first - 1):last]]
+
+    def restarted(self, start, end):
+        return {home for home, gains in self.gains.items() if any(start <= time <= end for time, _ in gains)}
+
+    @cached_property
+    def history(self):
+        """By device, the changes in its registers."""
+        history = defaultdict(list)
+        for change in self.notes["device"]:
+            history[change["device"]].append(change)
+        return history
+
+    def state(self, device, time):
+        before = [change for change in self.history[device] if change["time"] <= time]
+        return before[-1] if before else dict(p=None, q=None, cap=None)
+
+    def _releases_for_decisions(self):
+        return ((vote, release) for vote, release in super()._releases_for_decisions() if release["cause"] == "write")
+
+    def is_struck_after(self, order):
+        """Whether a holder of the bus was struck while it could still give this order, or before it could save it."""
+        start, end = order["time"] - SAVED_WITHIN_S, order["time"] + SAVED_WITHIN_S
+        return any(self.faults_between(node, start, end) for node in self.holders(order["bus"], start, start + SAVED_WITHIN_S))
+
+    def may_forget(self, held, release):
+        """Whether the bus went to a controller whose copy of its records need not show the first order."""
+        has_moved = len(self.holders(held["bus"], held["time"], release["time"])) > 1
+        return has_moved and (self.is_struck_after(held) or self.is_stormy(held["time"], release["time"]))
+
+    def is_stormy(self, start, end):
+        """Whether more faults than a fleet is said to bear may have overlapped in this time."""
+        ends = [issue["time"] for issue in self.issues.values() if issue["kind"] == "healing"]
+        stormy = (issue["time"] for issue in self.issues.values() if issue["kind"] in ("storm", "outage"))
+        spans = ((time - 15, min((one for one in ends if one > time), default=math.inf)) for time in stormy)
+        return any(first <= end and start <= last for first, last in spans)
+
+    def was_unreachable(self, device, start, end):
+        notes = [note for note in self.notes["reach"] if device in note["devices"] and note["time"] <= end]
+        earlier = [note for note in notes if note["time"] <= start]
+        return any(not note["is_reachable"] for note in notes[max(0, len(earlier) - 1):])
+
+    @cached_property
+    def voted(self):
+        """By committed session and device, the power in its bus's vote, or None if that leaves it out."""
+        pairs = lambda votes: (pair for bus, vote in votes.items() for pair in zip(self.devices_at[bus], vote["setpoints"]))
+        return {session: dict(pairs(votes)) for session, votes in self.chosen.items()}
+
+    def left_out(self, session):
+        return [device for device, power in self.voted[session].items() if power is None]
+
+    def sessions_of(self, change):
+        """The committed sessions, decided by then, of which a device in this state holds the setpoint."""
+        held = [(name, change[name]) for name in "pq" if change[name] is not None]
+        powers = ((session, voted.get(change["device"])) for session, voted in self.voted.items())
+        matching = (session for session, power in powers if power and all(is_same_power(power[name], value) for name, value in held))
+        return {session for session in matching if self.decided(session) <= change["time"]}
+
+    def decided(self, session):
+        return self._decided[session]
+
+    @cached_property
+    def _decided(self):
+        return {session: Record.decided(self, session) for session in self.commits}
+
+    @cached_property
+    def plans(self):
+        """By committed session and bus, the setpoints that it voted for."""
+        plan = lambda ids, voted: [[id, voted[id]["p"], voted[id]["q"]] for id in ids if voted.get(id)]
+        return {session: {bus: plan(ids, voted) for bus, ids in self.devices_at.items()} for session, voted in self.voted.items()}
+
+    def problem(self, session):
+        """As it was solved. For a session that was not committed, as it should have been."""
+        issue = self.issues[session]
+        if session in self.commits:
+            provisional = {bus for bus, vote in self.chosen[session].items() if vote.get("is_provisional")}
+            left_out = self.left_out(session)
+        else:
+            provisional = set(issue["unforecast"])
+            left_out = [id for id in self.bus_of if self.was_unreachable(id, issue["time"], issue["time"] + 2)]
+        rows = [row for row in issue["forecast"]["rows"] if row["bus"] not in provisional]
+        rows += [row for row in issue["provisional_rows"] if row["bus"] in provisional]
+        return Problem(self.network, issue["forecast"] | dict(rows=rows), left_out)
+
+    @cached_property
+    def verdicts(self):
+        verdicts = {}
+        for session, voted in self.voted.items():
+            if session in self.issues and len(voted) == len(self.network.devices):
+                problem = self.problem(session)
+                fallbacks = zip(problem.p_min, np.nan_to_num(problem.q_per_p) * problem.p_min)
+                powers = [(voted[id]["p"], voted[id]["q"]) if voted[id] else fallback for id, fallback in zip(self.network.devices, fallbacks)]
+                verdicts[session] = problem.judge(*np.array(powers).T)
+        return verdicts
+
+    @cached_property
+    def gaps(self):
+        solved = {session: self.problem(session).optimum() for session in self.verdicts}
+        return {s: self.problem(s).gap(self.verdicts[s].cost, best[0]) for s, best in solved.items() if best}
+
+    @cached_property
+    def seconds(self):
+        """By session that every device followed, unless it was left out, the time from its issue until the last did."""
+        tied = {id for id, ratio in zip(self.network.devices, self.network.q_per_p) if not math.isnan(ratio)}
+
+        def first_followed(session, device):
+            for change in self.history[device]:
+                is_whole = change["p"] is not None and (change["q"] is not None or device in tied)
+                if is_whole and (change["cap"] is None or change["cap"] >= change["p"]) and session in self.sessions_of(change):
+                    return change["time"]
+            return math.inf
+
+        whole = (session for session, voted in self.voted.items() if len(voted) == len(self.bus_of))
+        ends = {session: max(first_followed(session, id) for id, power in self.voted[session].items() if power) for session in whole}
+        return {session: end - self.issues[session]["time"] for session, end in ends.items() if end < math.inf}
+
+    def counts(self):
+        counts = Counter({
+            "Modbus writes": len(self.notes["write"]),
+            "takeovers": sum(node != home for home, gains in self.gains.items() for _, node in gains),
+            "handbacks": sum(a != b == home for home, gains in self.gains.items() for (_, a), (_, b) in pairwise(gains)),
+            "devices left out of a commit": sum(len(self.left_out(session)) for session in self.commits),
+            "provisional votes in a commit": sum("is_provisional" in vote for votes in self.chosen.values() for vote in votes.values()),
+        })
+        for session, issue in self.issues.items():
+            counts[f"{issue['kind']}: sessions"] += 1
+            counts[f"{issue['kind']}: applied everywhere in time"] += self.seconds.get(session, math.inf) <= DEADLINE_S
+        return counts

@@ -1,0 +1,227 @@
+"""The two kinds of trial for a fleet. Both begin and end with a session that has no fault.
+
+A `Drills` trial has one fault at a time, of those that docs/failover.md says the fleet bears. Each drill has the sessions:
+
+    struck        the fault begins during this one, which it may cost. Some faults begin between sessions instead
+    standing in   the fault goes on, and the session must be applied everywhere in time
+    returning     the hosts have just come back, and again the session must be applied. Only some drills have this one
+
+A `FleetTrial` has the random, overlapping faults of the other trials, and then:
+
+    degraded      a tenth of the devices are out of reach, and some buses get only a provisional forecast
+    starved       one bus gets no forecast of either kind, and a host dies. Every other bus must report the session
+    outage        a home and both its standbys are down
+"""
+
+import asyncio
+import random
+import time
+from dataclasses import dataclass
+
+from clients import watch_status
+from storm import Storm
+from trial import DEADLINE_S, QUIRKS, SHAPES, run, until
+
+from . import markers
+from .bench import FleetBench, FleetForecaster
+
+# How long after a fault the next session is issued, at the least and at the most.
+TAKEOVER_S, STRUCK_S = 12, 25
+FAULTS = [("kill", "intact"), ("pause", None), ("kill", "old"), ("cut", None), ("kill", "empty"), ("cut out", None), ("cut in", None)]
+MOMENTS = ["solving", "decision", "release", "apply", "between sessions"]
+FOR_EVER_S = 1e6
+
+
+class FleetStorm(Storm):
+    """Most faults outlast a lease, or end just as it does. Devices are lost, and writes are carried out late."""
+
+    DURATIONS = [0.05, 0.35, 0.45, 0.7, 1.3, 2.2]
+
+    def draw(self, session, centre):
+        super().draw(session, centre)
+        self.spawn(self.annoy(self.delay_writes, random.Random(self.dice.random())))
+        if self.dice.random() < 0.4:
+            self.spawn(self.annoy(self.lose_devices, random.Random(self.dice.random())))
+        if self.dice.random() < 0.4:
+            self.withhold_forecasts(session)
+
+    async def delay_writes(self, _, dice):
+        for device in dice.sample(list(self.bench.devices.values()), 3):
+            device.next_write_delay_s = dice.uniform(0.5, self.bench.write_delay_s - 1)
+
+    async def lose_devices(self, _, dice, lasts_s=None):
+        ids = [id for id, device in self.bench.devices.items() if device.is_reachable and not markers.is_marker(id)]
+        lost = dice.sample(ids, -(-len(ids) // 10))
+        self.bench.set_reachable(lost, False)
+        try:
+            await asyncio.sleep(lasts_s or self.period_s * dice.choice(self.DURATIONS))
+        finally:
+            self.bench.set_reachable(lost, True)
+
+    def withhold_forecasts(self, session):
+        """Those of a whole shard, and of two more buses."""
+        buses = self.dice.choice(self.bench.nodes).buses + self.dice.sample(sorted(self.bench.home_of), 2)
+        self.forecaster.unforecast[session] = sorted(set(buses))
+
+
+@dataclass
+class FleetTrial:
+    seed: int
+    buses: int
+    nodes: int
+    links: str
+    rounds: int
+    period_s = 14
+    label = "fleet"
+
+    @property
+    def name(self):
+        return f"{self.buses}-{self.links}-{self.seed}-{self.label}"
+
+    def provision(self, binary, folder):
+        dice = random.Random(self.seed)
+        shape = ["--shape", dice.choice(SHAPES), "--with", ",".join(dice.sample(QUIRKS, 2)), "--fallback-kw", 1]
+        size = ["--buses", self.buses, "--depth", dice.randint(4, min(24, self.buses // 2)), "--sessions", 3 * self.rounds + 4]
+        run(binary, "generate", folder / "case", *size, *shape, "--seed", self.seed)
+        markers.add_to_case(folder / "case")
+        bench = ["--bench", "--plant", "127.0.0.1:1", "--links", self.links, "--emulate", "--seed", self.seed]
+        run(binary, "provision", folder / "case", "--out", folder / "bundles", "--nodes", self.nodes, "--failover", *bench)
+
+    async def run(self, binary, folder, subnet):
+        self.provision(binary, folder)
+        revert_s, write_delay_s = [(30, 10), (20, 4)][self.seed % 2]
+        async with FleetBench(binary, folder, subnet, random.Random(self.seed), revert_s, write_delay_s) as bench:
+            self.bench, self.forecaster, self.dice = bench, FleetForecaster(bench), random.Random(self.seed)
+            self.storm, self.dead = FleetStorm(bench, self.forecaster, self.dice, self.period_s), []
+            async with asyncio.TaskGroup() as group:
+                clients = [group.create_task(self.forecaster.keep_delivered(node)) for node in bench.nodes]
+                clients += [group.create_task(watch_status(bench, node, 0.5)) for node in bench.nodes]
+                try:
+                    await self.come_home()
+                    await self.session("cold")
+                    await self.sessions(self.storm.centre())
+                    await self.session("last")
+                finally:
+                    await self.storm.calm()
+                    for client in clients:
+                        client.cancel()
+
+    async def sessions(self, centre):
+        for _ in range(self.rounds):
+            self.storm.draw(self.forecaster.session + 1, centre)
+            self.forecaster.issue("storm")
+            await asyncio.sleep(self.period_s)
+        await self.heal()
+        await (self.starve() if self.seed % 3 else self.stop_a_shard())
+        await self.heal()
+
+    async def heal(self):
+        """A shard is not handed back while it is in doubt of a session, so one is run before that is expected."""
+
+        def is_caught_up(bus):
+            return any(node.seen_life == node.life and node.view.get(bus, {}).get("phase", "joining") != "joining" for node in self.bench.nodes)
+
+        await self.storm.calm()
+        await asyncio.sleep(TAKEOVER_S)
+        await until(lambda: all(map(is_caught_up, self.bench.home_of)), DEADLINE_S)
+        await self.session("healing")
+        await self.come_home()
+
+    async def starve(self):
+        degraded = self.forecaster.session + 1
+        self.storm.withhold_forecasts(degraded)
+        self.forecaster.unforecast[degraded + 1] = self.forecaster.unprovided[degraded + 1] = [max(self.bench.home_of)]
+        self.storm.spawn(self.storm.lose_devices(None, self.dice, FOR_EVER_S))
+        await self.session("degraded")
+        self.forecaster.issue("starved")
+        await asyncio.sleep(self.dice.uniform(1, 10))
+        self.storm.inflict(self.dice.choice(self.bench.nodes), "kill", FOR_EVER_S, dice=self.dice)
+        await asyncio.sleep(self.forecaster.issued[degraded + 1] + DEADLINE_S + 3 - time.time())
+
+    async def stop_a_shard(self):
+        for node in self.bench.candidates(self.dice.choice(self.bench.nodes)):
+            self.storm.inflict(node, "kill", FOR_EVER_S, dice=self.dice)
+        await asyncio.sleep(TAKEOVER_S)
+        self.forecaster.issue("outage")
+        await asyncio.sleep(DEADLINE_S + 3)
+
+    def is_applied(self, session):
+        return all(self.bench.following.get(bus) == session for bus in self.bench.home_of)
+
+    async def session(self, kind):
+        session = self.forecaster.issue(kind)
+        await until(lambda: self.is_applied(session), DEADLINE_S + 2)
+        await asyncio.sleep(1)
+
+    async def come_home(self):
+        """Ends the faults, and waits until each live host runs its own buses."""
+
+        def is_home(node):
+            return node.seen_life == node.life and all(node.view.get(bus, {}).get("phase", "joining") != "joining" for bus in node.buses)
+
+        await self.storm.calm()
+        await asyncio.sleep(1)
+        began, live = time.time(), [node for node in self.bench.nodes if node not in self.dead]
+        await until(lambda: all(map(is_home, live)), DEADLINE_S)
+        self.bench.note("homecoming", began=began, away=[node.number for node in live if not is_home(node)])
+
+
+class Drills(FleetTrial):
+    label = "drills"
+
+    async def sessions(self, centre):
+        for number in range(self.seed * self.rounds, (self.seed + 1) * self.rounds):
+            for node in self.bench.nodes:
+                if not node.backup.exists() or self.dice.random() < 0.3:
+                    node.back_up()
+            is_for_good = self.seed % 3 == 0 and not self.dead
+            kind, disk = ("kill", "intact") if is_for_good else FAULTS[number % len(FAULTS)]
+            moment = self.dice.choice(MOMENTS)
+            victims = self.victims(centre, moment, 1 if is_for_good or self.dead else self.dice.choice([1, 2, 6]))
+            await self.strike(victims, moment, centre, lambda node: self.hit(node, kind, moment, disk, is_for_good))
+            await self.session("standing in")
+            if self.dice.random() < 0.4:
+                await self.storm.calm()
+                await asyncio.sleep(self.dice.uniform(0, 10))
+                await self.session("returning")
+            await self.come_home()
+
+    def victims(self, centre, moment, count):
+        """The centre's holder, the source's or any host, with up to five that have adjacent numbers."""
+        nodes, holder_of = self.bench.nodes, self.bench.node_of
+        bus = centre if moment == "decision" else self.dice.choice([centre, nodes[0].buses[0], self.dice.choice(sorted(holder_of))])
+        first = holder_of[bus]
+        if count == 2:
+            return [first, self.dice.choice([self.bench.candidates(first)[1], nodes[first.number - 1]])]
+        start = min(first.number, len(nodes) - count)
+        return [first, *(node for node in nodes[start:start + count] if node != first and len(nodes) >= 14)]
+
+    def hit(self, node, kind, moment, disk, is_for_good):
+        if not is_for_good:
+            return self.storm.inflict(node, kind, FOR_EVER_S, moment, disk, self.dice)
+        self.bench.note("fault", node=node.number, kind="kill", moment=moment, disk="for good")
+        node.kill()
+        self.dead.append(node)
+
+    async def strike(self, victims, moment, centre, hit):
+        struck = []
+
+        def hit_all():
+            struck.append(time.time())
+            for victim in victims:
+                hit(victim)
+
+        if moment == "between sessions":
+            await asyncio.sleep(3)
+            hit_all()
+            return await asyncio.sleep(self.bench.revert_s + 2)
+        session = self.forecaster.issue("struck")
+        if moment == "solving":
+            await asyncio.sleep(self.dice.random() * (0.2 if self.links == "lan" else 3))
+        else:
+            with self.storm.trap(moment, victims[0], centre, hit_all):
+                await until(lambda: struck, STRUCK_S)
+        if not struck:
+            hit_all()
+        await asyncio.sleep(TAKEOVER_S)
+        await until(lambda: self.is_applied(session), STRUCK_S - TAKEOVER_S)
