@@ -68,8 +68,18 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() {
     let with_standbys = Bench::new(1);
     let other = with_standbys.provision(3, "--links lan --failover").remove(0);
     let _other_node = with_standbys.start_node(&other);
-    let metrics: std::collections::BTreeMap<_, _> =
-        host.metrics().into_iter().chain(other.metrics()).collect();
+    // Only these may be missing from a node without standbys.
+    let is_of_standbys = |series: &str| {
+        ["_shards_", "_takeovers_", "_hosts_down", "_failures_tolerated"]
+            .iter()
+            .any(|part| series.contains(part))
+    };
+    let (mut metrics, others) = (host.metrics(), other.metrics());
+    let name_of = |series: &String| series.split('{').next().unwrap().to_owned();
+    for name in others.keys().map(name_of).filter(|name| !is_of_standbys(name)) {
+        assert!(metrics.keys().any(|series| name_of(series) == name), "{name}");
+    }
+    metrics.extend(others);
     let names: Vec<_> = metrics.keys().filter_map(|series| series.split('{').next()).collect();
     for name in &names {
         let documented = format!("`{}`", name.trim_start_matches("feederwide_"));

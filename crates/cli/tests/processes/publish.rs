@@ -109,7 +109,7 @@ fn a_broker_that_restarts_mid_session_does_not_even_cost_that_session() {
     wait_until("the session has begun", || hosts[0].get("/v1/status")["session"] == 1);
 
     drop(first_broker);
-    wait_until("the loss shows", || hosts[0].metrics().contains_key("feederwide_broker_lost"));
+    wait_until("the loss shows", || hosts[0].metrics().get("feederwide_broker_lost") == Some(&1.0));
     assert!(
         failure(&bench, &format!("status {}", hosts[0].address), 1).contains("no connection to the broker")
     );

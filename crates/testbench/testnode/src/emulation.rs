@@ -178,6 +178,23 @@ mod tests {
     }
 
     #[test]
+    fn between_hosts_the_sender_draws_the_losses_and_the_receiver_adds_the_delay() {
+        let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Field);
+        let mut links =
+            EmulatedLinks::new(EmulationConfig { profile, seed: 1 }, dir.path(), HostId(0)).unwrap();
+        let (train, mut delays) = (Train::single(1), Vec::new());
+        for now in (0..2000).map(|second| START + Duration::from_secs(second)) {
+            let mut left = None;
+            let outgoing = Outgoing { address: None, host: Some(HostId(1)), is_internal: false, train };
+            links.schedule(now, outgoing, &mut |time, _| left = Some(time));
+            delays.extend(left.map(|left| links.arrival(left, HostId(1), 1) - now));
+        }
+        assert!((1930..1990).contains(&delays.len()), "2% are lost, but {} of 2000 arrived", delays.len());
+        assert!(delays.iter().all(|delay| (profile.floor()..Duration::from_millis(2010)).contains(delay)));
+        assert!(delays.iter().any(|&delay| delay > Duration::from_secs(1)));
+    }
+
+    #[test]
     fn a_cut_direction_carries_nothing_until_it_is_mended() {
         let (dir, profile) = (tempfile::tempdir().unwrap(), Profile::Lan);
         let mut links =

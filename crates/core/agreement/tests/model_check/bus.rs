@@ -93,11 +93,9 @@ impl Bus {
         self.incarnation > 0
     }
 
-    /// Whether this incarnation has been sent the forecast of `session`, and knows that it was up when that was
-    /// issued. Until the clocks have been compared it cannot know, and so has no safe answer to give.
+    /// Whether this incarnation has been sent the forecast of `session`, and was up when that was issued.
     pub fn has_fresh_forecast(&self, session: Session) -> bool {
-        let is_dated = self.undated.iter().all(|(waiting, ..)| *waiting != session);
-        self.forecasts.contains(&session) && !self.missed.contains(&session) && is_dated
+        self.forecasts.contains(&session) && !self.missed.contains(&session)
     }
 
     pub fn is_writing(&self) -> bool {

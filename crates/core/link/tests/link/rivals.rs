@@ -96,7 +96,7 @@ fn an_end_that_stood_down_for_another_link_s_sake_follows_up_on_its_own_rival_at
     pair.ends[0].link = replace(&mut pair);
     let now = pair.clock(0);
     pair.ends[0].link.stand_down(now);
-    // Two asks a second apart, 8 s of probes, 3 s for which the last good answer stands, and one more ask.
-    pair.run(millis(14_000));
+    // The first ask after 1 s, 8 s of probes, 3 s for which the last good answer stands, and a round trip.
+    pair.run(millis(12_100));
     assert_eq!(pair.ends[0].link.rival(), Some(Rival { epoch: Epoch(5), is_silent: true }));
 }

@@ -3,7 +3,7 @@
 use crate::{checked, sunny, verdicts, with_script};
 use feederwide_grid::Case;
 use feederwide_model::{DeviceId, DeviceKind, DeviceTiming, Resolution, Session};
-use feederwide_record::Record;
+use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Late};
 use feederwide_sim::{DeviceOptions, Options, Outcome, run};
 use std::time::Duration;
@@ -59,10 +59,17 @@ fn a_step_that_would_break_a_voltage_limit_is_rounded_the_other_way() {
 #[test]
 fn a_device_lost_as_the_forecast_arrives_is_left_out_in_time_and_rejoins_by_itself() {
     let case = capped(4);
-    let sessions = checked(&case, &with_script(&losing_it(&case, "session = 2\nfor_s = 400")));
+    let options = with_script(&losing_it(&case, "session = 2\nfor_s = 400"));
+    let sessions = checked(&case, &options);
     assert_eq!((verdicts(&sessions), left_out(&sessions)), (vec![Applied; 4], vec![0, 1, 1, 0]));
     let applied_s = |session: usize| sessions[session - 1].applied_s.unwrap();
+    // The timer of 30 s was last renewed up to 7.5 s before the device was lost.
     assert!(applied_s(2) > 22.5, "its bus waits for the revert timer: {sessions:?}");
+    let (record, _) = run(&case, &options, Record::default()).unwrap();
+    let mut applies =
+        record.events.iter().filter(|row| row.kind == Kind::Apply && row.session == Some(Session(2)));
+    let own_apply = applies.find(|row| row.bus.0 == largest_solar(&case).1).unwrap();
+    assert!((322.5..own_apply.time_s).contains(&record.fallbacks[0].time_s), "{:?}", record.fallbacks);
     assert!(applied_s(3) < 15.0, "but only once: {sessions:?}");
 }
 

@@ -5,16 +5,31 @@ use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::Session;
 use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Failed, Late, Withheld};
-use feederwide_sim::{Options, Outcome, run};
+use feederwide_sim::{Options, Outcome, run, trial};
 
 /// Three sessions on 40 buses, with one fault in the second.
 fn suffering(fault: &str) -> Vec<Outcome> {
-    suffering_with_seed(fault, Options::default().seed)
+    checked(&sunny(40, 8, 3), &in_second_session(fault))
 }
 
-fn suffering_with_seed(fault: &str, seed: u64) -> Vec<Outcome> {
-    let script = format!("[[fault]]\nsession = 2\n{}", fault.replace("; ", "\n"));
-    checked(&sunny(40, 8, 3), &Options { seed, ..with_script(&script) })
+fn in_second_session(fault: &str) -> Options {
+    with_script(&format!("[[fault]]\nsession = 2\n{}", fault.replace("; ", "\n")))
+}
+
+/// Whether some bus did not apply the second session, and every such bus had voted in it before it crashed.
+fn only_lost_votes_are_unapplied(options: &Options) -> bool {
+    let case = sunny(40, 8, 3);
+    let (record, _) = run(&case, options, Record::default()).unwrap();
+    let first = |bus, kind| {
+        let rows = record.events.iter().filter(|row| (row.bus, row.kind) == (bus, kind));
+        rows.filter(|row| kind == Kind::Crash || row.session == Some(Session(2))).map(|row| row.time_s).next()
+    };
+    let buses = case.sites().iter().map(|site| site.bus);
+    let unapplied = Vec::from_iter(buses.filter(|&bus| first(bus, Kind::Apply).is_none()));
+    let has_lost_its_vote = |&bus: &_| {
+        first(bus, Kind::Converged).zip(first(bus, Kind::Crash)).is_some_and(|(vote, crash)| vote <= crash)
+    };
+    !unapplied.is_empty() && unapplied.iter().all(has_lost_its_vote)
 }
 
 /// A disk that is damaged after a vote can lose that vote, which leaves its bus under local control if it is committed.
@@ -28,13 +43,15 @@ fn short_crashes_cost_only_time_unless_a_committed_vote_is_lost() {
             let fault = format!(
                 "who = {{ share = 0.2 }}; spread_s = {spread_s}; for_s = 2; do = {{ kind = 'kill', disk = '{disk}' }}"
             );
-            let sessions = suffering_with_seed(&fault, seed);
+            let options = Options { seed, ..in_second_session(&fault) };
+            let sessions = checked(&sunny(40, 8, 3), &options);
             let Outcome { outcome, applied_s, late_applies, in_doubt, .. } = sessions[1];
             assert_eq!((sessions[0].outcome, sessions[2].outcome), (Applied, Applied), "{fault}");
             assert_eq!((late_applies, in_doubt), (0, 0), "{fault}");
             let may_lose_a_vote = spread_s > 0.0 && !["intact", "power_loss"].contains(&disk);
             let is_applied = outcome == Applied && applied_s > Some(2.0);
-            assert!(is_applied || (may_lose_a_vote && outcome == Late), "seed {seed}, {fault}: {outcome:?}");
+            let is_excused = || may_lose_a_vote && outcome == Late && only_lost_votes_are_unapplied(&options);
+            assert!(is_applied || is_excused(), "seed {seed}, {fault}: {outcome:?}");
         }
     }
 }
@@ -181,4 +198,27 @@ fn a_bus_that_restarts_next_to_a_dead_one_still_records_a_forecast_and_its_failu
         record.events.iter().filter(|row| row.bus == case.sites()[2].bus && row.session == Some(Session(2)));
     let recorded: Vec<_> = rows.map(|row| (row.kind, row.time_s.round())).collect();
     assert_eq!(recorded, [(Kind::Forecast, 300.0), (Kind::Failed, 360.0)]);
+}
+
+/// Of two clocks the later is believed, so one that is ahead may cost sessions and cause doubt. It may do nothing worse.
+/// The random sweep leaves this case out.
+#[test]
+fn a_wall_clock_that_is_ahead_in_a_tree_of_two_causes_nothing_worse_than_doubt() {
+    let case = generate(&Recipe { buses: 2, shape: Shape::Chain, sessions: 4, ..Recipe::default() }).unwrap();
+    let restarts = ["buses = [0]", "buses = [1]", "share = 1.0"]
+        .into_iter()
+        .flat_map(|who| ["converged", "release", "apply"].map(|moment| (who, moment)));
+    for ((who, moment), ahead_s) in
+        restarts.flat_map(|restart| [8, 40, 3600].map(|ahead_s| (restart, ahead_s)))
+    {
+        let script = format!(
+            "fault = [
+                {{ session = 1, who = {{ buses = [1] }}, after_s = 100, for_s = 700, do = {{ kind = 'wall_clock', ahead_s = {ahead_s} }} }},
+                {{ session = 2, who = {{ {who} }}, on = '{moment}', for_s = 2, do = {{ kind = 'kill', disk = 'empty' }} }},
+            ]"
+        );
+        for finding in trial(&case, &with_script(&script)).unwrap().findings {
+            assert!(finding.to_string().contains("was in doubt without having voted"), "{script}: {finding}");
+        }
+    }
 }
