@@ -66,17 +66,18 @@ fn every_metric_is_documented_and_every_alert_has_its_metrics() {
     assert_eq!(host.post_forecast(1), 200);
     host.wait_until_applied(1);
     let with_standbys = Bench::new(1);
-    let other = with_standbys.provision(3, "--links lan --failover").remove(0);
+    let other = with_standbys.provision(3, "--links lan --failover --broker 127.0.0.1:9").remove(0);
     let _other_node = with_standbys.start_node(&other);
-    // Only these may be missing from a node without standbys.
-    let is_of_standbys = |series: &str| {
-        ["_shards_", "_takeovers_", "_hosts_down", "_failures_tolerated"]
+    wait_until("it misses its broker", || other.metrics().contains_key("feederwide_broker_lost"));
+    // Only these may be missing from a node without standbys and without a broker.
+    let is_optional = |series: &str| {
+        ["_shards_", "_takeovers_", "_hosts_down", "_failures_tolerated", "_broker_"]
             .iter()
             .any(|part| series.contains(part))
     };
     let (mut metrics, others) = (host.metrics(), other.metrics());
     let name_of = |series: &String| series.split('{').next().unwrap().to_owned();
-    for name in others.keys().map(name_of).filter(|name| !is_of_standbys(name)) {
+    for name in others.keys().map(name_of).filter(|name| !is_optional(name)) {
         assert!(metrics.keys().any(|series| name_of(series) == name), "{name}");
     }
     metrics.extend(others);

@@ -190,7 +190,9 @@ mod tests {
             delays.extend(left.map(|left| links.arrival(left, HostId(1), 1) - now));
         }
         assert!((1930..1990).contains(&delays.len()), "2% are lost, but {} of 2000 arrived", delays.len());
-        assert!(delays.iter().all(|delay| (profile.floor()..Duration::from_millis(2010)).contains(delay)));
+        assert!(
+            delays.iter().all(|delay| (profile.min_delay()..Duration::from_millis(2010)).contains(delay))
+        );
         assert!(delays.iter().any(|&delay| delay > Duration::from_secs(1)));
     }
 
