@@ -50,9 +50,9 @@ back alone, with its neighbours down for more than a minute, would owe an answer
 
 ## The check against the outside checker
 Two runs of 200 seeds each drew networks of 2 to 30 buses, eight sessions, a period, a link profile and random faults. Each
-record went through `verify` and through an independent checker of the same rules, at `b2421c5`. Neither found anything in
-any of the 400. They held 87 sessions with doubt but no vote, and 45 withheld sessions. Seed 31362 now has 400 `forecast` and
-400 `in_doubt` rows for session 6.
+record went through `verify` and through an independent checker of the same rules, at `9d1de77`. Neither found anything in
+any of the 400. They held 89 sessions with doubt but no vote, and 52 withheld sessions. At that commit 50,000 seeds of the sweep
+found nothing, nor did 5,000 with standbys. At `b2421c5`, seed 31362 had 400 `forecast` and 400 `in_doubt` rows for session 6.
 
 ## The gate that is checked is the gate that ships
 The model check let the agreement decide which forecast a bus solves, while the shipped controller threw that answer away and
