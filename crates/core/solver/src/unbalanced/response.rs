@@ -132,8 +132,8 @@ impl<const D: usize> Response<D> {
 
 /// `(I - open_loop)⁻¹`. Only a neighbour's absurd message can make that singular; it is then ignored.
 ///
-/// Half of a step's time is spent here. This is Gauss-Jordan elimination on whole columns, which compiles to vector
-/// instructions and takes a fraction of the time of the library's inverse.
+/// No other part of a step costs as much. This is Gauss-Jordan elimination on whole columns of a fixed size, which
+/// compiles to vector instructions.
 pub fn closed_loop<const D: usize>(open_loop: Matrix<D>) -> Matrix<D> {
     let (mut left, mut inverse): ([[f64; D]; D], [[f64; D]; D]) =
         ((Matrix::<D>::identity() - open_loop).into(), Matrix::<D>::identity().into());

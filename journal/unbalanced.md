@@ -1,0 +1,86 @@
+# Unbalanced feeders: a second formulation behind one seam
+
+## The problem
+Setpoints that were proved on the balanced equivalent of the IEEE 8500-node feeder were 0.03 to 0.07 pu off in OpenDSS. The model had to
+carry each phase. A feasibility study had left us a case format, a Newton method in sweeps, and a lower bound on the cost that it had checked
+only numerically and only towards the source. It had no proof of the limits. [The page](../docs/unbalanced.md) derives what we built.
+
+## How it was measured
+The cases are the IEEE feeders with random devices and with limits that are made to bind, six sessions each. Seeds 1 and 2 were for tuning.
+Design choices were compared in a throwaway lock-step harness, with hops of 90 ms and no loss. *Right* is the hop from which the exact power flow keeps the
+limits, and *proved* the hop at which the farthest buses cast the votes that the centre accepts. On the 8500, 280 such hops became a decision at about 37 s
+in `sim`, and the last decision that fits is at about 46 s. The losers below were a few lines each, and were not committed. [The results](../docs/results.md#unbalanced-feeders)
+come from `sim`, on other seeds, and were judged by an outside checker with Ipopt's optimum.
+
+## 1. One formulation or two
+A balanced case is the case of one phasor, so one formulation could serve. We did not measure that. Its messages are longer (73 bytes against 53), and its
+bound is against another optimum than the one that the balanced promise names. So there are two, behind `controller/src/formulation`. One seed with random faults gave the
+same `events.csv` and `setpoints.csv`, byte for byte, before and after the seam (400 buses, at `6891e5a` and four commits earlier).
+
+## 2. The proof of the limits
+The balanced proof carries a window of one squared voltage. Here the cut has up to six real coordinates, and thousands of limits lie behind it.
+
+| option | why not, or why |
+| --- | --- |
+| every bus must know its voltage to within the tolerance | on balanced feeders that takes several times as long as the setpoints do |
+| second-order Taylor models, as in the balanced proof | each bus has another estimate, and moving a model in six dimensions adds error at each of 200 hops |
+| **a linear network with bounded errors in the legs** | affine maps move for nothing, one fixed-point argument covers the whole tree, and both directions are the same code |
+
+Only the last was built. Its price is that the legs' error is charged for the whole radius `ρ`, however good the estimates are. On the 8500 at rest, with `ρ` = 0.015,
+that error was 0.0004 pu at the centre, and the tightest conditions there had only 0.0006 pu of room. So the centre refused most votes even after the solver
+had settled. With 0.007 and 0.010 all five evening sessions were proved, after 279 hops on average with either. We kept 0.009.
+
+Deciding at the source would have spared us the summaries that travel away from it. It would have cost 179 more hops on the 8500 and 153 on the European feeder, and was not needed.
+
+**What failed.** On one European case nothing was ever proved. The source of that feeder has a zero-sequence impedance of about 90 pu, above a delta winding that can draw no such current. The region
+allowed for it anyway, and shrank to 0.0002 pu of current. The parent now projects that current out.
+
+## 3. The lower bound
+We derived the study's inequality again, and found it right. Three things differ from the study. The energy price is paid bus by bus, so the multipliers are small wherever no limit binds. Kirchhoff's
+voltage law is a weighted square, like the current law, which makes the form the same in both directions. And every rounding goes the safe way. At rest on the 8500 the bounds on the cost are less than 0.06% apart.
+
+We had expected prices that are a few hops out of date to ruin the bound, since votes cannot correct them as they do in the balanced proof. They did not: in most sessions
+the cost is proved by the same vote as the limits.
+
+The one free number is `β`. With a tenth, a fifth and two fifths of the typical price, the same 53 of 60 noon sessions with a loss price of 0 were proved on the small feeders. Two fifths lost the bound on the 8500
+at noon, so we kept a tenth. Where the bound fails, prices are far below zero, and no setting that we tried recovered most of those sessions.
+
+**Can the tests fail?** We planted five bugs. The tests on whole trees caught three: no error in the legs' tangents, no curvature in a merge, and devices that do not pay for what they lend. They
+missed two that overstate a leg's curvature, because that changes little near the optimum. A test of the inequality itself now catches such bugs, and a rounding that goes the wrong way.
+
+## 4. The solver
+**Exact slopes diverge.** With the true Hessian of the legs, the small feeders were proved within 13 hops on average. On the 8500 a cold start reached prices of 1e12, and stayed there for 1,600 hops.
+The terms in which a leg's price moves with its voltage grow with the price and have no sign. We left them out, and let a cold bus ignore its limits until it has news from the source. The 8500 then settled in 800 to 1,100 hops.
+We made both changes at once, so we do not know that each is needed. The proximal term that goes with them matters little there: shares of 0.1 and 0.3 of the price gave nearly the same hops.
+
+**Chains of rated lines swing.** The first measurement on the European feeder applied 28 of 30 warm sessions, short of the 95% that we wanted. In the failures, prices of several thousand ran up and down.
+On four evening cases, 20 sessions, with at most 550 hops each:
+
+| | sessions never right | mean hops until right, counting those as 550 |
+| --- | --- | --- |
+| the balanced solver's constants | 2 | 242 |
+| a larger proximal term for a moving price | 2 | 233 |
+| a proximal term of 0.6 of the price | 2 | 294 |
+| damping that starts at a third of the oscillation | 1 | 222 |
+| multiplier updates at 0.3 of the rate | 2 | 226 |
+| current penalties at 0.2 of the gain | 0 | 187 |
+| **all penalties at 0.15 of the gain** | **0** | **177** |
+
+The seeds of that first measurement were then spent, so the European figures in the results are from three more.
+
+**Speed.** A step with matrices of dynamic size took about 30 µs, over a third of it in the allocator. Three fixed sizes brought that to 12 µs.
+
+## 5. What is left: the IEEE 8500 at noon
+The band is tight at both ends, and a cloud changes the right setpoints everywhere. Each device must hear of it from up to 377 hops away, and the limits that it then makes bind must answer. The deadline holds about 390 hops for that.
+
+| one noon case, five warm sessions | right at hop | proved at hop |
+| --- | --- | --- |
+| as it was | 600, 360, 520, 620, 400 | -, 351, 411, -, 351 |
+| all limits moved inwards by 0.001 pu and 0.3% | 580, 320, 440, 500, 340 | -, 336, 366, -, 306 |
+
+A dash is later than hop 460. The margin cost about 0.5% in every session and would win one session in five, so we left it out. Iterates that are prepared between sessions for other amounts of sun look more promising, and were not tried here.
+A cold start does not fit the deadline at all, and the session after it may still be paying for it.
+
+## 6. Regulators
+Their positions come with each forecast, and the proof is for those positions. We built neither a controller that commands them nor a proof that allows for their own control, so the two were not compared.
+[The results](../docs/results.md#unbalanced-feeders) show what happens in OpenDSS if their own controls are left on.
