@@ -69,6 +69,9 @@ impl Driver {
     pub fn command(&mut self, now: Instant, ticket: Ticket, order: &Order, already_released: &[usize]) {
         for (device, supervisor) in self.supervisors.iter_mut().enumerate() {
             let held = order.setpoints().and_then(|(session, setpoints)| Some((session, setpoints[device]?)));
+            // A visit that is under way may yet reach the device with the former setpoint.
+            supervisor.has_lapsed &=
+                !(matches!(supervisor.stage, Stage::Visiting(_)) && supervisor.goal != RELEASE);
             supervisor.goal = Request::Write(held);
             supervisor.is_met =
                 supervisor.goal == RELEASE && (supervisor.has_lapsed || already_released.contains(&device));
@@ -145,5 +148,26 @@ impl Supervisor {
         if let Stage::Resting(at) = &mut self.stage {
             *at = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{Power, Session};
+    use std::time::Duration;
+
+    /// The real driver finishes a visit before it looks at a new order.
+    #[test]
+    fn a_release_waits_for_a_visit_that_may_yet_deliver_the_former_setpoint() {
+        let at = |seconds| Instant::default() + Duration::from_secs(seconds);
+        let mut driver = Driver::new(1, DeviceOptions::default(), at(0));
+        let apply = Order::Apply { session: Session(1), setpoints: vec![Some(Power::default())] };
+        driver.command(at(100), Ticket(1), &apply, &[]);
+        // The first visit times out long after the device's timer, and a second begins.
+        let visits = [100, 110, 120].map(|seconds| driver.next_request(at(seconds)).is_some());
+        assert_eq!(visits, [true, false, true]);
+        driver.command(at(120), Ticket(2), &Order::Release, &[]);
+        assert!(!driver.take_news().iter().any(|news| matches!(news, DriverNews::Confirmed(_))));
     }
 }
