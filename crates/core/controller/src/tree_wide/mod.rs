@@ -30,12 +30,16 @@ struct Announcement {
     /// Of the sender's newest forecast, or of a newer one that it has been told of.
     header: Option<SessionHeader>,
     clocks: Option<Report>,
+    /// Counts the times that the sender's wall clock has jumped against its monotonic one. It keeps the receiver's
+    /// report relative to the monotonic clock, so after each jump it needs a new one.
+    clock_jumps: u8,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Peer {
     settings: Option<Settings>,
     header: Option<SessionHeader>,
+    clock_jumps: u8,
     told: Option<(Announcement, Instant)>,
 }
 
@@ -45,6 +49,7 @@ pub(crate) struct TreeWide {
     header: Option<SessionHeader>,
     digest: Digest,
     clock: TreeClock,
+    clock_jumps: u8,
     peers: Vec<Peer>,
     /// When to see whether the neighbours must be told anything.
     review_at: Instant,
@@ -60,6 +65,7 @@ impl TreeWide {
             header: None,
             digest: Digest::default(),
             clock,
+            clock_jumps: 0,
             peers,
             review_at: now,
             session: Session(0),
@@ -76,7 +82,7 @@ impl TreeWide {
 
     pub fn set_wall_clock(&mut self, id: ClockId, reading: UnixTime, now: Instant) {
         if self.clock.set_own(id, reading, now) {
-            self.review_at = now;
+            (self.clock_jumps, self.review_at) = (self.clock_jumps.wrapping_add(1), now);
         }
     }
 
@@ -87,10 +93,14 @@ impl TreeWide {
 
     /// Takes the lane's newest value. Returns whether it could be read.
     pub fn hear(&mut self, port: Port, update: Update, now: Instant) -> bool {
-        let Some(Announcement { settings, header, clocks }) = store::decode(update.bytes) else {
+        let Some(Announcement { settings, header, clocks, clock_jumps }) = store::decode(update.bytes) else {
             return false;
         };
-        (self.peers[port].settings, self.peers[port].header) = (Some(settings), header);
+        let peer = &mut self.peers[port];
+        if std::mem::replace(&mut peer.clock_jumps, clock_jumps) != clock_jumps && peer.settings.is_some() {
+            peer.told = None;
+        }
+        (peer.settings, peer.header) = (Some(settings), header);
         if let Some(report) = clocks {
             self.clock.hear(port, report, update.age, now);
         }
@@ -108,7 +118,8 @@ impl TreeWide {
         let header = self.newest_header(session);
         for (port, (peer, link)) in self.peers.iter_mut().zip(links).enumerate() {
             let clocks = self.clock.report(port, now);
-            let announcement = Announcement { settings: self.settings, header, clocks };
+            let announcement =
+                Announcement { settings: self.settings, header, clocks, clock_jumps: self.clock_jumps };
             if let Some(latency_budget) = peer.latency_budget(&announcement, link, now) {
                 link.offer(TREE_WIDE_LANE, &store::encode(&announcement, Vec::new()), latency_budget, now);
                 peer.told = Some((announcement, now));
@@ -164,7 +175,9 @@ impl Peer {
             (Some(report), Some(earlier)) => report.is_news(earlier, now - *told_at),
             (None, _) => false,
         };
-        if has_clock_news || announcement.header != told.header {
+        if has_clock_news
+            || (announcement.header, announcement.clock_jumps) != (told.header, told.clock_jumps)
+        {
             Some(Pace::of(link).joining_latency_budget())
         } else {
             (now - *told_at >= REFRESH_INTERVAL).then_some(REFRESH_INTERVAL)
