@@ -10,6 +10,7 @@
 use super::Controller;
 use crate::pending_io::IoRequest;
 use crate::store::PROVISIONAL_SLOT;
+use crate::tree_wide::SessionHeader;
 use crate::{Action, ForecastError, forecast};
 use feederwide_model::{Forecast, Instant};
 use std::time::Duration;
@@ -52,8 +53,19 @@ impl Controller {
         self.iteration.session() > self.newest_real
     }
 
-    /// Starts on the provisional forecast if the real one is overdue. Returns when to be polled again for that.
-    pub(super) fn use_provisional_if_due(&mut self, now: Instant) -> Option<Instant> {
+    /// Starts on the provisional forecast if the real one is overdue.
+    pub(super) fn use_provisional_if_due(&mut self, now: Instant) {
+        let Some((_, rows, header)) = self.next_provisional(now).filter(|&(due, ..)| due <= now) else {
+            return;
+        };
+        let forecast =
+            Forecast { energy_price: header.energy_price, loss_price: header.loss_price, ..rows.clone() };
+        self.voting.agreement.on_provisional_forecast(now, header.session);
+        self.solve(forecast, header, now);
+    }
+
+    /// When that will be, with the rows and the header that it needs.
+    pub(super) fn next_provisional(&mut self, now: Instant) -> Option<(Instant, &Forecast, SessionHeader)> {
         if !self.voting.agreement.awaits_forecast(now) {
             return None;
         }
@@ -61,14 +73,7 @@ impl Controller {
         self.waiting_since.take_if(|(awaited, _)| *awaited != session);
         let due = self.waiting_since.get_or_insert((session, now)).1 + WAIT;
         let rows = self.provisional.iter().find(|forecast| forecast.session == session)?;
-        if now < due {
-            return Some(due);
-        }
         let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
-        let forecast =
-            Forecast { energy_price: header.energy_price, loss_price: header.loss_price, ..rows.clone() };
-        self.voting.agreement.on_provisional_forecast(now, session);
-        self.solve(forecast, header, now);
-        Some(now)
+        Some((due.max(now), rows, header))
     }
 }

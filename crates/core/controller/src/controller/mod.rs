@@ -282,6 +282,8 @@ impl Controller {
                 .flatten()
                 .min();
         }
+        // First, so that no iterate of the former session is sent in the same poll.
+        self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         let wakes = [
             self.exchange_tree_wide(now),
@@ -289,7 +291,7 @@ impl Controller {
             self.checkpoint_if_due(now, out),
             self.voting.watch(&self.links, now),
             self.vote_if_due(now, out),
-            self.use_provisional_if_due(now),
+            self.next_provisional(now).map(|(due, ..)| due),
             self.prepare_if_idle(now),
             self.transmit(now, out),
         ];

@@ -9,9 +9,13 @@ use std::path::Path;
 use std::time::Duration;
 
 fn assert_recovers(name: &str, links: Profile, seed: u64) {
+    assert_recovers_with(name, 150, Options { links, seed, ..Options::default() });
+}
+
+fn assert_recovers_with(name: &str, period_s: u64, options: Options) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sim/kept").join(name);
     let faults = Faults::Scripted(Script::read(&folder.join("faults.toml")).unwrap());
-    let options = Options { faults, links, seed, period: Duration::from_secs(150), ..Options::default() };
+    let options = Options { faults, period: Duration::from_secs(period_s), ..options };
     assert_eq!(checked(&Case::read(&folder).unwrap(), &options).last().unwrap().outcome, Verdict::Applied);
 }
 
@@ -38,4 +42,20 @@ fn the_subproblem_of_a_weak_line_does_not_cycle() {
 #[test]
 fn an_age_that_outlives_its_survivor_does_not_disown_a_commit() {
     assert_recovers("rolling-wipe", Profile::Uniform, 83027);
+}
+
+#[test]
+fn a_bus_whose_monotonic_clock_has_jumped_compares_the_wall_clocks_again() {
+    assert_recovers_with(
+        "clock-jump",
+        20,
+        Options { links: Profile::Bursty, seed: 94232, ..Options::default() },
+    );
+}
+
+#[test]
+fn no_older_iterate_leaves_with_the_start_on_a_provisional_forecast() {
+    let options =
+        Options { links: Profile::Lan, seed: 82153, machines: Some(3), failover: true, ..Options::default() };
+    assert_recovers_with("provisional-start", 150, options);
 }
