@@ -164,6 +164,15 @@ def test_setpoints_go_back_into_pandapower(result):
         assert 1000 * (injected - net.res_storage[pandapowers].sum()) == pytest.approx(answer.setpoints[ours].sum())
 
 
+def test_coordinates_survive_an_edit(tmp_path):
+    net = village()
+    net.bus["geo"] = [f'{{"coordinates": [{10 * bus}, 5], "type": "Point"}}' for bus in net.bus.index]
+    case = feederwide.from_pandapower(net)
+    case.devices["cost_qq"] *= 2
+    case.write(tmp_path)
+    assert Case.read(tmp_path).coordinates.set_index("bus").loc[9].tolist() == [90, 5]
+
+
 def test_pandapower_mistakes_name_the_element_and_change_nothing():
     net = village()
     record = feederwide.from_pandapower(net).simulate()

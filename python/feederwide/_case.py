@@ -17,7 +17,7 @@ from ._progress import progress_bar
 from ._record import Links, Record, RecordFolder
 
 REQUIRED_TABLES = ["buses", "devices", "sessions", "forecast"]
-OPTIONAL_TABLES = ["provisional"]
+OPTIONAL_TABLES = ["provisional", "coordinates"]
 
 
 @dataclass(frozen=True, eq=False)
@@ -53,6 +53,8 @@ class Case:
     """For each session, the load of each bus and the range of each device."""
     provisional: pd.DataFrame | None = None
     """The forecast that a bus uses if the real one does not reach it."""
+    coordinates: pd.DataFrame | None = None
+    """Where the buses are (`bus`, `x`, `y`), for the maps of the report."""
     notes: Sequence[str] = ()
     """What an importer had to approximate or leave out."""
     _last_checked: tuple[bytes, _native.CheckedCase] | None = field(default=None, init=False)

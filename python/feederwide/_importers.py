@@ -15,6 +15,7 @@ from ._errors import FileError, InputError, require
 def from_pandapower(
     net: Any,
     *,
+    unbalanced: bool = False,
     v_min_pu: float | None = None,
     v_max_pu: float | None = None,
     energy_price: float = 70.0,
@@ -30,6 +31,7 @@ def from_pandapower(
     `element` of `Case.devices` say which. An unsupported element or a loop raises an `InputError` that names it.
 
     Args:
+        unbalanced: Keeps the three phases apart, as `runpp_3ph` does. The network needs that function's zero-sequence data.
         v_min_pu: Replaces every bus's `min_vm_pu`. Where there is neither, the limit is 0.9.
         v_max_pu: Replaces every bus's `max_vm_pu`. Where there is neither, the limit is 1.1.
         energy_price: The price of a MWh. With `sessions`, the synthetic day has prices of its own.
@@ -50,6 +52,7 @@ def from_pandapower(
     require("add_devices", add_devices, 0)
     require("seed", seed, 0)
     settings = {
+        "unbalanced": unbalanced,
         "v_min_pu": v_min_pu,
         "v_max_pu": v_max_pu,
         "energy_price": energy_price,

@@ -8,6 +8,9 @@ import pandas as pd
 from ._errors import InputError
 
 KW_PER_MW = 1000.0
+# pandapower's name for each connection of one phase, or of one pair of phases.
+PHASE_OF = {"1": "a", "2": "b", "3": "c", "12": "a", "23": "b", "13": "c"}
+DELTA_CONNECTIONS = {"12", "23", "13", "1231"}
 
 
 def apply(net: Any, devices: pd.DataFrame, setpoints: pd.DataFrame, session: int | None) -> None:
@@ -18,7 +21,7 @@ def apply(net: Any, devices: pd.DataFrame, setpoints: pd.DataFrame, session: int
         raise ValueError(f"{which} setpoints; the table `sessions` says why")
     if "device" not in devices.columns:
         devices = devices.reset_index()
-    rows = devices.reindex(columns=["device", "bus", "element_type", "element"]).merge(chosen, on="device")
+    rows = devices.reindex(columns=["device", "bus", "connection", "element_type", "element"]).merge(chosen, on="device")
     check_elements(net, rows)
     if len(rows) < len(devices):
         example = devices["device"][~devices["device"].isin(rows["device"])].iloc[0]
@@ -38,25 +41,33 @@ def check_elements(net: Any, rows: pd.DataFrame) -> None:
 
 
 def set_power(net: Any, device: dict[Any, Any], p_mw: float, q_mvar: float) -> None:
+    connection = "123" if pd.isna(device["connection"]) else str(device["connection"]).removesuffix(".0")
+    connection = "".join(sorted(connection)) if len(connection) == 2 else connection
     table, index = (None, None) if pd.isna(device["element"]) else (device["element_type"], int(device["element"]))
-    if table in ("sgen", "storage"):
+    if table == "gen":
+        # A `gen` holds its voltage, so it cannot be given a reactive power.
+        net.gen.loc[index, "in_service"] = False
+    if table in (None, "gen"):
+        table, index = stand_in(net, device, connection)
+    if table == "asymmetric_sgen":
+        phases = PHASE_OF.get(connection, "abc")
+        for phase in phases:
+            net[table].loc[index, [f"p_{phase}_mw", f"q_{phase}_mvar", "scaling"]] = p_mw / len(phases), q_mvar / len(phases), 1.0
+    else:
         # pandapower counts the power of storage as consumption.
         sign = -1 if table == "storage" else 1
         net[table].loc[index, ["p_mw", "q_mvar", "scaling"]] = sign * p_mw, sign * q_mvar, 1.0
-    elif table == "asymmetric_sgen":
-        for phase in "abc":
-            net[table].loc[index, [f"p_{phase}_mw", f"q_{phase}_mvar", "scaling"]] = p_mw / 3, q_mvar / 3, 1.0
-    else:
-        if table == "gen":
-            # A `gen` holds its voltage, so it cannot be given a reactive power.
-            net.gen.loc[index, "in_service"] = False
-        net.sgen.loc[stand_in(net, device), ["p_mw", "q_mvar"]] = p_mw, q_mvar
 
 
-def stand_in(net: Any, device: dict[Any, Any]) -> Any:
-    """The index of the `sgen` that stands for a device without a row of its own. It is made when first needed."""
+def stand_in(net: Any, device: dict[Any, Any], connection: str) -> tuple[str, Any]:
+    """The table and index of the generator that stands for a device without a row of its own. It is made when first needed."""
     import pandapower
 
-    name = f"feederwide device {device['device']}"
-    found = net.sgen.index[(net.sgen["name"] == name) & (net.sgen["bus"] == device["bus"])]
-    return found[0] if len(found) else pandapower.create_sgen(net, int(device["bus"]), p_mw=0.0, name=name)
+    table, name = "asymmetric_sgen" if connection in PHASE_OF else "sgen", f"feederwide device {device['device']}"
+    found = net[table].index[(net[table]["name"] == name) & (net[table]["bus"] == device["bus"])]
+    if len(found):
+        return table, found[0]
+    properties = {"bus": int(device["bus"]), "name": name, "type": "delta" if connection in DELTA_CONNECTIONS else "wye"}
+    if table == "sgen":
+        return table, pandapower.create_sgen(net, p_mw=0.0, **properties)
+    return table, pandapower.create_asymmetric_sgen(net, **properties)

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 #[derive(FromPyObject)]
 #[pyo3(from_item_all)]
 pub struct ImportSettings {
+    unbalanced: bool,
     v_min_pu: Option<f64>,
     v_max_pu: Option<f64>,
     add_devices: f64,
@@ -32,6 +33,7 @@ pub fn import_network(
     settings: ImportSettings,
 ) -> PyResult<(Vec<ElementRow>, Vec<String>)> {
     let ImportSettings {
+        unbalanced,
         v_min_pu,
         v_max_pu,
         add_devices,
@@ -44,6 +46,7 @@ pub fn import_network(
     let schedule = sessions
         .map_or(Schedule::Snapshot { energy_price }, |sessions| Schedule::Day { start_hour, sessions });
     let options = Options {
+        unbalanced,
         v_min_pu,
         v_max_pu,
         added_devices: add_devices,

@@ -16,6 +16,9 @@ pub struct Args {
     file: PathBuf,
     /// The folder to write the case into.
     out: PathBuf,
+    /// Keep the three phases of a pandapower network apart, as its `runpp_3ph` does.
+    #[arg(long, conflicts_with = "voltages")]
+    unbalanced: bool,
     /// Add random solar, batteries and flexible loads, rated in all at about this multiple of the load.
     #[arg(long, value_name = "MULTIPLE", default_value_t = 0.0, value_parser = numbers::non_negative)]
     add_devices: f64,
@@ -83,6 +86,7 @@ impl Args {
             },
             loss_price: self.loss_price,
             seed: self.seed,
+            unbalanced: self.unbalanced,
         }
     }
 }

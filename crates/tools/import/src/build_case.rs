@@ -2,7 +2,7 @@
 
 use crate::circuit::Unit;
 use crate::radial::{Bus, Radial};
-use crate::{Element, Imported};
+use crate::{Imported, three_phase};
 use feederwide_grid::generate::{Day, Sampler, draw_device};
 use feederwide_grid::{BusSpec, Case, Conditions, LARGEST_NUMBER, Network, Problem};
 use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
@@ -31,6 +31,8 @@ pub struct Options {
     pub loss_price: f64,
     /// The seed for added devices and for a day's weather.
     pub seed: u64,
+    /// Makes an unbalanced case, from the data of pandapower's three-phase power flow.
+    pub unbalanced: bool,
 }
 
 /// The sessions of an imported case.
@@ -61,6 +63,7 @@ impl Default for Options {
             schedule,
             loss_price: 50.0,
             seed: 1,
+            unbalanced: false,
         }
     }
 }
@@ -74,7 +77,7 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
     let shunts: Vec<Complex64> = shunts.collect();
     let loads: Vec<Power> = buses.iter().map(|bus| power(bus.node.load * options.load_scale)).collect();
 
-    let (network, ranges, elements) = equip(&bare, &buses, options);
+    let (mut network, ranges, units) = equip(&bare, &buses, options);
     let loss_price = options.loss_price;
     let mut conditions = match options.schedule {
         Schedule::Snapshot { energy_price } => {
@@ -84,18 +87,24 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
             Day::new(&network, &loads, options.seed).sessions(start_hour, sessions, loss_price)
         }
     };
-    for (load, shunt) in conditions.iter_mut().flat_map(|session| session.loads.iter_mut().zip(&shunts)) {
-        *load = Power { p: load.p + shunt.re, q: load.q + shunt.im };
-    }
-
-    check_sizes(&network, &conditions)?;
-
     let mut notes = radial.notes.clone();
-    if shunts.iter().any(|&shunt| shunt != Complex64::ZERO) {
+    if options.unbalanced {
+        let connections = units.iter().map(|(device, unit)| (*device, unit.connection)).collect();
+        network = three_phase::network(&network, &buses, &connections)?;
+        conditions
+            .iter_mut()
+            .for_each(|session| three_phase::divide_loads(session, &buses, options.load_scale));
+    } else if shunts.iter().any(|&shunt| shunt != Complex64::ZERO) {
+        for (load, shunt) in conditions.iter_mut().flat_map(|session| session.loads.iter_mut().zip(&shunts)) {
+            *load = Power { p: load.p + shunt.re, q: load.q + shunt.im };
+        }
         notes.push(
             "shunts and line charging became fixed loads, at the voltages of the file's own state".to_owned(),
         );
     }
+    check_sizes(&network, &conditions)?;
+
+    let elements = units.iter().filter_map(|(device, unit)| Some((*device, unit.element?))).collect();
     let case = Case::new(network, conditions).with_coordinates(radial.coordinates);
     if let [first, others @ ..] = &case.unrated_reactances()[..] {
         notes.push(format!(
@@ -177,19 +186,19 @@ fn base_voltages(bare: &Network, buses: &[&Bus]) -> Vec<Option<f64>> {
 }
 
 /// The network with the file's units and the added ones as devices, their ranges in the file's own state, and
-/// the elements that they stand for.
+/// the units that they stand for.
 fn equip(
     bare: &Network,
     buses: &[&Bus],
     options: &Options,
-) -> (Network, Vec<DeviceRange>, Vec<(DeviceId, Element)>) {
-    let mut elements = Vec::new();
+) -> (Network, Vec<DeviceRange>, Vec<(DeviceId, Unit)>) {
+    let mut units = Vec::new();
     let (mut specs, mut ranges, mut sampler) = (bare.specs(), Vec::new(), Sampler::new(options.seed, 0));
     for (spec, bus) in specs.iter_mut().zip(buses) {
         for unit in bus.node.units.iter().filter(|unit| unit.rating > 0.0 || unit.output != Complex64::ZERO) {
             let device = adopt(DeviceId(ranges.len() as u64), unit);
             ranges.push(range(&device, unit.output.re));
-            elements.extend(unit.element.map(|element| (device.id, element)));
+            units.push((device.id, *unit));
             spec.devices.push(device);
         }
         // A drawn device is rated at 2.3 typical loads on average, and three loaded buses in four get one.
@@ -205,7 +214,7 @@ fn equip(
             spec.devices.push(device);
         }
     }
-    (Network::new(specs).expect("adding devices keeps a network radial"), ranges, elements)
+    (Network::new(specs).expect("adding devices keeps a network radial"), ranges, units)
 }
 
 /// A unit as a device, with the typical costs of its kind.

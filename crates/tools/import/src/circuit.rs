@@ -3,7 +3,7 @@
 
 use crate::Element;
 use feederwide_grid::Coordinates;
-use feederwide_model::DeviceKind;
+use feederwide_model::{Connection, DeviceKind};
 use num_complex::Complex64;
 use std::collections::BTreeMap;
 
@@ -20,8 +20,12 @@ pub struct Circuit {
 #[derive(Clone, Default)]
 pub struct Node {
     pub load: Complex64,
+    /// The parts of that load on each connection. Only an unbalanced case needs them.
+    pub load_parts: Vec<(Connection, Complex64)>,
     /// What its shunts consume at nominal voltage.
     pub shunt: Complex64,
+    /// The same for a voltage in the zero sequence.
+    pub zero_sequence_shunt: Complex64,
     /// The voltage limits, where the file gives them.
     pub v_min: Option<f64>,
     pub v_max: Option<f64>,
@@ -38,6 +42,7 @@ pub struct Unit {
     pub output: Complex64,
     /// Its rating; 0 if the file gives none.
     pub rating: f64,
+    pub connection: Connection,
     /// Where a pandapower network has it.
     pub element: Option<Element>,
 }
@@ -53,6 +58,48 @@ pub struct Branch {
     pub impedance: Complex64,
     /// The greatest current in the impedance.
     pub i_max: Option<f64>,
+    /// Only for an unbalanced case. Without them, its phases are not coupled.
+    pub sequences: Option<Sequences>,
+}
+
+/// How a branch treats the two sequences that a balanced model lacks. See [`crate::three_phase`].
+#[derive(Clone, Copy)]
+pub struct Sequences {
+    /// Its impedance in the negative sequence.
+    pub negative: Complex64,
+    /// Its impedance in the zero sequence.
+    pub zero: Complex64,
+    /// How far the positive sequence at `to` lags behind that at `from`.
+    pub shift_deg: f64,
+    pub zero_path: ZeroPath,
+}
+
+/// Where a branch takes a zero-sequence current.
+#[derive(Clone, Copy, PartialEq)]
+pub enum ZeroPath {
+    /// From one end to the other, as a line does.
+    Through,
+    /// To ground, from the wye winding at `to`. The other winding is a delta.
+    GroundedAtTo,
+    /// The same transformer, described from its other end.
+    GroundedAtFrom,
+}
+
+impl Sequences {
+    pub fn uncoupled(impedance: Complex64) -> Self {
+        Self { negative: impedance, zero: impedance, shift_deg: 0.0, zero_path: ZeroPath::Through }
+    }
+
+    /// Those of the same branch of this `ratio`, described from its other end.
+    pub fn reversed(self, ratio: f64) -> Self {
+        let zero_path = match self.zero_path {
+            ZeroPath::Through => ZeroPath::Through,
+            ZeroPath::GroundedAtTo => ZeroPath::GroundedAtFrom,
+            ZeroPath::GroundedAtFrom => ZeroPath::GroundedAtTo,
+        };
+        let [negative, zero] = [self.negative, self.zero].map(|impedance| impedance * ratio.powi(2));
+        Self { negative, zero, shift_deg: -self.shift_deg, zero_path }
+    }
 }
 
 impl Circuit {
@@ -76,10 +123,23 @@ impl Circuit {
 }
 
 impl Node {
+    pub fn add_load(&mut self, connection: Connection, load: Complex64) {
+        self.load += load;
+        self.load_parts.push((connection, load));
+    }
+
+    /// A shunt from each phase to ground is the same in every sequence.
+    pub fn add_grounded_shunt(&mut self, shunt: Complex64) {
+        self.shunt += shunt;
+        self.zero_sequence_shunt += shunt;
+    }
+
     /// Takes over all that is connected to another node.
     pub fn absorb(&mut self, other: Self) {
         self.load += other.load;
+        self.load_parts.extend(other.load_parts);
         self.shunt += other.shunt;
+        self.zero_sequence_shunt += other.zero_sequence_shunt;
         self.v_min = self.v_min.into_iter().chain(other.v_min).reduce(f64::max);
         self.v_max = self.v_max.into_iter().chain(other.v_max).reduce(f64::min);
         self.source = self.source.or(other.source);

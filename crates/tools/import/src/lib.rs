@@ -8,6 +8,7 @@ mod circuit;
 mod matpower;
 mod pandapower;
 mod radial;
+mod three_phase;
 
 pub use build_case::{Options, Schedule};
 
@@ -43,8 +44,9 @@ pub fn import(path: &Path, options: &Options) -> Result<Imported, InputError> {
     let bytes = std::fs::read(path).map_err(|error| InputError::in_file(path, error))?;
     let text = String::from_utf8_lossy(&bytes);
     let circuit = match path.extension().and_then(|extension| extension.to_str()) {
+        Some("m") if options.unbalanced => Err("a MATPOWER case has no phases".to_owned()),
         Some("m") => matpower::read(&text),
-        Some("json") => pandapower::read(&text),
+        Some("json") => pandapower::read(&text, options.unbalanced),
         _ => Err("the name must end in .m (MATPOWER) or .json (pandapower)".to_owned()),
     };
     let radial = circuit.and_then(radial::reduce);

@@ -4,7 +4,7 @@
 //! beyond one to its near side: with `k` the product of the ratios on the way to a bus, the case's voltages there
 //! are `k` times the real ones, its impedances `k²` times and its currents `1 / k` times. Powers do not change.
 
-use crate::circuit::{Branch, Circuit, Node};
+use crate::circuit::{Branch, Circuit, Node, Sequences, ZeroPath};
 use feederwide_grid::Coordinates;
 use feederwide_grid::statistics::upper_median;
 use num_complex::Complex64;
@@ -31,6 +31,13 @@ pub struct Feed {
     pub parent: u64,
     pub impedance: Complex64,
     pub i_max: Option<f64>,
+    pub sequences: Option<Sequences>,
+}
+
+impl Feed {
+    pub fn other_sequences(&self) -> Sequences {
+        self.sequences.unwrap_or(Sequences::uncoupled(self.impedance))
+    }
 }
 
 pub fn reduce(
@@ -111,6 +118,7 @@ fn reversed(branch: &Branch) -> Branch {
         ratio: branch.ratio.recip(),
         impedance: branch.impedance * branch.ratio.powi(2),
         i_max: branch.i_max.map(|i_max| i_max / branch.ratio),
+        sequences: branch.sequences.map(|sequences| sequences.reversed(branch.ratio)),
     }
 }
 
@@ -125,16 +133,26 @@ fn grow_tree(
     let mut pending = vec![(source, source, 1.0)];
     while let Some((bus, parent, referral)) = pending.pop() {
         for branch in outgoing.get(&bus).into_iter().flatten().filter(|branch| branch.to != parent) {
-            let feed = Feed { parent: bus, impedance: branch.impedance, i_max: branch.i_max };
+            let feed = Feed {
+                parent: bus,
+                impedance: branch.impedance,
+                i_max: branch.i_max,
+                sequences: branch.sequences,
+            };
             let referral = referral * branch.ratio;
             if let Some(node) = unreached.remove(&branch.to) {
+                if feed.other_sequences().zero_path == ZeroPath::GroundedAtFrom {
+                    return Err(format!("{} is fed from its wye side, which is unsupported", branch.name));
+                }
                 tree.insert(branch.to, Bus { node, referral, feed: Some(feed) });
                 pending.push((branch.to, bus, referral));
                 continue;
             }
             match tree.get_mut(&branch.to) {
                 Some(Bus { feed: Some(twin), referral: theirs, .. }) if twin.parent == bus => {
-                    if (*theirs / referral - 1.0).abs() > 1e-6 {
+                    let windings =
+                        |feed: &Feed| (feed.other_sequences().shift_deg, feed.other_sequences().zero_path);
+                    if (*theirs / referral - 1.0).abs() > 1e-6 || windings(twin) != windings(&feed) {
                         return Err(format!(
                             "{} runs beside a branch of another ratio, which is unsupported",
                             branch.name
@@ -165,7 +183,11 @@ fn in_parallel(a: Feed, b: Feed) -> Feed {
     }
     let fills = |own: Feed, other: Feed| Some(own.i_max? * sum.norm() / other.impedance.norm());
     let i_max = fills(a, b).into_iter().chain(fills(b, a)).filter(|i_max| i_max.is_finite()).reduce(f64::min);
-    Feed { impedance: a.impedance * b.impedance / sum, i_max, ..a }
+    let (of_a, of_b) = (a.other_sequences(), b.other_sequences());
+    let both = |a: Complex64, b: Complex64| a * b / (a + b);
+    let sequences =
+        Sequences { negative: both(of_a.negative, of_b.negative), zero: both(of_a.zero, of_b.zero), ..of_a };
+    Feed { impedance: both(a.impedance, b.impedance), i_max, sequences: Some(sequences), ..a }
 }
 
 /// Refers the tree to the level that most of its buses are on, so that their voltages are the real ones.

@@ -4,7 +4,7 @@ mod expression;
 mod script;
 
 use crate::circuit::{Branch, Circuit, Node, Unit};
-use feederwide_model::DeviceKind;
+use feederwide_model::{Connection, DeviceKind};
 use num_complex::Complex64;
 use script::Workspace;
 
@@ -32,8 +32,15 @@ pub fn read(text: &str) -> Result<Circuit, String> {
         let (from, to) = (bus_number(&name, from)?, bus_number(&name, to)?);
         if status > 0.0 && !isolated.contains(&from) && !isolated.contains(&to) {
             let (ratio, impedance) = (if tap == 0.0 { 1.0 } else { tap }, Complex64::new(r, x) / base_mva);
-            let branch =
-                Branch { name, from, to, ratio, impedance, i_max: Some(rating).filter(|&mva| mva > 0.0) };
+            let branch = Branch {
+                name,
+                from,
+                to,
+                ratio,
+                impedance,
+                i_max: Some(rating).filter(|&mva| mva > 0.0),
+                sequences: None,
+            };
             circuit.connect(branch, Complex64::new(0.0, -b * base_mva))?;
         }
     }
@@ -53,7 +60,7 @@ fn read_buses(workspace: &Workspace, circuit: &mut Circuit) -> Result<Vec<u64>, 
             v_min: Some(v_min),
             v_max: Some(v_max),
             source: (kind == REFERENCE_BUS).then_some(v),
-            units: Vec::new(),
+            ..Node::default()
         };
         let id = bus_number(&name, id)?;
         if circuit.nodes.insert(id, node).is_some() {
@@ -74,7 +81,13 @@ fn read_generators(workspace: &Workspace, circuit: &mut Circuit) -> Result<(), S
             _ if status <= 0.0 => {}
             Some(source) => *source = v,
             None if output.is_finite() => {
-                node.units.push(Unit { kind: DeviceKind::Solar, output, rating, element: None });
+                node.units.push(Unit {
+                    kind: DeviceKind::Solar,
+                    output,
+                    rating,
+                    connection: Connection::Wye,
+                    element: None,
+                });
                 circuit
                     .notes
                     .push(format!("{name} became a curtailable device, which does not hold its voltage"));

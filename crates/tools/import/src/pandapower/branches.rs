@@ -1,8 +1,8 @@
 //! Lines, two-winding transformers and switches.
 
 use super::frames::{Net, Row};
-use super::{Reader, Terminal};
-use crate::circuit::Branch;
+use super::{Reader, Terminal, sequences};
+use crate::circuit::{Branch, ZeroPath};
 use num_complex::Complex64;
 use std::collections::BTreeSet;
 use std::f64::consts::TAU;
@@ -31,8 +31,17 @@ impl Reader {
         {
             for row in net.frame(table)?.rows() {
                 let ends = [self.terminal(row, from)?, self.terminal(row, to)?];
-                let model = if table == "line" { line(row, ends, hertz)? } else { transformer(row, ends)? };
-                self.add(model, ends.map(|end| end.is_live && !open.contains(&(kind, row.id, end.bus))))?;
+                let (mut branch, shunt) =
+                    if table == "line" { line(row, ends, hertz)? } else { transformer(row, ends)? };
+                let is_closed = ends.map(|end| end.is_live && !open.contains(&(kind, row.id, end.bus)));
+                if self.is_unbalanced && is_closed.contains(&true) {
+                    let model = match table {
+                        "line" => sequences::line(row, &branch, ends, hertz)?,
+                        _ => sequences::transformer(row, &branch)?,
+                    };
+                    self.add_sequences(&mut branch, model, is_closed)?;
+                }
+                self.add((branch, shunt), is_closed)?;
             }
         }
         Ok(())
@@ -53,9 +62,33 @@ impl Reader {
                     ratio: 1.0,
                     impedance,
                     i_max: None,
+                    sequences: None,
                 };
                 self.circuit.connect(branch, Complex64::ZERO)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Gives a branch its other sequences, and its closed ends its zero-sequence shunt.
+    fn add_sequences(
+        &mut self,
+        branch: &mut Branch,
+        (sequences, shunt): sequences::Model,
+        is_closed: [bool; 2],
+    ) -> Result<(), String> {
+        if sequences.zero_path == ZeroPath::GroundedAtTo && is_closed == [false, true] {
+            return Err(format!("{} is connected only on its wye side, which is unsupported", branch.name));
+        }
+        if ![sequences.zero.re, sequences.zero.im].iter().all(|part| (0.0..1e12).contains(part)) {
+            return Err(format!("{} has a zero-sequence impedance that makes no sense", branch.name));
+        }
+        branch.sequences = Some(sequences);
+        let share = if is_closed == [true, true] { 0.5 } else { 1.0 };
+        for (end, _) in
+            [branch.from, branch.to].into_iter().zip(is_closed).filter(|&(_, is_closed)| is_closed)
+        {
+            self.circuit.nodes.entry(end).or_default().zero_sequence_shunt += share * shunt;
         }
         Ok(())
     }
@@ -90,6 +123,7 @@ fn line(row: Row, [from, to]: [Terminal; 2], hertz: f64) -> Result<Model, String
         ratio: 1.0,
         impedance: ohms_per_km * length_km / (parallel * base_ohms),
         i_max: row.optional("max_i_ka").map(|ka| ka * usable_circuits(row) / base_ka),
+        sequences: None,
     };
     Ok((branch, drawn_per_km * length_km * parallel * base_ohms))
 }
@@ -110,6 +144,7 @@ fn transformer(row: Row, [high, low]: [Terminal; 2]) -> Result<Model, String> {
         ratio: (high_kv / high.kv) / (low_kv / low.kv),
         impedance: Complex64::new(r, z.signum() * (z * z - r * r).sqrt()) * to_bus_base / (rating * parallel),
         i_max: Some(rating * usable_circuits(row) * low.kv / row.number("vn_lv_kv")?),
+        sequences: None,
     };
     Ok((branch, magnetising * parallel / to_bus_base))
 }

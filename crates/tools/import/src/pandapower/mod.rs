@@ -3,10 +3,11 @@
 mod branches;
 mod frames;
 mod geodata;
+mod sequences;
 
 use crate::Element;
 use crate::circuit::{Circuit, Node, Unit};
-use feederwide_model::DeviceKind;
+use feederwide_model::{Connection, DeviceKind};
 use frames::{Net, Row};
 use num_complex::Complex64;
 use std::collections::BTreeMap;
@@ -26,14 +27,14 @@ const UNSUPPORTED: [&str; 11] = [
     "vsc_bipolar",
 ];
 
-pub fn read(text: &str) -> Result<Circuit, String> {
+pub fn read(text: &str, is_unbalanced: bool) -> Result<Circuit, String> {
     let net = Net::parse(text)?;
     for table in UNSUPPORTED {
         if let Some(row) = net.frame(table)?.rows().next() {
             return Err(format!("{} is in service, and `{table}` elements are unsupported", row.name()));
         }
     }
-    let mut reader = Reader { circuit: Circuit::default(), nominal_kv: BTreeMap::new() };
+    let mut reader = Reader { circuit: Circuit::default(), nominal_kv: BTreeMap::new(), is_unbalanced };
     net.frame("bus")?.all_rows().try_for_each(|row| reader.add_bus(row))?;
     for table in
         ["ext_grid", "load", "asymmetric_load", "shunt", "ward", "sgen", "asymmetric_sgen", "gen", "storage"]
@@ -41,6 +42,9 @@ pub fn read(text: &str) -> Result<Circuit, String> {
         net.frame(table)?.rows().try_for_each(|row| reader.attach(table, row))?;
     }
     reader.add_branches(&net)?;
+    if is_unbalanced {
+        net.frame("ext_grid")?.rows().try_for_each(|row| reader.add_grid_impedance(row))?;
+    }
     Ok(Circuit { coordinates: geodata::read(&net), ..reader.circuit })
 }
 
@@ -48,6 +52,7 @@ struct Reader {
     /// Holds only the buses that are in service.
     circuit: Circuit,
     nominal_kv: BTreeMap<u64, f64>,
+    is_unbalanced: bool,
 }
 
 /// A bus that an element refers to.
@@ -90,12 +95,18 @@ impl Reader {
         let Some(node) = self.circuit.nodes.get_mut(&terminal.bus) else { return Ok(()) };
         let (rating, element) =
             (row.optional("sn_mva").unwrap_or(0.0), Some(Element { table, index: row.id }));
-        let unit = |kind, output| Unit { kind, output, rating, element };
+        let connection = sequences::connection(row);
+        let unit = |kind, output| Unit { kind, output, rating, connection, element };
         let mut note = |what: &str| {
             if !self.circuit.notes.iter().any(|earlier| earlier == what) {
                 self.circuit.notes.push(what.to_owned());
             }
         };
+        if self.is_unbalanced && sequences::is_ignored_by_runpp_3ph(table, row) {
+            note(
+                "the case has elements that runpp_3ph ignores: storage, or a load or sgen whose type is neither wye nor delta",
+            );
+        }
         match table {
             "ext_grid" => node.source = Some(row.number("vm_pu")?),
             "gen" if row.flag("slack") == Some(true) => node.source = Some(row.number("vm_pu")?),
@@ -105,22 +116,37 @@ impl Reader {
                 if shares.into_iter().flatten().any(|share| share != 0.0) {
                     note("loads that depend on the voltage became constant powers");
                 }
-                node.load += power(row, "p_mw", "q_mvar")?;
+                node.add_load(connection, power(row, "p_mw", "q_mvar")?);
             }
             "asymmetric_load" => {
-                note("unbalanced loads were summed over their phases");
-                node.load += sum_of_phases(row)?;
+                if !self.is_unbalanced {
+                    note(
+                        "unbalanced loads were summed over their phases; the option `unbalanced` keeps them apart",
+                    );
+                }
+                sequences::phase_powers(row)?
+                    .into_iter()
+                    .for_each(|(connection, load)| node.add_load(connection, load));
             }
             "shunt" => {
                 let rated_kv = row.optional("vn_kv").filter(|&kv| kv > 0.0).unwrap_or(terminal.kv);
                 let steps = row.optional("step").unwrap_or(1.0);
-                node.shunt += power(row, "p_mw", "q_mvar")? * steps * (terminal.kv / rated_kv).powi(2);
+                node.add_grounded_shunt(
+                    power(row, "p_mw", "q_mvar")? * steps * (terminal.kv / rated_kv).powi(2),
+                );
             }
             "ward" => {
-                node.load += power(row, "ps_mw", "qs_mvar")?;
-                node.shunt += power(row, "pz_mw", "qz_mvar")?;
+                node.add_load(Connection::Wye, power(row, "ps_mw", "qs_mvar")?);
+                node.add_grounded_shunt(power(row, "pz_mw", "qz_mvar")?);
             }
             "sgen" => node.units.push(unit(DeviceKind::Solar, power(row, "p_mw", "q_mvar")?)),
+            "asymmetric_sgen" if self.is_unbalanced => {
+                let phases = sequences::phase_powers(row)?;
+                let rating = rating / phases.len() as f64;
+                let of_phase =
+                    |(connection, output)| Unit { connection, rating, ..unit(DeviceKind::Solar, output) };
+                node.units.extend(phases.into_iter().map(of_phase));
+            }
             "asymmetric_sgen" => node.units.push(unit(DeviceKind::Solar, sum_of_phases(row)?)),
             "gen" => {
                 note("generators became curtailable devices, which do not hold their voltage");
@@ -141,8 +167,5 @@ fn power(row: Row, p: &str, q: &str) -> Result<Complex64, String> {
 }
 
 fn sum_of_phases(row: Row) -> Result<Complex64, String> {
-    ["a", "b", "c"]
-        .into_iter()
-        .map(|phase| power(row, &format!("p_{phase}_mw"), &format!("q_{phase}_mvar")))
-        .sum()
+    Ok(sequences::phase_powers(row)?.into_iter().map(|(_, power)| power).sum())
 }
