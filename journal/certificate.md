@@ -116,3 +116,17 @@ and no bound near the optimum follows from them. Such sessions fail as `Inexact`
 
 The certificate used `glam`, and the solver `nalgebra`. The solver needs matrices that are not square, so the certificate moved. On 12 networks, one of 24 files of the records
 then differed, in the 14th digit of one gap: `nalgebra` divides by the determinant, where `glam` multiplied by its reciprocal. With the inverse written the old way, all 24 were identical.
+
+## Can the text be followed?
+
+A second engineer, who had not seen the code, checked the algebra of sections 2 to 8 and 10 of [the derivation](../docs/certificate-bound.md) by
+hand, wrote down from the text alone what `dual/downstream.rs` must contain, and then compared. Every formula on which the bound's validity
+rests agreed, and no fault was found in the code. The text left five things to be guessed, all of which affect only how tight the bound is. It now states them:
+
+| left open | the guess | the code |
+| --- | --- | --- |
+| whether the parent's likely price is worked out before or after `g` has moved | before | after |
+| how far `ν` is lowered and `g` moved, and what happens if `κ̂` is not positive | the step, but not the cap on `ν`'s cut | section 7's three formulas |
+| which `κ` sets the shift's `κ_min` | none made | the estimate, after `ν` was lowered |
+| how a rated line without its cone goes through section 6 | right, but for the limit on the radius | the same steps |
+| which disc is taken inside the ellipse | none possible: the text named only a function | one of three |
