@@ -36,22 +36,40 @@ nothing, and grants nothing for one lease period after it starts.
 
 [The groups](failover-groups.md) that grant leases have a page of their own.
 
+### Paths that are always slow
+Every earlier test drew each datagram's delay at random, so some copy of a claim always arrived early. A review tried paths with one *fixed*
+delay within the specified range (`crates/core/failover/tests/slow_paths.rs`), and found two faults.
+
+**At 1.3 s no lease was ever won.** A claim was given up one term after it began, but its two rounds take four delays, which is 5.2 s.
+Simply allowing the second round a term of its own would be wrong: the first round's promises could run out meanwhile, another host could
+hold the lease with a higher epoch, and the slow claim would then win with a lower one. So a claim now lasts until one term after the
+newest stamp that a majority has granted *in either round*. The first round's grants keep arriving until the second round's begin.
+
+**At 2 s healthy hosts lost their leases.** A grant can be 4 s old when it arrives, plus half a second of waiting for the grantor's heartbeat, and the next
+comes half a second later. That is the whole term, so a few lost datagrams ended it. Hosts now send heartbeats every 125 ms on a path
+whose round trip exceeds 3.25 s. A longer term would have slowed every takeover. These are the leases lost in two hours, with 2% loss:
+
+| delay each way | 1.7 s | 1.8 s | 2 s |
+| --- | --- | --- | --- |
+| 3 hosts, before and after | 0, 0 | 3, 0 | 107, 0 |
+| 7 hosts, before and after | 0, 0 | 0, 0 | 12, 0 |
+
 ### The model check
 `crates/core/failover/tests/model_check.rs` runs the shipped lease with three members, two of them candidates. It checks that two hosts
 never hold a lease at once, and that epochs rise. Every search covers every pause and every loss.
 
 | search | also covers | states |
 | --- | --- | --- |
-| `pauses_and_loss` | | 67,483 |
-| `a_late_message` | a message delivered any number of times, at any time | 85,369 |
-| `a_handback` | a holder that gives its lease up | 194,202 |
-| `a_restart_beside_the_former_process` | a member that loses its memory while its former process lives on | 1,411,245 |
-| `deep_pauses_and_loss` | twice as long a time | 11,742,971 |
-| `deep_restart` | a restart, with the two candidates in touch | 3,705,235 |
-| `deep_two_late_messages` | | 812,532 |
-| `deep_late_message_and_handback` | | 6,330,132 |
-| `deep_late_message_and_restart` | | 4,460,981 |
-| `deep_two_restarts` | | 3,510,555 |
+| `pauses_and_loss` | | 79,893 |
+| `a_late_message` | a message delivered any number of times, at any time | 75,471 |
+| `a_handback` | a holder that gives its lease up | 157,834 |
+| `a_restart_beside_the_former_process` | a member that loses its memory while its former process lives on | 1,082,387 |
+| `deep_pauses_and_loss` | twice as long a time | 13,156,289 |
+| `deep_restart` | a restart, with the two candidates in touch | 4,332,672 |
+| `deep_two_late_messages` | | 729,062 |
+| `deep_late_message_and_handback` | | 5,187,030 |
+| `deep_late_message_and_restart` | | 3,636,952 |
+| `deep_two_restarts` | | 2,666,847 |
 
 The first four run with the tests. All ten pass. Three bugs are planted, and each is found: granting straight after a restart, counting a lease from when the grant arrived, and not asking
 for the epoch. Groups of seven are not searched.
@@ -99,6 +117,10 @@ does not model that wait, so its takeovers are those of devices behind a gateway
 
 ## Seen and left alone
 - A host whose disk is full, or which has lost one link but still hears its group, keeps its lease. Its sessions fail as they would without standbys.
+- A standby hands a shard back only when every link of it is up and no session is under way. So one that cannot reach a neighbouring bus, or whose
+  disk is full, keeps the shard even after the home is repaired. Switching that standby off cures it.
+- A host that gains a lease starts from its own disk, and does not ask the other candidates for newer copies. A home that restarts with an empty disk
+  before anybody has taken over therefore catches up from its neighbours, as it would without standbys.
 - Two running copies of one *host* would vote twice in its groups. The guarantees list this as an assumption.
 
 The figures are in [the results](../docs/results.md#when-machines-fail).

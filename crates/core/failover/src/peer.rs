@@ -10,6 +10,12 @@ use std::time::Duration;
 /// The time between two messages when nothing is urgent. Each renews the sender's leases.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 
+/// A round trip that takes longer than this leaves a lease too little time for a heartbeat that is lost...
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(3250);
+
+/// ...so on such a path heartbeats are sent this often.
+const SLOW_PATH_HEARTBEAT: Duration = Duration::from_millis(125);
+
 /// A host counts as down once no message has come for this long: the longest delay, and one heartbeat that is lost.
 const DOWN_AFTER: Duration = Duration::from_secs(3);
 
@@ -33,6 +39,8 @@ pub(crate) struct Peer {
     heard_at: Option<Instant>,
     /// Since when it has been ready, and heard without a break.
     up_since: Option<Instant>,
+    /// The age of the stamp that its newest message echoed.
+    round_trip: Duration,
     acks: Vec<u32>,
     due: Instant,
     /// When the last datagrams will have left.
@@ -69,6 +77,7 @@ impl Peer {
             stamp: None,
             heard_at: None,
             up_since: None,
+            round_trip: Duration::ZERO,
             acks: Vec::new(),
             due: now,
             free_at: now,
@@ -107,6 +116,7 @@ impl Peer {
         };
         if is_newest {
             self.stamp = Some(message.stamp);
+            self.round_trip = message.echo.filter(|_| is_fresh).map_or(Duration::ZERO, |echo| now - echo.at);
             if !is_same_process {
                 (self.heard_at, self.acks) = (None, Vec::new());
             }
@@ -161,8 +171,12 @@ impl Peer {
             self.outbox.clear();
         }
         (message.batch, message.fragments) = self.outbox.next_batch(room, now);
-        self.due = if self.outbox.has_unsent() { now } else { now + HEARTBEAT };
+        self.due = if self.outbox.has_unsent() { now } else { now + self.heartbeat(now) };
         (self.outbound.seal(&message), !message.fragments.is_empty())
+    }
+
+    fn heartbeat(&self, now: Instant) -> Duration {
+        if self.round_trip > SLOW_ROUND_TRIP && self.is_heard(now) { SLOW_PATH_HEARTBEAT } else { HEARTBEAT }
     }
 
     /// Notes that copies of a datagram are leaving. Returns the time from one to the next.

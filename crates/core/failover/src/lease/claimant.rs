@@ -1,64 +1,70 @@
 //! One claim, from its first round until its lease ends.
+//!
+//! A claim lasts only while a majority is known to be bound to it. So nobody else can hold the lease between its two
+//! rounds, and the epoch that it chose in the first is still the highest. On slow paths the two rounds take longer
+//! than one term, and the claim is then kept alive by the first round's later grants.
 
 use super::{Claim, Grant, Lease, Stage};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Round {
+    First,
+    Second,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Claimant {
     number: u32,
-    began: Instant,
     /// The epoch that this claim will have, unless a member knows of one as high.
     epoch: Epoch,
-    has_chosen: bool,
-    /// The newest stamp that each member has granted in this round, the newest first.
-    stamps: Vec<(Instant, HostId)>,
-    /// The newest stamp that a majority has granted in the second round.
-    renewed: Option<Instant>,
+    /// Each member's newest grant, the newest first. No stamp of the second round is older than one of the first.
+    grants: Vec<(Round, Instant, HostId)>,
+    /// The latest round that a majority has granted.
+    granted: Option<Round>,
+    /// The newest stamp that a majority has granted, or else when the claim began.
+    stamp: Instant,
 }
 
 impl Claimant {
     pub fn new(number: u32, least_epoch: Epoch, now: Instant) -> Self {
-        Self { number, began: now, epoch: least_epoch, has_chosen: false, stamps: Vec::new(), renewed: None }
+        Self { number, epoch: least_epoch, grants: Vec::new(), granted: None, stamp: now }
     }
 
     pub fn claim(&self) -> Claim {
         Claim {
             number: self.number,
-            stage: if self.has_chosen { Stage::Chosen(self.epoch) } else { Stage::Asking },
+            stage: self.granted.map_or(Stage::Asking, |_| Stage::Chosen(self.epoch)),
         }
     }
 
     /// Takes a member's grant.
     pub fn hear(&mut self, from: HostId, grant: Grant, majority: usize) {
-        let is_of_this_round = grant.highest.is_none() == self.has_chosen;
-        if grant.number != self.number || !is_of_this_round {
+        if grant.number != self.number {
             return;
         }
-        if let Some(Epoch(highest)) = grant.highest {
+        if let Some(Epoch(highest)) = grant.highest.filter(|_| self.granted.is_none()) {
             self.epoch = self.epoch.max(Epoch(highest.saturating_add(1)));
         }
-        match self.stamps.iter_mut().find(|(_, host)| *host == from) {
-            Some((stamp, _)) => *stamp = grant.stamp.max(*stamp),
-            None => self.stamps.push((grant.stamp, from)),
+        let heard = (grant.highest.map_or(Round::Second, |_| Round::First), grant.stamp, from);
+        match self.grants.iter_mut().find(|(.., host)| *host == from) {
+            Some(known) => *known = heard.max(*known),
+            None => self.grants.push(heard),
         }
-        self.stamps.sort_unstable_by(|a, b| b.cmp(a));
-        let Some(&(granted_by_majority, _)) = self.stamps.get(majority - 1) else { return };
-        if self.has_chosen {
-            self.renewed = Some(granted_by_majority);
-        } else {
-            self.has_chosen = true;
-            self.stamps.clear();
+        self.grants.sort_unstable_by(|a, b| b.cmp(a));
+        if let Some(&(round, stamp, _)) = self.grants.get(majority - 1) {
+            (self.granted, self.stamp) = (Some(round), stamp);
         }
     }
 
     /// The lease, if it has been won. It may have expired since.
     pub fn lease(&self, term: Duration) -> Option<Lease> {
-        self.renewed.map(|stamp| Lease { epoch: self.epoch, expires: stamp + term })
+        (self.granted == Some(Round::Second)).then(|| Lease { epoch: self.epoch, expires: self.ends(term) })
     }
 
-    /// When the claim is over: at the end of its lease, or a term after it began if it has not won one.
+    /// When the claim is over, and with it any lease.
     pub fn ends(&self, term: Duration) -> Instant {
-        self.renewed.unwrap_or(self.began) + term
+        self.stamp + term
     }
 }

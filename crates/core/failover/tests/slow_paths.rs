@@ -1,0 +1,86 @@
+//! Whole hosts, on paths that all have the same fixed delay and lose 2% of their datagrams.
+
+use feederwide_failover::{Action, Config, Failover, Group};
+use feederwide_link::{Key, LinkKeys};
+use feederwide_model::{Epoch, HostId, Instant};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(10);
+
+struct Fleet {
+    /// `None` for a host that has died.
+    hosts: Vec<Option<Failover>>,
+    delay: Duration,
+    now: Instant,
+    in_flight: VecDeque<(Instant, HostId, Vec<u8>)>,
+    stops: usize,
+    rng: ChaCha8Rng,
+}
+
+impl Fleet {
+    fn new(count: u32, delay: Duration) -> Self {
+        let (ids, now) = (Vec::from_iter((0..count).map(HostId)), Instant::default());
+        let keys = LinkKeys { current: Key([7; 32]), also_accepted: None };
+        let boot = |&host: &HostId| {
+            let keys = ids.iter().filter(|&&other| other != host).map(|&other| (other, keys)).collect();
+            let config = Config { host, groups: Group::plan(&ids), keys, rate_bit_s: None };
+            Some(Failover::boot(config, host.0.into(), Epoch(1), now))
+        };
+        let (hosts, rng) = (ids.iter().map(boot).collect(), ChaCha8Rng::seed_from_u64(1));
+        Self { hosts, delay, now, in_flight: VecDeque::new(), stops: 0, rng }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let (end, mut actions) = (self.now + span, Vec::new());
+        while self.now < end {
+            self.now = self.now + STEP;
+            while let Some((_, to, datagram)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
+                self.hosts[to.0 as usize].iter_mut().for_each(|host| host.on_datagram(&datagram, self.now));
+            }
+            // Hosts are sometimes a step late, so that their heartbeats drift apart.
+            for host in self.hosts.iter_mut().flatten().filter(|_| self.rng.random_bool(0.8)) {
+                host.poll(self.now, &mut actions);
+            }
+            for action in actions.drain(..) {
+                match action {
+                    Action::Transmit { copies, .. } if self.rng.random_bool(0.02f64.powi(copies.into())) => {}
+                    Action::Transmit { to, datagram, .. } => {
+                        self.in_flight.push_back((self.now + self.delay, to, datagram))
+                    }
+                    Action::Stop { .. } => self.stops += 1,
+                    Action::Start { .. } | Action::Store { .. } => {}
+                }
+            }
+        }
+    }
+
+    fn holders(&self, shard: usize) -> Vec<usize> {
+        let holds = |host: &Failover| host.lease(HostId(shard as u32), self.now).is_some();
+        (0..self.hosts.len()).filter(|&at| self.hosts[at].as_ref().is_some_and(holds)).collect()
+    }
+}
+
+/// A claim takes two round trips, which at the longest specified delay is longer than a lease lasts.
+#[test]
+fn leases_are_won_kept_and_taken_over_at_every_specified_delay() {
+    for (count, delay_ms) in [3, 7].into_iter().flat_map(|count| [50, 1000, 1300, 2000].map(|ms| (count, ms)))
+    {
+        let (mut fleet, what) = (Fleet::new(count, Duration::from_millis(delay_ms)), (count, delay_ms));
+        fleet.run_for(Duration::from_secs(60));
+        (0..count as usize).for_each(|shard| assert_eq!(fleet.holders(shard), [shard], "{what:?}"));
+        fleet.hosts[0] = None;
+        fleet.run_for(Duration::from_secs(20));
+        assert_eq!((fleet.holders(0), fleet.stops), (vec![1], 0), "{what:?}");
+    }
+}
+
+/// A round trip of 4 s leaves a lease of 5 s little time for heartbeats that are lost.
+#[test]
+fn no_lease_lapses_in_an_hour_at_the_longest_specified_delay() {
+    let mut fleet = Fleet::new(3, Duration::from_secs(2));
+    fleet.run_for(Duration::from_secs(3600));
+    assert_eq!((fleet.holders(0), fleet.stops), (vec![0], 0));
+}
