@@ -45,7 +45,7 @@ pub use feederwide_link::{
     version_of,
 };
 pub use feederwide_solver::Method;
-pub use forecast::ForecastError;
+pub use forecast::{ForecastError, LONGEST_LEAD};
 pub use formulation::{Estimate, Message, Solver};
 pub use provisional::ProvisionalForecasts;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};

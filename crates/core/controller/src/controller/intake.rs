@@ -3,13 +3,9 @@
 use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
-use crate::{ClockId, ForecastError, forecast};
+use crate::{ClockId, ForecastError, LONGEST_LEAD, forecast};
 use feederwide_agreement::Intake;
 use feederwide_model::{Forecast, Instant, Port, Session, UnixTime};
-use std::time::Duration;
-
-/// A client's clock may be this far ahead of the tree's. A forecast from the future would look new after any restart.
-const LONGEST_LEAD: Duration = Duration::from_secs(10);
 
 /// The most forecasts that can wait for the tree's time. A flood pushes out the oldest.
 const UNDATED_MAX: usize = 256;

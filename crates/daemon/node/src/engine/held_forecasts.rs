@@ -1,8 +1,9 @@
 //! With standbys: the newest forecasts of each bus that the node can run, for a controller that starts here later.
 
+use crate::clock;
 use crate::forecast::ForecastKind;
 use crate::store::{Saved, Store};
-use feederwide_controller::{ProvisionalForecasts, Slot};
+use feederwide_controller::{LONGEST_LEAD, ProvisionalForecasts, Slot};
 use feederwide_model::{BusId, Forecast, Session, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -10,8 +11,7 @@ use std::collections::BTreeMap;
 /// Where it is saved among the bus's records. No controller uses this slot.
 const SLOT: Slot = Slot(u32::MAX);
 
-/// A forecast for one of this many sessions before the held one has come late, and is dropped. One that is further
-/// back replaces it, because then the held number was a mistake, which only a controller would have refused.
+/// No forecast comes more than this many sessions late.
 const LATE_SESSIONS: u32 = 128;
 
 #[derive(Default)]
@@ -28,13 +28,22 @@ impl Held {
         self.real.as_ref().map_or(Session(0), |(forecast, _)| forecast.session)
     }
 
+    /// Whether a forecast whose number is not higher shows that the held one was a mistake. A running controller would
+    /// have refused that, but here there is none to ask, and the client is told that the correction is safe.
+    fn is_corrected_by(&self, session: Session, issued: UnixTime) -> bool {
+        let Some((held, held_issued)) = &self.real else { return false };
+        let behind = held.session.0 - session.0;
+        let has_wrong_number = behind > LATE_SESSIONS || (behind > 0 && issued >= *held_issued);
+        let has_wrong_time = *held_issued - clock::wall() > LONGEST_LEAD && issued < *held_issued;
+        has_wrong_number || has_wrong_time
+    }
+
     /// Returns whether anything has changed.
     fn take(&mut self, forecast: Forecast, kind: ForecastKind) -> bool {
         let session = self.session();
         match kind {
             ForecastKind::Real(issued) => {
-                let is_new =
-                    session.0.checked_sub(forecast.session.0).is_none_or(|behind| behind > LATE_SESSIONS);
+                let is_new = forecast.session > session || self.is_corrected_by(forecast.session, issued);
                 if is_new {
                     self.real = Some((forecast, issued));
                 }
@@ -61,7 +70,7 @@ impl HeldForecasts {
         Self(held)
     }
 
-    /// Keeps and saves a forecast, unless it is a real one and one for the same session or a later one is held.
+    /// Keeps and saves a forecast, unless it is a real one that is late or repeated.
     pub fn hold<R: Send + 'static>(
         &mut self,
         bus: BusId,
@@ -93,4 +102,44 @@ impl HeldForecasts {
 
 fn checksum(bus: BusId, bytes: &[u8]) -> [u8; blake3::OUT_LEN] {
     blake3::Hasher::new().update(&bus.0.to_le_bytes()).update(bytes).finalize().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::Power;
+
+    /// Posts forecasts, each with its session and how many seconds from now it was issued. Returns which is held.
+    fn held_after(posts: &[(u32, i64)]) -> usize {
+        let (mut held, now) = (Held::default(), clock::wall().as_micros());
+        for (index, &(session, issued_s)) in posts.iter().enumerate() {
+            let forecast = Forecast {
+                session: Session(session),
+                energy_price: index as f64,
+                loss_price: 0.0,
+                load: Power::default(),
+                phase_loads: Vec::new(),
+                ranges: Vec::new(),
+            };
+            held.take(forecast, ForecastKind::Real(UnixTime::from_micros(now + issued_s * 1_000_000)));
+        }
+        held.real.unwrap().0.energy_price as usize
+    }
+
+    #[test]
+    fn a_forecast_that_is_late_or_conflicts_is_dropped() {
+        assert_eq!(held_after(&[(6, -300), (7, -5), (6, -300), (7, -5), (7, 0)]), 1);
+    }
+
+    #[test]
+    fn one_that_corrects_a_time_in_the_future_is_kept() {
+        assert_eq!(held_after(&[(7, 3600), (7, 0)]), 1);
+    }
+
+    #[test]
+    fn one_that_corrects_a_number_is_kept() {
+        assert_eq!(held_after(&[(70, -300), (8, 0)]), 1);
+        assert_eq!(held_after(&[(70, 0), (7, 0)]), 1);
+        assert_eq!(held_after(&[(7000, 0), (7, -5)]), 1);
+    }
 }
