@@ -265,3 +265,24 @@ fn check_site(site: &Site) -> Result<(), String> {
         None => Ok(()),
     }
 }
+
+#[cfg(test)]
+impl Bundle {
+    /// A bundle with the default settings, and no keys.
+    pub(crate) fn for_test(part: Part) -> Self {
+        let config = NodeConfig {
+            broker: None,
+            version: BUNDLE_VERSION,
+            name: "test".into(),
+            solver: Default::default(),
+            safe_but_unproved: false,
+            session_limit: None,
+            data_dir: "data".into(),
+            links: LinksConfig { listen: "127.0.0.1:0".parse().unwrap(), rate_bit_s: None },
+            http: HttpConfig::default(),
+            devices: DevicesConfig::Advisory {},
+        };
+        let (keys, host_keys) = Default::default();
+        Self { dir: ".".into(), config, part, keys, host_keys, token: String::new() }
+    }
+}

@@ -213,6 +213,11 @@ impl Component {
     }
 }
 
+/// The places of the buses of each component.
+pub(super) fn connected_places(sites: &[Site]) -> Vec<Vec<usize>> {
+    components(sites).into_iter().map(|component| component.places).collect()
+}
+
 fn components(sites: &[Site]) -> Vec<Component> {
     let places: HashMap<_, _> = sites.iter().enumerate().map(|(place, site)| (site.bus, place)).collect();
     let mut unvisited: BTreeSet<_> = (0..sites.len()).collect();

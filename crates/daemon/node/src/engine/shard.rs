@@ -3,7 +3,7 @@
 //! A *shard* is the set of buses provisioned on one host. A node without standbys has one, its own, and always runs
 //! it. A node with standbys runs each of its few shards only while it holds that shard's lease.
 
-use super::fence::{Fence, Lineage};
+use super::fence::{Fence, Lineage, connected_places};
 use super::hosted::Hosted;
 use crate::devices::{Devices, Driver, Notice, Terms};
 use crate::store::Saved;
@@ -31,8 +31,9 @@ struct Leased {
     lease: Lease,
     /// All former leases had ended by this time.
     began: Instant,
-    /// The places of the controllers that have not caught up.
-    joining: BTreeSet<usize>,
+    /// Buses that are connected within the shard share a lease on their devices. Each such component is given by one of
+    /// its buses, and the places of its controllers that have not caught up. A shard can hold parts of several trees.
+    components: Vec<(BusId, BTreeSet<usize>)>,
     /// A higher epoch that some neighbour follows.
     rival: Option<Epoch>,
 }
@@ -59,9 +60,16 @@ impl Shard {
         lease: Lease,
         driver: &dyn Driver,
     ) -> Result<Self, NodeError> {
-        let leased = Leased { lease, began: clock::now(), joining: (0..sites.len()).collect(), rival: None };
-        let buses = sites.iter().map(|site| site.bus).collect();
-        let devices = Devices::start(driver, sites, &[buses], leased.terms());
+        let places = connected_places(sites);
+        let groups: Vec<Vec<BusId>> =
+            places.iter().map(|places| places.iter().map(|&place| sites[place].bus).collect()).collect();
+        let components = groups
+            .iter()
+            .zip(places)
+            .map(|(buses, places)| (buses[0], BTreeSet::from_iter(places)))
+            .collect();
+        let leased = Leased { lease, began: clock::now(), components, rival: None };
+        let devices = Devices::start(driver, sites, &groups, leased.terms(false));
         Ok(Self::new(Hosted::boot(bundle, sites, saved, lease.epoch)?, devices, Guard::Group(leased)))
     }
 
@@ -96,9 +104,10 @@ impl Shard {
 
     /// Takes the lease as it has been renewed.
     pub fn renew(&mut self, lease: Lease) {
-        if let Guard::Group(leased) = &mut self.guard {
-            leased.lease = lease;
-            self.devices.lease(self.hosted.hosted_bus(0).bus).set(leased.terms());
+        if let Guard::Group(leased) = &mut self.guard
+            && std::mem::replace(&mut leased.lease, lease) != lease
+        {
+            leased.publish(&self.devices);
         }
     }
 
@@ -131,9 +140,10 @@ impl Shard {
             Guard::Group(leased) => {
                 let controller = self.hosted.controller(place);
                 leased.rival = leased.rival.max(controller.rival().map(|rival| rival.epoch));
-                if controller.is_caught_up() && leased.joining.remove(&place) {
-                    let lease = leased.lease;
-                    self.renew(lease);
+                if controller.is_caught_up()
+                    && leased.components.iter_mut().any(|(_, joining)| joining.remove(&place))
+                {
+                    leased.publish(&self.devices);
                 }
             }
         }
@@ -179,10 +189,16 @@ impl Shard {
 }
 
 impl Leased {
-    /// Until the controllers have caught up, the driver may only keep up what the devices already hold.
-    fn terms(&self) -> Terms {
+    fn publish(&self, devices: &Devices) {
+        for (bus, joining) in &self.components {
+            devices.lease(*bus).set(self.terms(joining.is_empty()));
+        }
+    }
+
+    /// Until a component's controllers have caught up, the driver may only keep up what their devices already hold.
+    fn terms(&self, is_caught_up: bool) -> Terms {
         let expires = self.lease.expires;
-        if !self.joining.is_empty() {
+        if !is_caught_up {
             return Terms { renew_until: expires, ..Terms::RENEW_ONLY };
         }
         Terms {
@@ -191,5 +207,43 @@ impl Leased {
             confirmed_at: expires,
             former_until: Some(self.began),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::devices::configured;
+    use crate::{DevicesConfig, Part};
+    use feederwide_controller::{Key, LinkKeys};
+    use std::time::Duration;
+
+    /// Bus 1 is a whole tree. Bus 2 is the source of another, and its neighbour never answers.
+    #[tokio::test]
+    async fn a_bus_that_cannot_catch_up_does_not_hold_up_the_devices_of_another_tree() {
+        let site = |bus, neighbours| Site {
+            bus: BusId(bus),
+            line: None,
+            wiring: None,
+            neighbours,
+            v_min_pu: 1.0,
+            v_max_pu: 1.0,
+            devices: Vec::new(),
+        };
+        let sites = [site(1, vec![]), site(2, vec![BusId(3)])];
+        let mut bundle = Bundle::for_test(Part::default());
+        let keys = LinkKeys { current: Key([7; 32]), also_accepted: None };
+        bundle.keys.0.insert(BusId(2), [(BusId(3), keys)].into());
+        let lease = Lease { epoch: Epoch(1), expires: clock::now() + Duration::from_secs(1000) };
+        let driver = configured(&DevicesConfig::Advisory {});
+        let mut shard = Shard::leased(&bundle, &sites, &mut Saved::default(), lease, &*driver).unwrap();
+        while let Some(place) = shard.poll_next(&mut Vec::new()) {
+            shard.review(place);
+        }
+        assert_eq!([1, 2].map(|bus| shard.devices.lease(BusId(bus)).check()), [true, false]);
+
+        let expires = lease.expires + Duration::from_secs(1);
+        shard.renew(Lease { expires, ..lease });
+        assert_eq!([1, 2].map(|bus| shard.devices.lease(BusId(bus)).terms().renew_until), [expires; 2]);
     }
 }

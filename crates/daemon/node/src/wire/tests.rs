@@ -1,5 +1,5 @@
 use super::*;
-use crate::{DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part};
+use crate::Part;
 use feederwide_model::{BusId, Site};
 use std::time::Duration;
 
@@ -20,29 +20,9 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         devices: Vec::new(),
         wiring: None,
     };
-    let config = NodeConfig {
-        broker: None,
-        version: crate::BUNDLE_VERSION,
-        name: "test".into(),
-        solver: Default::default(),
-        safe_but_unproved: false,
-        session_limit: None,
-        data_dir: "data".into(),
-        links: LinksConfig { listen: "127.0.0.1:0".parse().unwrap(), rate_bit_s: None },
-        http: HttpConfig::default(),
-        devices: DevicesConfig::Advisory {},
-    };
     let peers = [(BusId(3), peer.local_addr().unwrap().to_string())].into();
     let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, ..Part::default() };
-    let bundle = Bundle {
-        dir: ".".into(),
-        config,
-        part,
-        keys: Keyring::default(),
-        host_keys: Keyring::default(),
-        token: String::new(),
-    };
-    (Wire::bind(&bundle, scheduler).unwrap(), peer)
+    (Wire::bind(&Bundle::for_test(part), scheduler).unwrap(), peer)
 }
 
 fn delivered_by(wire: &mut Wire, after: Duration) -> Vec<End> {
