@@ -1,6 +1,7 @@
 //! The certificate for unbalanced feeders, against the exact power flow.
 
 mod frozen_tree;
+mod search;
 
 use feederwide_certificate::unbalanced::{Summary, bound_cost, summarise};
 use feederwide_certificate::{Certificate, Obstacle};

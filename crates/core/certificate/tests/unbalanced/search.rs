@@ -1,0 +1,164 @@
+//! Searches for a false certificate by hill climbing, on small feeders that are far harsher than real ones.
+//!
+//! Random estimates mostly make a bound loose, which would hide a mistake in it. So each search changes one number at
+//! a time, and keeps the change if the certificate comes nearer to being false.
+
+use crate::frozen_tree::FrozenTree;
+use feederwide_certificate::Certificate;
+use feederwide_grid::generate::{Recipe, Sampler, Shape, generate};
+use feederwide_grid::{Case, Margin, Network};
+use feederwide_model::{Complex, Phasors, Power, Session};
+use rayon::prelude::*;
+
+const TREES: u64 = 24;
+const STEPS: usize = 1500;
+
+fn trees() -> impl ParallelIterator<Item = (FrozenTree, Sampler)> {
+    (0..TREES).into_par_iter().map(|seed| {
+        let mut sampler = Sampler::new(seed, 4);
+        (FrozenTree::settled(harsh_case(seed, &mut sampler)), sampler)
+    })
+}
+
+/// Its impedance matrices are not symmetric, its prices may be negative or zero, and its costs may be linear.
+fn harsh_case(seed: u64, sampler: &mut Sampler) -> Case {
+    let (shape, start_hour) = (sampler.pick(&[Shape::Chain, Shape::Bushy]), sampler.pick(&[12.0, 19.0]));
+    let buses = sampler.index(5..10);
+    let recipe = Recipe { buses, depth: 3, shape, start_hour, sessions: 1, seed, ..Recipe::default() };
+    let (network, mut conditions) = generate(&recipe).unwrap().unbalanced(seed).into_parts();
+    let (mut specs, weakness) = (network.specs(), sampler.magnitude(0.5, 3.0));
+    for spec in &mut specs {
+        let phases = spec.phases.as_mut().unwrap();
+        phases
+            .impedance
+            .apply(|z| *z *= weakness * Complex::new(sampler.factor(0.2), sampler.between(-0.2, 0.2)));
+        phases.shunt.apply(|y| *y *= Complex::new(sampler.between(-2.0, 2.0), sampler.between(-2.0, 2.0)));
+        if spec.feed.is_some() {
+            spec.v_min_pu -= 0.04 * (weakness - 1.0);
+            spec.v_max_pu += 0.02 * (weakness - 1.0);
+        }
+        for device in spec.devices.iter_mut() {
+            device.cost_pp *= sampler.pick(&[0.0, 1.0, 1.0]);
+            device.cost_qq *= sampler.pick(&[0.0, 1.0, 30.0]);
+        }
+    }
+    conditions[0].energy_price *= sampler.pick(&[-1.0, 0.0, 1.0, 1.0]);
+    conditions[0].loss_price *= sampler.pick(&[0.0, 1.0, 10.0]);
+    Case::new(Network::new(specs).unwrap(), conditions)
+}
+
+/// Moves every estimated voltage part of the way to the true one.
+fn follow_voltages(tree: &mut FrozenTree, share: f64) {
+    let Some(flow) = tree.problem().power_flow(&tree.setpoints) else { return };
+    let phases = |bus: usize| tree.sites[bus].wiring.as_ref().unwrap();
+    for (bus, own) in tree.estimates.iter_mut().enumerate() {
+        own.voltage.axpy(share.into(), &flow.phases[bus].voltage, (1.0 - share).into());
+        if let Some((parent, branch)) = tree.case.parent(bus).zip(phases(bus).branch.as_ref()) {
+            let tied = phases(parent).phases.selection(&branch.parent_phases).map(Complex::from);
+            own.parent_voltage.axpy(
+                share.into(),
+                &(tied * &flow.phases[parent].voltage),
+                (1.0 - share).into(),
+            );
+        }
+    }
+}
+
+/// Changes one setpoint, or one part of one bus's estimate.
+fn change(tree: &mut FrozenTree, sampler: &mut Sampler) {
+    let (size, bus) = (sampler.magnitude(1e-4, 1.0), sampler.index(0..tree.estimates.len()));
+    let (own, part) = (&mut tree.estimates[bus], sampler.index(0..12));
+    let (price, current) = (own.typical_price, own.size_mva);
+    let mut shake = |phasors: &mut Phasors, scale: f64| {
+        phasors.apply(|at| {
+            *at += scale * size * Complex::new(sampler.between(-1.0, 1.0), sampler.between(-1.0, 1.0))
+        });
+    };
+    match part {
+        0 | 1 => shake(&mut own.voltage, 0.01),
+        2 => shake(&mut own.parent_voltage, 0.01),
+        3 => shake(&mut own.current_price, price),
+        4 => shake(&mut own.parent_current_price, price),
+        5 => shake(&mut own.voltage_price, price * current),
+        6 => own.outflows.iter_mut().for_each(|outflow| shake(outflow, 0.1 * current)),
+        7 => {
+            let multipliers = own.voltage_multipliers.iter_mut().chain(&mut own.current_multipliers);
+            multipliers.for_each(|at| *at += size * price * current * sampler.pick(&[-1.0, 0.0, 0.0, 1.0]));
+        }
+        8 => {
+            let scales = [&mut own.size_mva, &mut own.typical_price, &mut own.price_resolution];
+            scales.into_iter().for_each(|scale| *scale *= sampler.factor(2.0 * size));
+        }
+        _ if tree.setpoints.is_empty() => {}
+        _ => {
+            let at = sampler.index(0..tree.setpoints.len());
+            let (_, device, range) = tree.problem().devices().nth(at).unwrap();
+            let [p, q] = [(); 2].map(|()| size * device.s_max_mva * sampler.between(-1.0, 1.0));
+            let from = tree.setpoints[at];
+            tree.setpoints[at] = device.nearest(range, Power { p: from.p + p, q: from.q + q });
+            follow_voltages(tree, sampler.pick(&[0.0, 0.0, 0.5, 1.0]));
+        }
+    }
+}
+
+/// The greatest `score` that was found for a certified tree, if any was certified.
+fn climb(
+    mut tree: FrozenTree,
+    sampler: &mut Sampler,
+    score: impl Fn(&FrozenTree, Certificate) -> f64,
+) -> Option<f64> {
+    let centre = sampler.index(0..tree.estimates.len());
+    let mut best = score(&tree, tree.certify_at(centre).ok()?);
+    for _ in 0..STEPS {
+        let mut trial = tree.clone();
+        change(&mut trial, sampler);
+        match trial.certify_at(centre).map(|certificate| score(&trial, certificate)) {
+            Ok(found) if found >= best => (best, tree) = (found, trial),
+            _ => {}
+        }
+    }
+    Some(best)
+}
+
+/// No search may pass `limit`, and a quarter of them must come within `near` of it.
+fn assert_approached(mut scores: Vec<f64>, limit: f64, near: f64) {
+    scores.sort_by(|a, b| b.total_cmp(a));
+    let (greatest, quartile) = (scores[0], scores[scores.len() / 4]);
+    println!("{} searches: the greatest {greatest:e}, the upper quartile {quartile:e}", scores.len());
+    assert!(greatest <= limit && quartile > limit - near && scores.len() >= 12, "{scores:?}");
+}
+
+/// The proof allows for the worst error of every tangent, which costs a few hundredths of a tolerance here.
+#[test]
+fn no_search_certifies_a_broken_limit() {
+    let excesses = trees()
+        .filter_map(|(tree, mut sampler)| climb(tree, &mut sampler, |at, _| at.truth().worst_excess()));
+    assert_approached(excesses.collect(), 0.95 + 1e-6, 0.05);
+}
+
+#[test]
+fn no_search_certifies_less_than_the_true_cost() {
+    let understated = |tree: &FrozenTree, certificate: Certificate| {
+        tree.problem().cost_gap(tree.truth().cost, certificate.cost)
+    };
+    assert_approached(
+        trees().filter_map(|(tree, mut sampler)| climb(tree, &mut sampler, understated)).collect(),
+        1e-9,
+        1e-4,
+    );
+}
+
+/// The central solver's answer to slightly tighter limits keeps the true ones exactly.
+#[test]
+fn no_search_raises_the_bound_above_the_central_optimum() {
+    let overstated = trees().filter_map(|(tree, mut sampler)| {
+        let tighter = tree.case.clone().tightened(Margin { voltage_pu: 2e-6, current_share: 2e-5 }).ok()?;
+        let problem = tighter.problem(&tighter.network().trees()[0], Session(1));
+        let feasible = tree.problem().assess(&feederwide_central::optimum(&problem).ok()??.setpoints);
+        let above = |tree: &FrozenTree, certificate: Certificate| {
+            tree.problem().cost_gap(certificate.bound, feasible.cost)
+        };
+        climb(tree, &mut sampler, above).filter(|_| feasible.worst_excess() <= 0.0)
+    });
+    assert_approached(overstated.collect(), 1e-7, 1e-4);
+}
