@@ -66,7 +66,8 @@ On four evening cases, 20 sessions, with at most 550 hops each:
 | current penalties at 0.2 of the gain | 0 | 187 |
 | **all penalties at 0.15 of the gain** | **0** | **177** |
 
-The seeds of that first measurement were then spent, so the European figures in the results are from three more.
+The seeds of that first measurement were then spent, so the European figures in the results are from three more. On the 8500 the change did not help: the same four runs went from 17 to 15 of 20
+warm sessions. Lowering only the current penalties might keep both, and was not measured in `sim`.
 
 **Speed.** A step with matrices of dynamic size took about 30 µs, over a third of it in the allocator. Three fixed sizes brought that to 12 µs.
 
