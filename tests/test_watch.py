@@ -94,7 +94,7 @@ def test_a_takeover_and_the_return_of_the_host_are_shown(feederwide, start, page
     expect(page.locator("#states")).to_have_text("100 waiting for a forecast", **PATIENTLY)
     fleet.post(1, range(5))
     expect_session(page, 1, "applied")
-    expect(tile(page, "more failures")).to_have_text("2")
+    expect(tile(page, "more host failures")).to_have_text("2")
     expect(page.locator("#troubles-note")).to_have_text("nothing")
     assert pixels(page, "map", APPLIED) > 500
 

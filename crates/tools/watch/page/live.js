@@ -3,7 +3,8 @@
 const REFRESH_MS = 500;
 const ANSWER_TIME_MS = 4000;
 const TIMELINE_S = 600;
-const MARKS_MAX = 12;
+const NAMED_MARKS_MAX = 6;
+const CHOSEN = "#8a4fc7";
 const SHARD_ROWS_MAX = 100;
 
 /** Each state of a bus, with its words and its colour. Later ones are painted on top. */
@@ -28,7 +29,7 @@ const live = { view: null, received: null, tree: null, chosen: null, timelines: 
 const showMapPlot = makePlot("map", { height: 590, hasAxes: false });
 const showTimelinePlot = makePlot("timeline", { height: 150, xLabel: "seconds before now", yLabel: "buses" });
 
-/** Calls `draw` unless the part already shows this content. So text stays selected, and an idle fleet costs nothing. */
+/** Calls `draw` unless the part already shows this content. So the map is not redrawn between sessions. */
 function ifChanged(part, content, draw) {
   const text = JSON.stringify(content);
   if (live.drawn.get(part) !== text) draw(content);
@@ -56,12 +57,11 @@ function show() {
   if (!view) return;
   const nth = DATA.trees.indexOf(tree);
   const { counts } = live.timelines[nth].at(-1);
-  const troubles = Object.values(view.troubles).flatMap(({ listed }) => listed);
   ifChanged("tiles", tiles(view), showTiles);
   ifChanged("session", { ...view.trees[nth], counts }, showSession);
-  ifChanged("troubles", view.troubles, () => showTroubles(view, troubles));
+  ifChanged("troubles", view.troubles, showTroubles);
   ifChanged("shards", view.hosts, showShards);
-  ifChanged("map", { nth, states: view.states, marks: marks(troubles) }, ({ marks }) => showMap(marks));
+  ifChanged("map", { nth, states: view.states, marks: marks(view.troubles) }, ({ marks }) => showMap(marks));
   showTimeline(live.timelines[nth]);
   $("age").textContent = view.oldest_answer_s === null ? "" : `The oldest answer is ${view.oldest_answer_s.toFixed(0)} s old.`;
 }
@@ -71,7 +71,7 @@ function tiles({ hosts, troubles }) {
   const standingIn = hosts.filter(({ holder }, home) => holder !== null && holder !== home).length;
   const ofStandbys = [
     [figure(standingIn), "hosts replaced by a standby"],
-    [figure(extent(tolerated)[0]), "more failures that every shard bears"],
+    [figure(extent(tolerated)[0]), "more host failures can be borne"],
   ];
   return [
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
@@ -106,8 +106,9 @@ function showSession({ session, reason, in_force: inForce, counts }) {
   showKey("states", present.map(([state, [words, colour]]) => [`${figure(counts[state])} ${words}`, colour]));
 }
 
-function showTroubles(view, listed) {
-  const total = Object.values(view.troubles).reduce((sum, { count }) => sum + count, 0);
+function showTroubles(troubles) {
+  const listed = Object.values(troubles).flatMap((list) => list.listed);
+  const total = Object.values(troubles).reduce((sum, { count }) => sum + count, 0);
   $("troubles-note").textContent = total === 0 ? "nothing" : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
   $("troubles").hidden = total === 0;
   showRows("troubles", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose(bus, what));
@@ -138,13 +139,12 @@ function showShards(hosts) {
   showRows("shards", SHARD_COLUMNS, shards.slice(0, SHARD_ROWS_MAX), ({ first_bus: bus, home }) => choose(bus, `host ${home}`));
 }
 
-/** Only the first few troubles have their names on the map, since more would hide it. */
+/** Troubles of one kind have their names on the map only if they are few, since more would hide it. Hosts are on top. */
 function marks(troubles) {
   const name = (what) => what.split(" ").slice(0, 2).join(" ");
-  const isFirstAtBus = ({ bus }, nth) => troubles.findIndex((other) => other.bus === bus) === nth;
-  const all = troubles.filter(isFirstAtBus).map(({ bus, what }, nth) => ({ bus, label: nth < MARKS_MAX ? name(what) : "", colour: COLOURS.failed }));
-  const { chosen } = live;
-  return chosen ? [...all.filter(({ bus }) => bus !== chosen.bus).reverse(), { ...chosen, colour: "#8a4fc7" }] : all.reverse();
+  const ofKind = ({ listed }) => listed.map(({ bus, what }) => ({ bus, label: listed.length <= NAMED_MARKS_MAX && name(what), colour: COLOURS.failed }));
+  const all = [...Object.values(troubles).reverse().flatMap(ofKind), ...(live.chosen ? [{ ...live.chosen, colour: CHOSEN }] : [])];
+  return [...new Map(all.map((mark) => [mark.bus, mark])).values()];
 }
 
 function showMap(marks) {
