@@ -1,9 +1,12 @@
 """`feederwide report`, opened in Chromium."""
 
 import json
+import math
 import re
 import shutil
 
+import pandapower
+import pandapower.networks
 import pandas as pd
 import pytest
 from browsing import browser, feederwide, pixels  # noqa: F401 (fixtures)
@@ -12,6 +15,9 @@ from playwright.sync_api import expect
 OUT_OF_LIMITS = [0xD4, 0x14, 0x5A]
 APPLIES = [0x12, 0xA3, 0x83]
 FAILS = [0xC8, 0x32, 0x2B]
+SETPOINT = [0x1F, 0x6F, 0xB2]
+STANDBY = [0x8A, 0x4F, 0xC7]
+PROVISIONAL = [0xF0, 0x69, 0x1E]
 
 # One bus is dead throughout session 3, which therefore fails.
 FAULT = """
@@ -55,7 +61,7 @@ def visit(browser):
 def test_the_table_agrees_with_verify(run, feederwide, visit):
     verdict = json.loads(feederwide("verify", run / "case", run / "record", "--faults", "--format", "json"))
     page = visit(run / "record", 1)
-    rows = [row.locator("td").all_inner_texts() for row in page.locator("tbody tr").all()]
+    rows = [row.locator("td").all_inner_texts() for row in page.locator("#table tbody tr").all()]
     assert [row[1] for row in rows] == ["applied", "applied", "failed", "applied"]
     for row, session in zip(rows, verdict["sessions"], strict=True):
         if row[1] == "applied":
@@ -72,7 +78,7 @@ def test_the_time_out_of_tolerance_is_shown_beside_the_sessions_that_end_within_
     page = visit(run / "record", 1)
     tile = page.locator(".tile", has_text="out of tolerance").locator("b").inner_text()
     assert float(tile.removesuffix(" s")) == pytest.approx(by_session.sum(), rel=0.006)
-    shown = [float(row.locator("td").all_inner_texts()[-2]) for row in page.locator("tbody tr").all()]
+    shown = [float(row.locator("td").all_inner_texts()[-2]) for row in page.locator("#table tbody tr").all()]
     assert shown == pytest.approx(list(by_session.reindex(range(1, 5), fill_value=0)), rel=0.006, abs=1e-6)
 
 
@@ -165,3 +171,100 @@ def test_an_unproved_session_is_marked_with_its_gap(feederwide, visit, tmp_path)
     page = visit(record, 1)
     expect(page.locator("#table")).to_contain_text("safe but unproved")
     expect(page.locator("body")).to_contain_text(re.compile(r"its cost was proved only to be within [\d.]+% of"))
+
+
+def cells(page, table):
+    return [row.locator("td").all_inner_texts() for row in page.locator(f"#{table} tbody tr").all()]
+
+
+def number(text):
+    return float(text.replace("−", "-").replace(",", ""))
+
+
+def test_setpoints_and_curtailment_are_those_of_the_record(run, visit):
+    told = pd.read_csv(run / "record" / "setpoints.csv").query("session == 2").groupby("device").first()
+    available = pd.read_csv(run / "case" / "forecast.csv").query("session == 2").dropna(subset="device").set_index("device").p_kw
+    solar = pd.read_csv(run / "case" / "devices.csv").query("kind == 'solar'").device
+    curtailed = (available[solar] - told.p_kw[solar]).sum()
+    assert curtailed > 1
+
+    page = visit(run / "record", 2)
+    assert number(cells(page, "table")[1][9]) == pytest.approx(curtailed, rel=0.006)
+    in_all = sum(number(row[9]) for row in cells(page, "table")) * 5 / 60
+    tile = page.locator(".tile", has_text="solar energy curtailed").locator("b").inner_text()
+    assert number(tile.removesuffix(" kWh")) == pytest.approx(in_all, rel=0.012)
+    rows = cells(page, "devices")
+    assert len(rows) == 100
+    for device, _, _, *powers, _, _ in rows:
+        expected = [available[int(device)], *told.loc[int(device), ["p_kw", "q_kvar"]]]
+        assert list(map(number, powers)) == pytest.approx(expected, rel=0.006, abs=0.006)
+
+    unlisted = next(str(device) for device in told.index if str(device) not in [row[0] for row in rows])
+    page.get_by_label("Find a device").fill(unlisted)
+    page.locator("#devices tr", has=page.locator("td:first-child", has_text=re.compile(f"^{unlisted}$"))).click()
+    expect(page.locator("#device-name")).to_contain_text(f"Device {unlisted} ")
+    page.locator("#session").fill("3")
+    expect(page.locator("#devices")).to_contain_text("keeps its setpoint from session 2")
+    assert pixels(page, "device-plot", SETPOINT) > 100
+
+
+# Machine 3 is dead from session 2 until shortly before session 4.
+MANY_FAULTS = """
+[[fault]]
+session = 2
+after_s = 1
+for_s = 500
+who = { machine = 3 }
+do = { kind = "kill" }
+
+[[fault]]
+session = 1
+who = { devices = [5] }
+do = { kind = "unreachable" }
+
+[[fault]]
+session = 3
+who = { buses = [17] }
+do = { kind = "forecast", delivery = "never" }
+"""
+
+
+@pytest.mark.parametrize("model", [[], ["--unbalanced"]])
+def test_takeovers_devices_out_of_reach_and_provisional_forecasts_are_shown(feederwide, visit, tmp_path, model):
+    case, record, faults = tmp_path / "case", tmp_path / "record", tmp_path / "faults.toml"
+    faults.write_text(MANY_FAULTS)
+    feederwide("generate", case, "--buses", "120", "--depth", "10", "--sessions", "4", "--provisional", *model)
+    feederwide("sim", case, "--out", record, "--faults", faults, "--machines", "8", "--failover")
+    feederwide("report", case, record)
+    events, shard = pd.read_csv(record / "events.csv"), pd.read_csv(record / "machines.csv").query("machine == 3").bus
+    killed, taken_over = (row for _, row in events[events.bus == shard.iloc[0]].query("event in ('crash', 'restart')").head(2).iterrows())
+
+    page = visit(record, 3)
+    expect(page.locator("#breaches")).to_be_hidden()
+    expect(page.locator("#phases-note")).to_be_visible(visible=bool(model))
+    takeover, handback = cells(page, "takeovers")
+    assert [takeover[0], takeover[2], takeover[5]] == ["2", str(len(shard)), f"the last host was killed; {taken_over.reason} stands in for host 3"]
+    assert number(takeover[3]) == pytest.approx(taken_over.time_s - killed.time_s, rel=0.006)
+    assert handback[5] == "the last host's lease ended; host 3 takes its buses back"
+    expect(page.locator("#story")).to_contain_text(f"{taken_over.reason} stands in for host 3")
+    expect(page.locator("#colours")).to_contain_text("device out of reachprovisional forecasttaken over")
+    assert pixels(page, "map-with", STANDBY) > 20 and pixels(page, "map-with", PROVISIONAL) > 20
+    assert cells(page, "devices")[0][::7] == ["5", "out of reach"]
+
+    page.locator("#takeovers tbody tr").first.click()
+    expect(page.locator("#waves-key")).to_contain_text("goes downtaken over")
+    page.locator("#session").fill("4")
+    expect(page.locator("#story")).not_to_contain_text("stands in")
+
+
+def test_a_pandapower_network_is_drawn_at_its_coordinates(feederwide, visit, tmp_path):
+    net, case, record = pandapower.networks.mv_oberrhein(), tmp_path / "case", tmp_path / "record"
+    pandapower.to_json(net, tmp_path / "net.json")
+    feederwide("import", tmp_path / "net.json", case)
+    feederwide("sim", case, "--out", record)
+    feederwide("report", case, record)
+    page = visit(record, 1)
+    first, last = page.evaluate("[DATA.buses[view.tree.buses[0]], DATA.buses[view.tree.buses[1] - 1]]")
+    (west, south), (east, north) = (json.loads(net.bus.geo[int(bus["id"])])["coordinates"] for bus in (first, last))
+    metres = [111_195 * math.cos(math.radians(south)) * (east - west), 111_195 * (north - south)]
+    assert last["place"] == pytest.approx(metres, rel=0.005) and page.evaluate("view.tree.is_geographic")

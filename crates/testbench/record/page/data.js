@@ -2,17 +2,17 @@
 
 const SESSION_HOURS = 5 / 60;
 
-/** A session's columns by name, each by bus index with NaN for a missing value, and its `crashes`. */
+/** A session's columns by name, each by bus or device index with NaN for a missing value, and its lists. */
 async function unpackFrame(position) {
   const bytes = Uint8Array.from(atob(DATA.frames[position]), (letter) => letter.charCodeAt(0));
   const text = new Blob([bytes]).stream().pipeThrough(new DecompressionStream("gzip"));
-  const { columns, crashes } = await new Response(text).json();
-  const frame = { crashes };
+  const { columns, lists } = await new Response(text).json();
+  const frame = { changes: lists.changes, left_out: new Set(lists.left_out), provisional: new Set(lists.provisional) };
   for (const [name, { unit, differences }] of Object.entries(columns)) {
-    const values = (frame[name] = new Float64Array(DATA.buses.length).fill(NaN));
+    const values = (frame[name] = new Float64Array(name.startsWith("device") ? DATA.devices.length : DATA.buses.length).fill(NaN));
     let count = 0;
-    differences.forEach((difference, bus) => {
-      if (difference !== null) values[bus] = unit * (count += difference);
+    differences.forEach((difference, index) => {
+      if (difference !== null) values[index] = unit * (count += difference);
     });
   }
   return frame;

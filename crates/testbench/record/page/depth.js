@@ -40,6 +40,12 @@ const WAVES = [
   ["in_doubt", "in doubt", COLOURS.late],
   ["failed", "fails", COLOURS.failed],
 ];
+/** A change that is a number is the host that started the controller. */
+const CHANGES = [
+  ["goes down", INK, (change) => change === "killed" || change === "paused"],
+  ["lease ends", "#e6ad1c", (change) => change === "lease_ended"],
+  ["taken over", STANDBY, (change) => typeof change === "number"],
+];
 const showWavesPlot = makePlot("waves", { height: 330, xLabel: "seconds after the first forecast", yLabel: DEPTH_LABEL });
 
 function showWaves(tree, frame) {
@@ -50,7 +56,7 @@ function showWaves(tree, frame) {
   };
   const waves = [
     ...WAVES.map(([step, label, colour]) => wave(label, colour, 2 * boldness(buses), buses.map((bus) => [frame[step][bus], bus]))),
-    wave("goes down", INK, 7, frame.crashes.filter(([, bus]) => bus >= tree.buses[0] && bus < tree.buses[1])),
+    ...CHANGES.map(([label, colour, is]) => wave(label, colour, 7, frame.changes.filter(([, bus, change]) => isIn(tree, bus) && is(change)))),
   ].filter(({ points }) => points.length);
   const points = waves.flatMap(({ points }) => points);
   const paint = (brush) => {

@@ -5,6 +5,7 @@ const view = { tree: null, position: 0, mappedTree: null };
 function chooseTree(tree, position) {
   view.tree = tree;
   showRows("table", TABLE, tree.sessions, (_, position) => chooseSession(position));
+  showTakeovers(tree, chooseSession);
   return chooseSession(position);
 }
 
@@ -19,12 +20,14 @@ async function chooseSession(position) {
   $("session-number").textContent = session.session;
   $("outcome").textContent = outcomeOf(session);
   $("outcome").style.background = COLOURS[outcomeOf(session)];
-  $("story").textContent = story(session);
+  $("story").textContent = story(session) + standbysNote(tree, session);
   [...$("table").tBodies[0].rows].forEach((row, nth) => row.classList.toggle("chosen", nth === position));
   showBars(tree.sessions, position, chooseSession);
   showMaps(tree, session, frame, document.querySelector("[name=colour]:checked").value, tree === view.mappedTree);
   showProfile(tree, frame);
   showWaves(tree, frame);
+  showDevices(tree, session, frame);
+  $("device-search").oninput = () => showDevices(tree, session, frame);
   view.mappedTree = tree;
   history.replaceState(null, "", `#session=${session.session}`);
 }
@@ -42,9 +45,11 @@ function firstPosition({ sessions }) {
 }
 
 function start() {
-  showHeading([count(DATA.frames.length, "session")]);
+  showHeading([count(DATA.frames.length, "session"), DATA.is_unbalanced ? "unbalanced" : "balanced"]);
   showBreaches();
   showTotals();
+  $("phases-note").hidden = !DATA.is_unbalanced;
+  $("devices-part").hidden = DATA.devices.length === 0;
   const largest = offerTrees((tree) => chooseTree(tree, view.position));
   if (!largest) return;
   $("session").max = DATA.frames.length;

@@ -2,6 +2,9 @@
 
 const MAP_HEIGHT = 400;
 const OUT_OF_LIMITS = "#d4145a";
+const STANDBY = "#8a4fc7";
+const PROVISIONAL = "#f0691e";
+const NAMED_MARKS_MAX = 12;
 
 /** Each way to colour a map. `share` places a bus on the ramp, from 0 to 1. */
 const COLOURINGS = {
@@ -28,15 +31,30 @@ function showMaps(tree, session, frame, quantity, keepsZoom) {
   const colouring = COLOURINGS[quantity];
   const colours = [UNKNOWN, ...colouring.ramp, OUT_OF_LIMITS];
   const blamed = session.reason?.match(/bus (\d+)/)?.[1];
-  const marks = [{ bus: DATA.buses.findIndex(({ id }) => id === blamed), label: `bus ${blamed}`, colour: COLOURS.failed }];
+  const blame = { bus: DATA.buses.findIndex(({ id }) => id === blamed), label: `bus ${blamed}`, colour: COLOURS.failed };
+  const faults = faultMarks(tree, session, frame);
+  const describe = (bus) => [busState(frame, bus), ...(frame.provisional.has(bus) ? ["on a provisional forecast"] : []), ...deviceLines(frame, session, bus)].join("\n");
   for (const { side, show } of MAPS) {
     const colourOf = (bus) => colourOnRamp(colouring, frame[`${quantity}_${side}`][bus], DATA.buses[bus]);
-    show(mapScene(tree, { colours, colourOf, marks, describe: (bus) => busState(frame, bus) }), { keepsZoom });
+    const marks = [...(side === "with" ? faults.flatMap(({ marks }) => marks) : []), blame];
+    show(mapScene(tree, { colours, colourOf, marks, describe }), { keepsZoom });
     $(`${side}-note`).textContent = `· ${limitsNote(session[side])}`;
   }
-  showKey("colours", [["beyond a limit", OUT_OF_LIMITS], ...(quantity === "loading" ? [["no rating", UNKNOWN]] : [])]);
+  showKey("colours", [["beyond a limit", OUT_OF_LIMITS], ...(quantity === "loading" ? [["no rating", UNKNOWN]] : []), ...faults.map(({ meaning, colour }) => [meaning, colour])]);
   const ramp = make("i", { className: "ramp", style: `background: linear-gradient(to right, ${colouring.ramp})` });
   $("colours").prepend(colouring.ends[0], ramp, colouring.ends[1]);
+}
+
+/** What a session had to do without, by kind. Each kind that occurs has its marks, and an entry for the legend. */
+function faultMarks(tree, session, frame) {
+  const standbys = standingIn(tree, session);
+  const kinds = [
+    ["device out of reach", INK, [...frame.left_out].map((device) => ({ bus: DATA.devices[device][1] }))],
+    ["provisional forecast", PROVISIONAL, [...frame.provisional].map((bus) => ({ bus }))],
+    ["taken over", STANDBY, standbys.map(({ bus, host }) => ({ bus, label: standbys.length <= NAMED_MARKS_MAX && `host ${host}` }))],
+  ];
+  const own = (marks, colour) => marks.filter(({ bus }) => isIn(tree, bus)).map((mark) => ({ ...mark, colour }));
+  return kinds.map(([meaning, colour, marks]) => ({ meaning, colour, marks: own(marks, colour) })).filter(({ marks }) => marks.length);
 }
 
 function colourOnRamp({ ramp, share, isOut }, value, bus) {

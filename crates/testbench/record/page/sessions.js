@@ -15,15 +15,21 @@ function showTotals() {
     const excuse = broken("without") > broken("with") ? ", to hold the limits" : "";
     return [amount + unit, less < 0 ? `more ${noun} (${share}%) than without control${excuse}` : `${noun} saved (${share}%) against no control`];
   };
+  const solar = (what) => 1000 * SESSION_HOURS * all.reduce((total, session) => total + session[`solar_${what}_mw`], 0);
   showTiles([
     [`${figure(applied.length)} of ${figure(all.length)}`, `sessions applied everywhere in ${DATA.deadline_s} s`],
     [`${figure(times[Math.ceil(times.length / 2) - 1])} s`, `median of those; the slowest took ${figure(times.at(-1))} s`],
     [`${figure(gaps.some(Number.isFinite) ? extent(gaps)[1] : NaN)}%`, "largest certified cost gap"],
     [`${figure(broken("without"))} → ${figure(broken("with"))}`, "sessions that end out of limits, without → with control"],
-    [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "out of tolerance along the way, with control"],
+    [`${figure(excursions.reduce((total, seconds) => total + seconds, 0))} s`, "time out of limits, with control (out of tolerance at any bus)"],
+    [`${figure(solar("curtailed"))} kWh`, `solar energy curtailed, of ${figure(solar("available"))} kWh available`],
     saving("cost_per_hour", 1, "", "cost"),
     saving("losses_mw", 1000, " kWh", "losses"),
   ]);
+}
+
+function curtailedKw(session) {
+  return session.began ? 1000 * session.solar_curtailed_mw : NaN;
 }
 
 /** A failed session's bar in the first chart reaches the deadline. */
@@ -32,6 +38,8 @@ const BARS = [
   { id: "gaps", value: (session) => session.certified_gap_percent ?? NaN, limit: [100 * DATA.cost_tolerance_share, "promised"] },
   { id: "money", value: (session) => saved(session, "cost_per_hour") },
   { id: "losses", value: (session) => 1000 * saved(session, "losses_mw") },
+  { id: "curtailed", value: curtailedKw },
+  { id: "outside", value: (session) => session.out_of_tolerance_s ?? NaN },
 ].map((chart) => ({ ...chart, show: makePlot(chart.id, { height: 130, zooms: false }) }));
 
 function showBars(sessions, chosen, choose) {
@@ -60,8 +68,9 @@ const TABLE = {
   "Devices left out": (session) => figure(session.left_out),
   "Saved an hour": (session) => figure(saved(session, "cost_per_hour")),
   "Losses saved, kW": (session) => figure(1000 * saved(session, "losses_mw")),
+  "Solar curtailed, kW": (session) => figure(curtailedKw(session)),
   "Buses out of limits at the end": ({ without, with: managed }) =>
     `${figure(without?.buses_out_of_limits)} → ${figure(managed?.buses_out_of_limits)}`,
-  "Out of tolerance, s": (session) => figure(session.out_of_tolerance_s),
+  "Time out of limits, s": (session) => figure(session.out_of_tolerance_s),
   "Remark": remark,
 };

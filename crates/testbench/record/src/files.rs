@@ -33,7 +33,7 @@ impl Files {
     /// Starts a record in a folder, which is made if need be. An earlier record there is replaced.
     pub fn create(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let optional = [ASSUMED, CHARGES].map(|name| folder.join(name));
+        let optional = [ASSUMED, CHARGES, crate::machines::MACHINES].map(|name| folder.join(name));
         optional.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let (events, setpoints) =
             (start(folder, EVENTS, &EVENT_COLUMNS)?, start(folder, SETPOINTS, &SETPOINT_COLUMNS)?);

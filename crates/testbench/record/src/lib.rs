@@ -10,6 +10,7 @@
 mod entry;
 mod fallbacks;
 mod files;
+mod machines;
 mod recorder;
 pub mod report;
 mod rows;
@@ -18,6 +19,7 @@ mod votes;
 
 pub use entry::{Entry, What};
 pub use files::{Files, read_assumed, read_events, read_setpoints};
+pub use machines::write_machines;
 pub use recorder::Recorder;
 pub use rows::{AssumedRow, ChargeRow, DeviceRow, EventRow, FallbackRow, Kind, Record, SetpointRow, Sink};
 pub use verify::{

@@ -31,9 +31,7 @@ pub fn record(case: &Case, options: &Options, folder: &Path, progress: Progress)
         list_unforecast(&scheduled_faults, case.sites(), folder)?;
     }
     if options.machines.is_some() || options.failover {
-        let rows = case.sites().iter().zip(options.machine_of(case)?);
-        let rows: String = rows.map(|(site, machine)| format!("{},{machine}\n", site.bus)).collect();
-        fs::write(folder.join("machines.csv"), format!("bus,machine\n{rows}"))?;
+        feederwide_record::write_machines(folder, case.network(), &options.machine_of(case)?)?;
     }
     let observer = Observer::new(case, options, files)?;
     let span = options.period * case.sessions().len() as u32;

@@ -9,6 +9,10 @@ function busesOf({ buses: [first, end] }) {
   return Array.from({ length: end - first }, (_, nth) => first + nth);
 }
 
+function isIn({ buses: [first, end] }, bus) {
+  return bus >= first && bus < end;
+}
+
 /** The least and greatest of the values that are not missing. */
 function extent(values) {
   let [least, most] = [Infinity, -Infinity];

@@ -139,6 +139,9 @@ impl<'a> Run<'a> {
         drop(runtime);
         let excursions =
             Logbooks::read(std::slice::from_ref(&dir)).and_then(|all| all.merge(self.division.case(), out));
+        if self.options.failover {
+            feederwide_record::write_machines(out, self.division.case().network(), self.division.host_of())?;
+        }
         let mut summary = performance?;
         summary.excursions = excursions?;
         if !self.options.keep_nodes {

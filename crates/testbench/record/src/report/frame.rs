@@ -1,19 +1,22 @@
-//! One session at every bus: the AC power flow with and without control, and the time of each step.
+//! One session at every bus: the AC power flow with and without control, the time of each step, and each
+//! device's setpoint.
 //!
 //! A frame is columns of whole numbers, each stored as its difference from the bus before. Buses are in
 //! depth-first order, so that bus is nearly always a neighbour, the differences are small, and gzip does well.
 
 use super::history::{History, STEPS};
+use super::takeovers::Change;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use feederwide_grid::statistics::upper_median;
-use feederwide_grid::{Case, Problem, Tree};
-use feederwide_model::{Power, Session, tolerance};
+use feederwide_grid::{Case, Problem};
+use feederwide_model::{DeviceKind, KW_PER_MW, Power, Session, tolerance};
 use flate2::{Compression, write::GzEncoder};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
 const VOLTAGE_UNIT_PU: f64 = 1e-4;
 const LOADING_UNIT: f64 = 2e-3;
+const POWER_UNIT_KW: f64 = 0.01;
 
 /// Times are kept to this share of the time that the session typically took.
 const TIME_UNIT_SHARE: f64 = 2e-3;
@@ -30,6 +33,11 @@ pub struct Frame {
 pub struct TreeTotals {
     /// Whether any bus had the forecast.
     began: bool,
+    /// When the first bus had it.
+    start_s: Option<f64>,
+    solar_available_mw: f64,
+    /// How much of that the devices do not inject at its end.
+    solar_curtailed_mw: f64,
     /// With the setpoints in force at its end, which are older ones if it failed. Nothing if the voltage collapses.
     with: Option<Totals>,
     /// With every device at its preferred injection.
@@ -43,12 +51,30 @@ struct Totals {
     buses_out_of_limits: usize,
 }
 
-/// Values by bus index. One that is not finite is missing.
+/// Values by bus index, or by device index if the name begins with `device`. One that is not finite is missing.
 type Columns = BTreeMap<String, Vec<f64>>;
+
+/// What concerns only a few buses or devices, which it names by their indices.
+#[derive(Serialize)]
+struct Lists {
+    /// The controllers that stopped or started before the deadline, with the seconds since the forecast.
+    changes: Vec<(f64, usize, Change)>,
+    left_out: Vec<usize>,
+    provisional: Vec<usize>,
+}
 
 impl Frame {
     pub fn of(case: &Case, history: &History, session: Session) -> Self {
-        let (mut columns, mut crashes, mut trees) = (Columns::new(), Vec::new(), Vec::new());
+        let (mut columns, mut trees, network) = (Columns::new(), Vec::new(), case.network());
+        let mut lists = Lists {
+            changes: Vec::new(),
+            left_out: (0..network.devices().len())
+                .filter(|&device| history.is_left_out(device, session))
+                .collect(),
+            provisional: (0..network.sites().len())
+                .filter(|&bus| history.is_provisional(bus, session))
+                .collect(),
+        };
         for tree in case.network().trees() {
             let (problem, start_s) = (case.problem(tree, session), history.start_s(tree, session));
             for (step, name) in STEPS.into_iter().enumerate() {
@@ -56,26 +82,57 @@ impl Frame {
                 columns.entry(name.into()).or_default().extend(times);
             }
             let during = start_s..=start_s + tolerance::DEADLINE.as_secs_f64();
-            let own =
-                history.crashes().iter().filter(|(at, bus)| during.contains(at) && tree.buses.contains(bus));
-            crashes.extend(own.map(|&(time_s, bus)| (time_s - start_s, bus)));
+            let own = history
+                .changes()
+                .iter()
+                .filter(|(at, bus, _)| during.contains(at) && tree.buses.contains(bus));
+            lists.changes.extend(own.map(|&(time_s, bus, change)| (time_s - start_s, bus, change)));
+            let orders: Vec<_> =
+                tree.devices.clone().map(|device| history.standing_order(device, session)).collect();
+            let injections = in_force(&problem, &orders);
             trees.push(TreeTotals {
                 began: start_s.is_finite(),
-                with: flow(&problem, &in_force(&problem, tree, history, session), "with", &mut columns),
+                start_s: start_s.is_finite().then_some(start_s),
+                solar_available_mw: problem.solar_available_mw(),
+                solar_curtailed_mw: add_devices(&problem, &orders, &injections, &mut columns),
+                with: flow(&problem, &injections, "with", &mut columns),
                 without: flow(&problem, &problem.preferred_setpoints(), "without", &mut columns),
             });
         }
-        Self { trees, packed: pack(&columns, &crashes) }
+        Self { trees, packed: pack(&columns, &lists) }
     }
 }
 
 /// What the devices inject at the end of a session: their standing orders, as far as their ranges now allow.
-fn in_force(problem: &Problem, tree: &Tree, history: &History, session: Session) -> Vec<Power> {
-    let injection = tree.devices.clone().zip(problem.devices()).map(|(index, (_, device, range))| {
-        let order = history.standing_order(index, session);
-        order.map_or(device.fallback(range), |order| device.nearest(range, order))
+fn in_force(problem: &Problem, orders: &[Option<(Session, Power)>]) -> Vec<Power> {
+    let injection = orders.iter().zip(problem.devices()).map(|(order, (_, device, range))| {
+        order.map_or(device.fallback(range), |(_, order)| device.nearest(range, order))
     });
     injection.collect()
+}
+
+/// Adds the tree's devices to the columns, and returns the solar power that they curtail in all, in MW.
+fn add_devices(
+    problem: &Problem,
+    orders: &[Option<(Session, Power)>],
+    injections: &[Power],
+    columns: &mut Columns,
+) -> f64 {
+    let mut total_mw = 0.0;
+    for (((_, device, range), order), injection) in problem.devices().zip(orders).zip(injections) {
+        let curtailed_mw =
+            if device.kind == DeviceKind::Solar { (range.p_ref - injection.p).max(0.0) } else { 0.0 };
+        total_mw += curtailed_mw;
+        let [from, p, q] = order.map_or([f64::NAN; 3], |(from, Power { p, q })| [from.0.into(), p, q]);
+        let powers =
+            [("preferred_kw", range.p_ref), ("p_kw", p), ("q_kvar", q), ("curtailed_kw", curtailed_mw)];
+        for (name, value) in
+            powers.map(|(name, mw)| (name, KW_PER_MW * mw)).into_iter().chain([("from", from)])
+        {
+            columns.entry(format!("device_{name}")).or_default().push(value);
+        }
+    }
+    total_mw
 }
 
 /// Adds the tree's voltages and loadings to the columns that end in `label`.
@@ -117,16 +174,18 @@ impl Column {
     }
 }
 
-fn pack(columns: &Columns, crashes: &[(f64, usize)]) -> String {
+fn pack(columns: &Columns, lists: &Lists) -> String {
     let time_unit_s = TIME_UNIT_SHARE * typical_end_s(columns);
     let unit = |name: &str| match name.split('_').next() {
         Some("voltage") => VOLTAGE_UNIT_PU,
         Some("loading") => LOADING_UNIT,
+        Some("device") if name == "device_from" => 1.0,
+        Some("device") => POWER_UNIT_KW,
         _ => time_unit_s,
     };
     let columns: BTreeMap<_, _> =
         columns.iter().map(|(name, values)| (name, Column::of(values, unit(name)))).collect();
-    let json = serde_json::json!({ "columns": columns, "crashes": crashes }).to_string();
+    let json = serde_json::json!({ "columns": columns, "lists": lists }).to_string();
     let mut gzip = GzEncoder::new(Vec::new(), Compression::default());
     let bytes = std::io::Write::write_all(&mut gzip, json.as_bytes()).and_then(|()| gzip.finish());
     BASE64_STANDARD.encode(bytes.expect("writing to memory does not fail"))

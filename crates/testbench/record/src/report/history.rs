@@ -1,5 +1,6 @@
 //! A record boiled down to when each bus took each step, and what each device was told.
 
+use super::takeovers::Change;
 use crate::{DeviceRow, EventRow, Kind, read_assumed, read_events, read_setpoints};
 use feederwide_grid::{Case, InputError, Tree};
 use feederwide_model::{Power, Session};
@@ -13,25 +14,31 @@ pub struct History<'a> {
     case: &'a Case,
     /// By session and bus, when each of [`STEPS`] first happened; infinite if never.
     steps: Vec<Vec<[f64; STEPS.len()]>>,
-    /// When a bus went down, with its index.
-    crashes: Vec<(f64, usize)>,
+    /// Each time that a bus's controller stopped or started, with the bus's index.
+    changes: Vec<(f64, usize, Change)>,
     /// By session and device, the setpoint that reached it.
     told: Vec<Vec<Option<Power>>>,
     /// The devices that each session left out, by index.
     left_out: BTreeSet<(Session, usize)>,
+    /// The buses that solved each session on a provisional forecast, by index.
+    provisional: BTreeSet<(Session, usize)>,
 }
 
 impl<'a> History<'a> {
     /// Rows of buses, devices and sessions that the case lacks are for `verify` to complain of.
     pub fn read(case: &'a Case, folder: &Path) -> Result<Self, InputError> {
         let (network, sessions) = (case.network(), case.sessions().len());
+        let assumed = read_assumed(folder)?;
         let mut history = Self {
             case,
             steps: vec![vec![[f64::INFINITY; STEPS.len()]; network.sites().len()]; sessions],
-            crashes: Vec::new(),
+            changes: Vec::new(),
             told: vec![vec![None; network.devices().len()]; sessions],
-            left_out: (read_assumed(folder)?.iter())
+            left_out: (assumed.iter())
                 .filter_map(|row| Some((row.session, network.device_index(row.device?)?)))
+                .collect(),
+            provisional: (assumed.iter().filter(|row| row.device.is_none()))
+                .filter_map(|row| Some((row.session, network.bus_index(row.bus)?)))
                 .collect(),
         };
         read_events(folder, |row| {
@@ -48,6 +55,7 @@ impl<'a> History<'a> {
             }
             Ok(())
         })?;
+        history.changes.sort_by(|a, b| a.0.total_cmp(&b.0));
         Ok(history)
     }
 
@@ -59,8 +67,8 @@ impl<'a> History<'a> {
             Kind::Apply => 3,
             Kind::InDoubt => 4,
             Kind::Failed => 5,
-            Kind::Crash => return self.crashes.push((row.time_s, bus)),
-            Kind::Decide | Kind::Release | Kind::Restart => return,
+            Kind::Crash | Kind::Restart => return self.changes.push((row.time_s, bus, Change::of(row))),
+            Kind::Decide | Kind::Release => return,
         };
         if let Some(session) = row.session.filter(|&session| self.case.has_session(session)) {
             let time_s = &mut self.steps[position(session)][bus][step];
@@ -78,9 +86,14 @@ impl<'a> History<'a> {
         self.steps(tree, session).iter().map(|steps| steps[0]).fold(f64::INFINITY, f64::min)
     }
 
-    /// Every time that a bus went down, with its index.
-    pub fn crashes(&self) -> &[(f64, usize)] {
-        &self.crashes
+    /// Each time that a bus's controller stopped or started, with the bus's index, in order of time.
+    pub fn changes(&self) -> &[(f64, usize, Change)] {
+        &self.changes
+    }
+
+    /// Whether the bus with this index solved a session on a provisional forecast.
+    pub fn is_provisional(&self, bus: usize, session: Session) -> bool {
+        self.provisional.contains(&(session, bus))
     }
 
     /// Whether a session left out the device with this index.
@@ -88,11 +101,12 @@ impl<'a> History<'a> {
         self.left_out.contains(&(session, device))
     }
 
-    /// The newest setpoint that a device had been told by the end of a session, unless it was left out since.
-    pub fn standing_order(&self, device: usize, session: Session) -> Option<Power> {
+    /// The newest setpoint that a device had been told by the end of a session, and the session that it belongs to.
+    /// There is none if the device was left out since.
+    pub fn standing_order(&self, device: usize, session: Session) -> Option<(Session, Power)> {
         let newest_first = (1..=session.0).rev().map(Session);
         let mut since_left_out = newest_first.take_while(|&session| !self.is_left_out(device, session));
-        since_left_out.find_map(|session| self.told[position(session)][device])
+        since_left_out.find_map(|session| Some((session, self.told[position(session)][device]?)))
     }
 }
 

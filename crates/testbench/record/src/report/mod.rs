@@ -12,12 +12,14 @@
 mod excursions;
 mod frame;
 mod history;
+mod takeovers;
 
+use crate::machines::read_machines;
 use crate::{Allowances, SessionRow, VerifyError, verify_with_progress};
 use excursions::Excursions;
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, Tree};
-use feederwide_model::tolerance;
+use feederwide_model::{DeviceKind, tolerance};
 use feederwide_page::{BusData, Page};
 use frame::{Frame, TreeTotals};
 use history::History;
@@ -30,6 +32,8 @@ const PAGE: Page = Page {
     scripts: &[
         include_str!("../../page/data.js"),
         include_str!("../../page/words.js"),
+        include_str!("../../page/takeovers.js"),
+        include_str!("../../page/devices.js"),
         include_str!("../../page/sessions.js"),
         include_str!("../../page/map.js"),
         include_str!("../../page/depth.js"),
@@ -60,6 +64,7 @@ pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Res
     let verdict = verify_with_progress(case, folder, &LENIENT, &first_half)?;
     let history = History::read(case, folder).map_err(VerifyError::Input)?;
     let excursions = Excursions::read(folder).map_err(VerifyError::Input)?;
+    let homes = read_machines(folder).map_err(VerifyError::Input)?;
     let sessions: Vec<_> = case.sessions().collect();
     let counter = JobCounter::new(&second_half, sessions.len());
     let frames = sessions.par_iter().map(|&session| {
@@ -78,7 +83,14 @@ pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Res
         voltage_tolerance_pu: tolerance::VOLTAGE_PU,
         current_tolerance_share: tolerance::CURRENT_SHARE,
         cost_tolerance_share: tolerance::COST_SHARE,
+        is_unbalanced: network.is_unbalanced(),
         buses: BusData::all_of(case),
+        devices: network
+            .devices()
+            .iter()
+            .map(|(bus, device)| (device.id.to_string(), *bus, device.kind))
+            .collect(),
+        takeovers: takeovers::find(network, history.changes(), &homes),
         trees: network.trees().iter().zip(rows).enumerate().map(describe).collect(),
         breaches: verdict.breaches.iter().map(ToString::to_string).collect(),
         frames: frames.iter().map(|frame| frame.packed.as_str()).collect(),
@@ -96,7 +108,11 @@ struct Data<'a> {
     voltage_tolerance_pu: f64,
     current_tolerance_share: f64,
     cost_tolerance_share: f64,
+    is_unbalanced: bool,
     buses: Vec<BusData>,
+    /// Each with its number as text, and the index of its bus.
+    devices: Vec<(String, usize, DeviceKind)>,
+    takeovers: Vec<takeovers::Takeover>,
     trees: Vec<TreeData<'a>>,
     breaches: Vec<String>,
     frames: Vec<&'a str>,
