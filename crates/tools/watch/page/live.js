@@ -100,7 +100,9 @@ function showSession({ session, reason, in_force: inForce, counts }) {
   $("outcome").style.background = colour;
   const [oldest, newest] = inForce ?? [];
   const sessions = oldest === newest ? `session ${newest}` : `sessions ${oldest} to ${newest}`;
-  const why = reason ? `${outcome === "running" ? "Not yet committed" : "Why"}: ${reason}. ` : "";
+  // After a commit, buses that have not heard of it still say what they were waiting for.
+  const label = { running: "Not yet committed", failed: "Why", "in doubt": "Why" }[outcome];
+  const why = reason && label ? `${label}: ${reason}. ` : "";
   $("story").textContent = why + (inForce ? `The setpoints in force are from ${sessions}.` : "No bus reports setpoints in force.");
   const present = Object.entries(STATES).filter(([state]) => counts[state]);
   showKey("states", present.map(([state, [words, colour]]) => [`${figure(counts[state])} ${words}`, colour]));
