@@ -16,7 +16,7 @@ function mapScene(tree, { colours, colourOf, marks, describe }) {
   for (const point of points.slice(1)) linesByColour.get(colourOf(point.bus)).push([pointAt(DATA.buses[point.bus].parent), point]);
   const paint = (brush) => {
     linesByColour.forEach((lines, colour) => brush.lines(lines, colour, boldness(points)));
-    brush.landmark(points[0], "source");
+    if (!marks.some(({ bus, label }) => label && bus === tree.buses[0])) brush.landmark(points[0], "source");
     for (const { bus, label, colour } of marks.filter(({ bus }) => pointAt(bus))) {
       if (label) brush.landmark(pointAt(bus), label, colour);
       else brush.dots([pointAt(bus)], colour, 3 * boldness(points));

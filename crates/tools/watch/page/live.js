@@ -174,6 +174,8 @@ function showTimeline(timeline) {
   });
   const start = Math.max(Math.min(x(timeline[0].time), -60), -TIMELINE_S);
   showTimelinePlot({ x: [start, 0], y: [0, live.tree.buses[1] - live.tree.buses[0]], paint });
+  const seen = Object.keys(STATES).filter((state) => timeline.some(({ counts }) => counts[state]));
+  ifChanged("timeline-key", seen.map((state) => STATES[state]), (entries) => showKey("timeline-key", entries));
 }
 
 /** Points out a bus, in whichever tree it is. */
