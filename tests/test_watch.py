@@ -54,8 +54,8 @@ def tile(page, meaning):
     return page.locator(".tile", has_text=meaning).locator("b")
 
 
-def trouble(page, what):
-    return page.locator("#troubles tr", has=page.locator("td:first-child", has_text=what))
+def problem(page, what):
+    return page.locator("#problems tr", has=page.locator("td:first-child", has_text=what))
 
 
 class Fleet:
@@ -95,11 +95,11 @@ def test_a_takeover_and_the_return_of_the_host_are_shown(feederwide, start, page
     fleet.post(1, range(5))
     expect_session(page, 1, "applied")
     expect(tile(page, "more host failures")).to_have_text("2")
-    expect(page.locator("#troubles-note")).to_have_text("nothing")
+    expect(page.locator("#problems-note")).to_have_text("nothing")
     assert pixels(page, "map", APPLIED) > 500
 
     fleet.nodes[2].kill()
-    expect(trouble(page, "host 2")).to_contain_text(re.compile(r"not answered.*refused.*host \d stands in"), **PATIENTLY)
+    expect(problem(page, "host 2")).to_contain_text(re.compile(r"not answered.*refused.*host \d stands in"), **PATIENTLY)
     shards = json.loads(feederwide("status", "--show", "shards", "--format", "json", *fleet.addresses[:2], *fleet.addresses[3:], check=False))
     standby = next(row["host"] for row in shards if row["home"] == 2 and row["holder"] == row["host"])
     expect(page.locator("#shards tbody tr").first.locator("td")).to_have_text([f"2 ({fleet.addresses[2]})", re.compile(r"\d+"), f"host {standby}", "1"])
@@ -108,7 +108,7 @@ def test_a_takeover_and_the_return_of_the_host_are_shown(feederwide, start, page
     expect_session(page, 2, "applied")
 
     start("node", fleet.bundles[2])
-    expect(page.locator("#troubles-note")).to_have_text("nothing", **PATIENTLY)
+    expect(page.locator("#problems-note")).to_have_text("nothing", **PATIENTLY)
     expect(tile(page, "replaced by a standby")).to_have_text("0")
 
 
@@ -122,10 +122,10 @@ def test_a_frozen_host_is_not_shown_as_it_last_was(feederwide, start, page, tmp_
 
     fleet.nodes[3].send_signal(signal.SIGSTOP)
     fleet.post(2, [0, 1, 2, 4])
-    expect(trouble(page, "host 3")).to_contain_text("timed out", **PATIENTLY)
+    expect(problem(page, "host 3")).to_contain_text("timed out", **PATIENTLY)
     expect_session(page, 2, "running")
     assert pixels(page, "map", NO_ANSWER) > dark + 50 and pixels(page, "map", APPLIED) == 0
-    expect(trouble(page, "link").first).to_contain_text(re.compile(r"bus \d+ has not heard bus \d+ for \d+ s"), **PATIENTLY)
+    expect(problem(page, "link").first).to_contain_text(re.compile(r"bus \d+ has not heard bus \d+ for \d+ s"), **PATIENTLY)
 
 
 def test_the_page_says_when_it_has_lost_its_server_and_sessions_go_on(feederwide, start, page, tmp_path):
@@ -148,7 +148,7 @@ def test_the_page_says_when_it_has_lost_its_server_and_sessions_go_on(feederwide
     fleet.watch(listen=url.split("/")[2])
     expect_session(page, 1, "applied")
     expect(page.locator("#lost")).to_be_hidden()
-    expect(trouble(page, "host 0")).to_contain_text("which the list of hosts puts elsewhere")
+    expect(problem(page, "host 0")).to_contain_text("which the list of hosts puts elsewhere")
 
 
 FAULTS = """
@@ -169,13 +169,13 @@ def test_devices_out_of_reach_and_provisional_forecasts_are_listed(feederwide, s
     feederwide("generate", tmp_path / "case", "--buses", "40", "--depth", "5", "--sessions", "3", "--provisional", "--unbalanced")
     options = "--out record --links lan --processes 2 --period-s 25 --revert-s 4 --faults faults.toml --watch"
     page.goto(url_of(start("run", "case", *options.split())))
-    expect(trouble(page, "device 3 ")).to_contain_text("left it out", **PATIENTLY)
-    expect(page.locator("#troubles")).to_contain_text("it had no forecast for session 2", **PATIENTLY)
+    expect(problem(page, "device 3 ")).to_contain_text("left it out", **PATIENTLY)
+    expect(page.locator("#problems")).to_contain_text("it had no forecast for session 2", **PATIENTLY)
 
 
 def test_the_demo_survives_the_loss_of_a_process(feederwide, start, page, tmp_path):
     demo = start("demo", "--out", "demo")
     page.goto(url_of(demo))
-    expect(page.locator("#troubles")).to_contain_text("stands in for it", **PATIENTLY)
+    expect(page.locator("#problems")).to_contain_text("stands in for it", **PATIENTLY)
     assert demo.wait() == 0
     feederwide("verify", tmp_path / "demo/case", tmp_path / "demo/record", "--faults", "--period-s", "25", "--share", "1")

@@ -59,14 +59,14 @@ function show() {
   const { counts } = live.timelines[nth].at(-1);
   ifChanged("tiles", tiles(view), showTiles);
   ifChanged("session", { ...view.trees[nth], counts }, showSession);
-  ifChanged("troubles", view.troubles, showTroubles);
+  ifChanged("problems", view.problems, showProblems);
   ifChanged("shards", view.hosts, showShards);
-  ifChanged("map", { nth, states: view.states, marks: marks(view.troubles) }, ({ marks }) => showMap(marks));
+  ifChanged("map", { nth, states: view.states, marks: marks(view.problems) }, ({ marks }) => showMap(marks));
   showTimeline(live.timelines[nth]);
   $("age").textContent = view.oldest_answer_s === null ? "" : `The oldest answer is ${view.oldest_answer_s.toFixed(0)} s old.`;
 }
 
-function tiles({ hosts, troubles }) {
+function tiles({ hosts, problems }) {
   const tolerated = hosts.map((host) => host.failures_tolerated ?? NaN);
   const standingIn = hosts.filter(({ holder }, home) => holder !== null && holder !== home).length;
   const ofStandbys = [
@@ -76,9 +76,9 @@ function tiles({ hosts, troubles }) {
   return [
     [`${figure(hosts.filter((host) => host.answers).length)} of ${figure(hosts.length)}`, "hosts answer"],
     ...(tolerated.some(Number.isFinite) ? ofStandbys : []),
-    [figure(troubles.links.count), "links down"],
-    [figure(troubles.devices.count), "devices in trouble"],
-    [figure(troubles.buses.count), "buses in trouble"],
+    [figure(problems.links.count), "links down"],
+    [figure(problems.devices.count), "devices with a problem"],
+    [figure(problems.buses.count), "buses with a problem"],
   ];
 }
 
@@ -108,12 +108,12 @@ function showSession({ session, reason, in_force: inForce, counts }) {
   showKey("states", present.map(([state, [words, colour]]) => [`${figure(counts[state])} ${words}`, colour]));
 }
 
-function showTroubles(troubles) {
-  const listed = Object.values(troubles).flatMap((list) => list.listed);
-  const total = Object.values(troubles).reduce((sum, { count }) => sum + count, 0);
-  $("troubles-note").textContent = total === 0 ? "nothing" : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
-  $("troubles").hidden = total === 0;
-  showRows("troubles", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose(bus, what));
+function showProblems(problems) {
+  const listed = Object.values(problems).flatMap((list) => list.listed);
+  const total = Object.values(problems).reduce((sum, { count }) => sum + count, 0);
+  $("problems-note").textContent = total === 0 ? "nothing" : total > listed.length ? `${listed.length} of ${figure(total)} are listed` : "";
+  $("problems").hidden = total === 0;
+  showRows("problems", { What: ({ what }) => what, Why: ({ why }) => why }, listed, ({ bus, what }) => choose(bus, what));
 }
 
 const SHARD_COLUMNS = {
@@ -141,11 +141,11 @@ function showShards(hosts) {
   showRows("shards", SHARD_COLUMNS, shards.slice(0, SHARD_ROWS_MAX), ({ first_bus: bus, home }) => choose(bus, `host ${home}`));
 }
 
-/** Troubles of one kind have their names on the map only if they are few, since more would hide it. Hosts are on top. */
-function marks(troubles) {
+/** Problems of one kind have their names on the map only if they are few, since more would hide it. Hosts are on top. */
+function marks(problems) {
   const name = (what) => what.split(" ").slice(0, 2).join(" ");
   const ofKind = ({ listed }) => listed.map(({ bus, what }) => ({ bus, label: listed.length <= NAMED_MARKS_MAX && name(what), colour: COLOURS.failed }));
-  const all = [...Object.values(troubles).reverse().flatMap(ofKind), ...(live.chosen ? [{ ...live.chosen, colour: CHOSEN }] : [])];
+  const all = [...Object.values(problems).reverse().flatMap(ofKind), ...(live.chosen ? [{ ...live.chosen, colour: CHOSEN }] : [])];
   return [...new Map(all.map((mark) => [mark.bus, mark])).values()];
 }
 
@@ -157,8 +157,8 @@ function showMap(marks) {
 }
 
 function describe(bus) {
-  const { states, host_of: hostOf, hosts, troubles } = live.view;
-  const own = Object.values(troubles).flatMap(({ listed }) => listed.filter((trouble) => trouble.bus === bus));
+  const { states, host_of: hostOf, hosts, problems } = live.view;
+  const own = Object.values(problems).flatMap(({ listed }) => listed.filter((problem) => problem.bus === bus));
   const host = `On host ${hostOf[bus]} (${hosts[hostOf[bus]].address}): ${STATES[states[bus]][0]}`;
   return [busName(bus), host, ...own.map(({ what, why }) => `${what}: ${why}`)].join("\n");
 }

@@ -8,8 +8,8 @@
 
 mod fleet;
 mod poll;
+mod problems;
 mod server;
-mod trouble;
 mod view;
 
 use anyhow::{Context, Result};

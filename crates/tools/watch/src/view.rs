@@ -2,7 +2,7 @@
 
 use crate::fleet::Fleet;
 use crate::poll::Reading;
-use crate::trouble::Troubles;
+use crate::problems::Problems;
 use feederwide_client::Snapshot;
 use feederwide_controller::Phase;
 use feederwide_failover::{ShardStatus, Status as FailoverStatus};
@@ -25,7 +25,7 @@ pub struct View {
     pub host_of: Vec<usize>,
     pub trees: Vec<TreeView>,
     pub hosts: Vec<HostView>,
-    pub troubles: Troubles,
+    pub problems: Problems,
     /// The age of the oldest answer that all this rests on.
     pub oldest_answer_s: Option<f64>,
 }
@@ -82,7 +82,7 @@ impl View {
             host_of: buses()
                 .map(|(bus, report)| report.map_or(fleet.home_of[bus], |(host, _)| host))
                 .collect(),
-            troubles: Troubles::find(&answers, &hosts, now),
+            problems: Problems::find(&answers, &hosts, now),
             oldest_answer_s: oldest.map(|asked| (now - asked).as_secs_f64()),
             trees,
             hosts,

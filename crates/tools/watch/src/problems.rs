@@ -15,7 +15,7 @@ use std::time::Instant;
 const LISTED_MAX: usize = 100;
 
 #[derive(Default, Serialize)]
-pub struct Troubles {
+pub struct Problems {
     pub hosts: List,
     pub links: List,
     pub devices: List,
@@ -26,11 +26,11 @@ pub struct Troubles {
 pub struct List {
     /// How many there are, listed or not.
     pub count: usize,
-    pub listed: Vec<Trouble>,
+    pub listed: Vec<Problem>,
 }
 
 #[derive(Serialize)]
-pub struct Trouble {
+pub struct Problem {
     pub what: String,
     pub why: String,
     /// Where to mark it on the map, as a bus index.
@@ -48,23 +48,23 @@ impl List {
         let reasons: Vec<String> = reasons.into_iter().flatten().collect();
         self.count += usize::from(!reasons.is_empty());
         if !reasons.is_empty() && self.listed.len() < LISTED_MAX {
-            self.listed.push(Trouble { what: what.to_string(), why: reasons.join("; "), bus });
+            self.listed.push(Problem { what: what.to_string(), why: reasons.join("; "), bus });
         }
     }
 }
 
-impl Troubles {
+impl Problems {
     pub fn find(answers: &Answers, hosts: &[HostView], now: Instant) -> Self {
-        let mut troubles = Self::default();
-        troubles.add_hosts(answers, hosts, now);
+        let mut problems = Self::default();
+        problems.add_hosts(answers, hosts, now);
         for (bus, report) in answers.buses.iter().enumerate() {
-            troubles.add_link(answers, bus);
+            problems.add_link(answers, bus);
             if let Some((_, status)) = report {
-                troubles.add_devices(bus, status);
-                troubles.buses.add(bus, format_args!("bus {}", status.bus), of_bus(status));
+                problems.add_devices(bus, status);
+                problems.buses.add(bus, format_args!("bus {}", status.bus), of_bus(status));
             }
         }
-        troubles
+        problems
     }
 
     fn add_hosts(&mut self, answers: &Answers, hosts: &[HostView], now: Instant) {
@@ -72,7 +72,7 @@ impl Troubles {
         for down in answers.failovers().flat_map(|(_, failover)| &failover.hosts_down) {
             *unheard_by.entry(down.0 as usize).or_default() += 1;
         }
-        // A host that does not answer is the likeliest cause of the others' trouble, so it must not be cut off the list.
+        // A host that does not answer is the likeliest cause of the others' problems, so it must not be cut off the list.
         let mut order: Vec<_> = hosts.iter().enumerate().collect();
         order.sort_by_key(|(_, view)| view.answers);
         for (host, view) in order {
