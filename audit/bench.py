@@ -21,7 +21,7 @@ NODE_PORT, RELAY_PORT, PLANT_PORT = 7500, 7501, 7502
 
 
 class Node:
-    """One `feederwide node` process, through all its lives."""
+    """One `feederwide node` process, through all its incarnations."""
 
     def __init__(self, bench, number):
         self.bench, self.number = bench, number

@@ -75,7 +75,8 @@ def devices_keep_their_setpoints(record):
     """Through takeovers and handbacks. A timer runs out only at a device out of reach, or under more faults than are borne."""
     for held, release in record.releases():
         is_for_a_commit = any(session > held["session"] and record.decided(session) <= release["time"] for session in record.commits)
-        if release["cause"] == "write" and not is_for_a_commit and not record.may_forget(held, release):
+        is_excused = is_for_a_commit or record.may_forget(held, release) or record.is_undone_release(held)
+        if release["cause"] == "write" and not is_excused:
             yield f"bus {held['bus']} was released from session {held['session']} with no newer commit"
     for device, history in record.history.items():
         for held, change in pairwise(history):

@@ -15,6 +15,9 @@ from record import SAVED_WITHIN_S, Record
 
 from . import markers
 
+# How long a node waits for a device to answer, by docs/devices.md.
+ANSWER_TIME_S = 2
+
 
 def is_same_power(one, other):
     return math.isclose(one, other, rel_tol=1e-9, abs_tol=1e-13)
@@ -81,6 +84,12 @@ class FleetRecord(Record):
         has_moved = len(self.holders(held["bus"], held["time"], release["time"])) > 1
         return has_moved and (self.is_struck_after(held) or self.is_stormy(held["time"], release["time"]))
 
+    def is_undone_release(self, order):
+        """Whether this was a write that the audit had held up since before the device was released. It must be put right."""
+        earlier = [one for one in self.orders[order["bus"]] if one["time"] < order["time"]]
+        writes = [write for write in self.notes["write"] if write["device"] == order["device"] and write["time"] <= order["time"]]
+        return bool(earlier) and earlier[-1]["session"] is None and writes[-1]["arrived"] < earlier[-1]["time"]
+
     def is_stormy(self, start, end):
         """Whether more faults than a fleet is said to bear may have overlapped in this time."""
         ends = [issue["time"] for issue in self.issues.values() if issue["kind"] == "healing"]
@@ -89,6 +98,9 @@ class FleetRecord(Record):
         return any(first <= end and start <= last for first, last in spans)
 
     def was_unreachable(self, device, start, end):
+        """No device answers while the audit itself is held up, as it can be on an overloaded machine."""
+        if sum(lag["seconds"] for lag in self.notes["lag"] if start <= lag["time"] <= end) >= ANSWER_TIME_S:
+            return True
         notes = [note for note in self.notes["reach"] if device in note["devices"] and note["time"] <= end]
         earlier = [note for note in notes if note["time"] <= start]
         return any(not note["is_reachable"] for note in notes[max(0, len(earlier) - 1):])

@@ -45,6 +45,11 @@ class FleetStorm(Storm):
         if self.dice.random() < 0.4:
             self.withhold_forecasts(session)
 
+    async def calm(self):
+        await super().calm()
+        for device in self.bench.devices.values():
+            device.next_write_delay_s = 0
+
     async def delay_writes(self, _, dice):
         for device in dice.sample(list(self.bench.devices.values()), 3):
             device.next_write_delay_s = dice.uniform(0.5, self.bench.write_delay_s - 1)
