@@ -26,7 +26,7 @@ pub type Complex = nalgebra::Complex<f64>;
 /// One complex number for each phase.
 pub type Phasors = DVector<Complex>;
 
-/// What a bus of an unbalanced feeder has beyond its [`Site`](crate::Site).
+/// What a bus of an unbalanced feeder has beyond its [`Site`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Wiring {
