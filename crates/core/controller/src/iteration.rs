@@ -20,7 +20,7 @@ use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
 use crate::scenarios::Scenarios;
 use crate::time_scale::{LinkState, TimeScaler};
-use crate::{forecast, staleness};
+use crate::{Fingerprint, forecast, staleness};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
 use feederwide_solver::Method;
@@ -38,6 +38,8 @@ const STEP_SPACING_PER_PORT: Duration = Duration::from_micros(100);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint<'a> {
     method: Method,
+    /// The solver holds the site's line and limits, so it is of no use once they have changed.
+    site: Fingerprint,
     forecast: Cow<'a, Forecast>,
     solver: Cow<'a, Solver>,
     /// For each device, whether the session leaves it out.
@@ -56,6 +58,7 @@ impl Checkpoint<'_> {
 pub(crate) struct Iteration {
     solver: Solver,
     method: Method,
+    site: Fingerprint,
     forecast: Option<Forecast>,
     devices: Devices,
     /// What the forecast and the devices' conditions make together.
@@ -115,6 +118,7 @@ impl Iteration {
         let mut iteration = Self {
             solver: Solver::new(method, site),
             method,
+            site: Fingerprint::of(site),
             forecast: None,
             devices: Devices::new(site),
             problem: None,
@@ -129,7 +133,7 @@ impl Iteration {
             has_switched: false,
         };
         if let Some(saved) = saved {
-            if saved.method == method {
+            if saved.method == method && saved.site == iteration.site {
                 (iteration.solver, iteration.resumed) =
                     (saved.solver.into_owned(), Some(saved.forecast.session));
             }
@@ -146,6 +150,7 @@ impl Iteration {
         let forecast = Cow::Borrowed(self.forecast.as_ref()?);
         Some(Checkpoint {
             method: self.method,
+            site: self.site,
             forecast,
             solver: Cow::Borrowed(&self.solver),
             left_out: self.devices.left_out(),

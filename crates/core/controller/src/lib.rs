@@ -52,3 +52,4 @@ pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, HoldUp, Phase, Status};
 pub use store::{ITERATE_SLOT, RECORD_VERSION};
 pub use tree_wide::ClockId;
+pub use voting::Fingerprint;

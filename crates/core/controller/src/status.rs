@@ -21,6 +21,8 @@ pub struct Status {
     pub phase: Phase,
     /// Whether it is the centre of its tree, once its neighbours have reported their heights.
     pub is_centre: Option<bool>,
+    /// The fingerprint of its whole tree, once it knows.
+    pub tree: Option<crate::Fingerprint>,
     /// The time to allow for a decision to be applied everywhere beyond this bus, margin included. The centre gives
     /// up on a session when less than this is left.
     pub lead_s: f64,

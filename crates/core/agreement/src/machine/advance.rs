@@ -191,7 +191,9 @@ impl<P: Payload> Agreement<P> {
 
     /// Acts on a vote that has become durable, unless the disk took so long that it is of no more use.
     fn cast(&mut self, now: Instant, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
-        if vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
+        // The centre can move meanwhile, if the network is changed.
+        let has_moved = vote.is_decision != self.is_centre();
+        if has_moved || vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
             return;
         }
         let commit = Commit { session: vote.session, candidate: vote.id, unproved: self.unproved };

@@ -3,7 +3,7 @@
 use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
-use crate::{ClockId, ForecastError, LONGEST_LEAD, forecast};
+use crate::{ClockId, Fingerprint, ForecastError, LONGEST_LEAD, forecast};
 use feederwide_agreement::Intake;
 use feederwide_model::{Forecast, Instant, Port, Session, UnixTime};
 
@@ -57,6 +57,12 @@ impl Controller {
                 Err(ForecastError::Stale { given: forecast.session, current: self.iteration.session() })
             }
         }
+    }
+
+    /// Says which trees the forecast that has just been taken for `session` is meant for. The bus then votes in that
+    /// session only if its own is among them.
+    pub fn expect_trees(&mut self, session: Session, trees: Vec<Fingerprint>) {
+        self.voting.expect_trees(session, trees);
     }
 
     pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {

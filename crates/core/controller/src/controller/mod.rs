@@ -385,6 +385,7 @@ impl Controller {
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
+            tree: self.voting.tree(),
             lead_s: agreed.lead.as_secs_f64(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
             applied: self.voting.applied(now).filter(|_| !self.has_stood_down),

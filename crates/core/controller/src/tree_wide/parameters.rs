@@ -4,8 +4,8 @@
 //! commit stands on a vote of every bus, so all of them had the same. The values themselves go to the neighbours once,
 //! so that a [`Parameter`] that differs can be named.
 
-use crate::Method;
 use crate::store::encode;
+use crate::{Fingerprint, Method};
 use feederwide_model::{Forecast, Session, UnixTime};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,11 @@ pub(crate) enum Parameter {
 pub(crate) struct Digest([u8; 4]);
 
 impl Digest {
+    /// Of these parameters, and of the tree that they are applied to.
+    pub fn on(self, tree: Fingerprint) -> Self {
+        Self((u32::from_le_bytes(self.0) ^ tree.0).to_le_bytes())
+    }
+
     pub fn of(settings: &Settings, header: &SessionHeader) -> Self {
         let hash = blake3::hash(&encode(&(settings, header), Vec::new()));
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))

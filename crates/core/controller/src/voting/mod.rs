@@ -1,8 +1,10 @@
 //! Runs the agreement over the links, with the certificate as the judge of each vote.
 
+mod fingerprint;
 mod objection;
 mod report;
 
+pub use fingerprint::Fingerprint;
 pub(crate) use objection::Objection;
 
 use crate::formulation::{Summary, Vote};
@@ -19,6 +21,7 @@ use feederwide_agreement::{
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Instant, Port, Power, Session, Site};
+use fingerprint::TreeView;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -31,6 +34,8 @@ pub(crate) struct Plan {
     /// One for each device. A device that is left out has none.
     setpoints: Vec<Option<Power>>,
     is_provisional: bool,
+    /// The tree that they are for.
+    tree: Fingerprint,
 }
 
 /// What a bus's next vote rests on, besides its iterate.
@@ -58,6 +63,7 @@ pub(crate) type Record = agreement::Record<(Digest, Summary), Plan, Objection>;
 pub(crate) struct Voting {
     pub agreement: Agreement<Dispatch>,
     peers: Vec<VotePeer>,
+    tree: TreeView,
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
     applied_at: Instant,
@@ -80,6 +86,8 @@ struct VotePeer {
     silent: bool,
     /// Its newest message, and when that came, until the agreement may hear it.
     held_back: Option<Box<(Message, Timing, Instant)>>,
+    /// The fingerprint of its side, which is held back with the height in that message.
+    held_side: Option<Fingerprint>,
     /// Whether the link must be given the message afresh.
     needs_telling: bool,
     urgent_part: Option<UrgentPart>,
@@ -117,7 +125,9 @@ impl Voting {
         let neighbours = site.neighbours.clone();
         let rate = agreement::VoteRate::default();
         let applied_before_boot = saved.iter().find_map(applied_plan);
+        let tree = TreeView::new(site, saved.iter().filter_map(voted_on).max());
         Self {
+            tree,
             agreement: Agreement::boot(
                 Boot { bus: site.bus, neighbours, saved, forecast, entropy, rate },
                 now,
@@ -135,7 +145,8 @@ impl Voting {
     /// Takes the lane's newest value, and holds it back until it is [passed on](Self::pass_on). Returns
     /// whether it could be read.
     pub fn hear(&mut self, port: Port, link: &Link, update: Update, now: Instant) -> bool {
-        let Some((timing, message)) = store::decode::<(Timing, Message)>(update.bytes) else { return false };
+        let Some((timing, message, side)) = decode(update.bytes) else { return false };
+        self.peers[port].held_side = side.or(self.peers[port].held_side);
         if let Some(subtree) = message.subtree {
             self.peers[port].height = subtree.height;
         }
@@ -163,11 +174,25 @@ impl Voting {
         if let Some((message, timing, came_at)) = self.peers[port].held_back.take().map(|held| *held) {
             self.agreement.hear(port, message, timing.aged(now - came_at), now);
         }
+        if self.peers[port].held_side.take().is_some_and(|side| self.tree.hear(port, side)) {
+            self.agreement.on_setpoints_changed();
+        }
+    }
+
+    /// Lets the bus vote in `session` only if its tree is one of these.
+    pub fn expect_trees(&mut self, session: Session, trees: Vec<Fingerprint>) {
+        self.tree.expect(session, trees);
+    }
+
+    /// The fingerprint of the tree as this bus sees it.
+    pub fn tree(&self) -> Option<Fingerprint> {
+        self.agreement.is_caught_up().then(|| self.tree.whole())
     }
 
     pub fn on_new_incarnation(&mut self, port: Port) {
         self.agreement.on_peer_restarted(port);
-        self.peers[port].held_back = None;
+        self.tree.on_new_incarnation(port);
+        (self.peers[port].held_back, self.peers[port].held_side) = (None, None);
         (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
     }
 
@@ -214,7 +239,17 @@ impl Voting {
             }
         }
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| assess(iteration, basis, request, &mut self.certificate);
+        let certify = |request: Request<_>| {
+            let session = request.session;
+            if let Some(objection) = self.tree.objection(session) {
+                return Assessment::Blocked(objection);
+            }
+            let assessment = assess(iteration, (basis, self.tree.whole()), request, &mut self.certificate);
+            if matches!(assessment, Assessment::Sound { .. } | Assessment::Unproved { .. }) {
+                self.tree.note_vote(session);
+            }
+            assessment
+        };
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
@@ -291,15 +326,18 @@ impl Voting {
     /// Hands each link its message, if that has changed.
     pub fn tell(&mut self, links: &mut [Link], now: Instant) {
         for (port, link) in links.iter_mut().enumerate() {
+            let has_height = self.agreement.message(port).subtree.is_some();
+            if has_height && self.tree.has_news_for(port) {
+                (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
+            }
             if std::mem::take(&mut self.peers[port].needs_telling) {
                 let latency_budget = self.latency_budget(port, link);
                 let content = (self.agreement.timing(port, now), self.agreement.message(port));
-                link.offer(
-                    AGREEMENT_LANE,
-                    &store::encode(&content, Vec::with_capacity(256)),
-                    latency_budget,
-                    now,
-                );
+                let mut bytes = store::encode(&content, Vec::with_capacity(256));
+                if let Some(side) = has_height.then(|| self.tree.tell(port, link)).flatten() {
+                    bytes.extend(side.0.to_le_bytes());
+                }
+                link.offer(AGREEMENT_LANE, &bytes, latency_budget, now);
             }
         }
     }
@@ -332,6 +370,18 @@ impl Voting {
     }
 }
 
+/// Reads the lane's value, which may end with the fingerprint of the sender's side.
+fn decode(bytes: &[u8]) -> Option<(Timing, Message, Option<Fingerprint>)> {
+    let ((timing, message), rest) = postcard::take_from_bytes(bytes).ok()?;
+    let side = if rest.is_empty() { None } else { Some(u32::from_le_bytes(rest.try_into().ok()?)) };
+    Some((timing, message, side.map(Fingerprint)))
+}
+
+fn voted_on(record: &Record) -> Option<(Session, Fingerprint)> {
+    let Record::Vote(vote) = record else { return None };
+    Some((vote.session, vote.setpoints.tree))
+}
+
 fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
     let Record::Commit(commit) = record else { return None };
     let vote = commit.chosen.as_ref().filter(|vote| vote.session == commit.applied)?;
@@ -341,7 +391,7 @@ fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
 /// Asks the certificate whether the solver's present setpoints are worth a vote.
 fn assess(
     iteration: &Iteration,
-    Basis { digest, safe_but_unproved, is_provisional }: Basis,
+    (Basis { digest, safe_but_unproved, is_provisional }, tree): (Basis, Fingerprint),
     request: Request<(Digest, Summary)>,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
@@ -350,7 +400,8 @@ fn assess(
     else {
         return Assessment::NotReady;
     };
-    // Votes on other parameters prove nothing together. The neighbours' announcements say which differs.
+    // Votes on other parameters or trees prove nothing together. The neighbours' announcements say which differs.
+    let digest = digest.on(tree);
     if request.heard.iter().any(|(_, (theirs, _))| *theirs != digest) {
         return Assessment::NotReady;
     }
@@ -372,7 +423,7 @@ fn assess(
             None
         }),
     };
-    let setpoints = || Plan { setpoints: problem.setpoints(&injections), is_provisional };
+    let setpoints = || Plan { setpoints: problem.setpoints(&injections), is_provisional, tree };
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
         Err(obstacle) => Objection::Unsound(obstacle),

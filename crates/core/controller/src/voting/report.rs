@@ -21,7 +21,7 @@ pub(super) fn event(
     let gap_share = certificate.map(|certificate| certificate.gap_share).filter(|share| share.is_finite());
     match event {
         Forecast(session) => Event::new(EventKind::Forecast, session),
-        Converged { session, vote, used, setpoints: Plan { setpoints, is_provisional } } => {
+        Converged { session, vote, used, setpoints: Plan { setpoints, is_provisional, .. } } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
             Event {
@@ -77,7 +77,7 @@ impl Voting {
 
     pub fn applied(&self, now: Instant) -> Option<Applied> {
         let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
-        let Plan { setpoints, is_provisional } = plan.clone();
+        let Plan { setpoints, is_provisional, .. } = plan.clone();
         Some(Applied {
             session,
             age_s: (now - self.applied_at).as_secs_f64(),
@@ -125,6 +125,7 @@ impl From<Objection> for Cause {
         match objection {
             Objection::ImplausibleSession(..) => Self::ImplausibleSession,
             Objection::Mismatch(Parameter::Solver | Parameter::SafeButUnproved, _) => Self::DifferentSettings,
+            Objection::OtherNetwork | Objection::NetworkChanged => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Unsound(VoltageHigh | VoltageLow | Current | DeviceRange) => Self::Limit,

@@ -220,8 +220,10 @@ impl Feeder {
         match action {
             Action::Transmit { .. } if bus.muted => {}
             Action::Transmit { port: out, datagram, .. } => {
-                let other = site(index).neighbours[out].0 as usize;
-                self.buses[other].controller.on_datagram(self.now, port(other, index), &datagram);
+                let other = bus.config.site.neighbours[out].0 as usize;
+                let other = &mut self.buses[other];
+                let back = other.config.site.neighbours.iter().position(|bus| *bus == BusId(index as u64));
+                back.into_iter().for_each(|port| _ = other.controller.on_datagram(self.now, port, &datagram));
             }
             Action::Save { ticket, slot, record } => match &mut bus.stalled {
                 Some(tickets) => tickets.push(ticket),

@@ -8,5 +8,6 @@ mod restarts;
 mod second_copy;
 mod session_numbers;
 mod staleness;
+mod switching;
 mod time_scale;
 mod wall_clocks;

@@ -1,0 +1,118 @@
+//! The network changes, and only the controllers whose sites change are restarted.
+
+use crate::feeder::{BUSES, Feeder};
+use feederwide_controller::{EventKind, Fingerprint, Key};
+use feederwide_model::{BusId, Session};
+
+/// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
+const REWIRED: [(usize, &[u64]); 3] = [(3, &[2]), (4, &[0, 5]), (0, &[1, 4])];
+
+/// Changes what a bus starts with the next time. A link's key is named after the bus that it feeds.
+fn rewire(feeder: &mut Feeder, (bus, neighbours): (usize, &[u64])) {
+    let config = &mut feeder.buses[bus].config;
+    config.site.neighbours = neighbours.iter().copied().map(BusId).collect();
+    config.keys = neighbours.iter().map(|&other| Key([other.max(bus as u64) as u8; 32]).into()).collect();
+}
+
+fn switch(feeder: &mut Feeder, changes: &[(usize, &[u64])]) {
+    for &change in changes {
+        rewire(feeder, change);
+        feeder.restart(change.0);
+    }
+}
+
+/// Of the sites that the buses have been given, whether they have started with them or not.
+fn provisioned(feeder: &Feeder) -> Fingerprint {
+    feeder.buses.iter().map(|bus| Fingerprint::of(&bus.config.site)).reduce(Fingerprint::plus).unwrap()
+}
+
+fn reporters(feeder: &Feeder, kind: EventKind, session: u32) -> Vec<usize> {
+    (0..BUSES).filter(|&bus| feeder.reported(bus, kind, session).is_some()).collect()
+}
+
+#[test]
+fn the_centre_moves_and_the_next_session_commits_while_the_others_keep_their_setpoints() {
+    let mut feeder = Feeder::after(1);
+    switch(&mut feeder, &REWIRED);
+    feeder.watch(1.0, |feeder| assert!([1, 2, 5].iter().all(|&bus| feeder.status(bus).applied.is_some())));
+    assert!((0..BUSES).all(|bus| feeder.status(bus).tree == Some(provisioned(&feeder))));
+    assert!(feeder.commits(2));
+    assert_eq!([1, 2].map(|session| reporters(&feeder, EventKind::Decide, session)), [[2], [0]]);
+}
+
+/// Every order of the three restarts, at every tick of a session, with several gaps between them.
+#[test]
+fn a_change_in_the_middle_of_a_session_never_has_it_committed_twice() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (order, gap_ms) in orders.into_iter().flat_map(|order| [0.0, 3.0, 200.0].map(|gap| (order, gap))) {
+        for start_ms in (0..40).chain((40..400).step_by(15)) {
+            let mut feeder = Feeder::after(1);
+            feeder.offer(2, 0..BUSES);
+            feeder.run(f64::from(start_ms) / 1e3);
+            for step in order {
+                switch(&mut feeder, &REWIRED[step..=step]);
+                feeder.run(gap_ms / 1e3);
+                feeder.offer(2, [REWIRED[step].0]);
+            }
+            feeder.watch(70.0, assert_neighbours_agree);
+            let events = feeder.buses.iter().flat_map(|bus| &bus.events);
+            let mut candidates: Vec<_> = events
+                .filter(|event| event.session == Session(2))
+                .filter_map(|event| event.candidate)
+                .collect();
+            candidates.dedup();
+            assert!(candidates.len() <= 1, "{order:?} {gap_ms} {start_ms}: {candidates:?}");
+            assert!(feeder.commits(3), "{order:?} {gap_ms} {start_ms}");
+        }
+    }
+}
+
+fn assert_neighbours_agree(feeder: &Feeder) {
+    let applied = |bus: usize| feeder.status(bus).applied.map(|applied| applied.session);
+    for (bus, own) in feeder.buses.iter().enumerate() {
+        let others = own.config.site.neighbours.iter().filter_map(|other| applied(other.0 as usize));
+        others.for_each(|theirs| assert!(applied(bus).is_none_or(|own| own == theirs)));
+    }
+}
+
+#[test]
+fn a_session_that_began_on_the_old_network_fails_by_name() {
+    let mut feeder = Feeder::after(1);
+    feeder.offer(2, 1..BUSES);
+    feeder.run(1.0);
+    feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
+    feeder.restart(0);
+    feeder.offer(2, [0]);
+    feeder.run(61.0);
+    let reason = feeder.reported(3, EventKind::Failed, 2).unwrap().reason.clone().unwrap();
+    assert!(reason.contains("the network changed"), "{reason}");
+    assert!(feeder.commits(3));
+}
+
+#[test]
+fn nothing_commits_while_any_bus_keeps_its_old_site() {
+    // Bus 5 gets a larger device at the same time. No link tells of that.
+    for late in [0, 3, 4, 5] {
+        let mut feeder = Feeder::after(1);
+        let mut wanted = Feeder::after(0);
+        REWIRED.into_iter().for_each(|change| rewire(&mut wanted, change));
+        wanted.buses[5].config.site.devices[0].s_max_mva *= 2.0;
+        let install = |feeder: &mut Feeder, bus: usize| {
+            feeder.buses[bus].config = wanted.buses[bus].config.clone();
+            feeder.restart(bus);
+        };
+        let offer = |feeder: &mut Feeder, session| {
+            feeder.run(1.0);
+            feeder.offer(session, 0..BUSES);
+            let trees = || vec![provisioned(&wanted)];
+            feeder.buses.iter_mut().for_each(|bus| bus.controller.expect_trees(Session(session), trees()));
+            feeder.watch(70.0, assert_neighbours_agree);
+        };
+        [0, 3, 4, 5].into_iter().filter(|&bus| bus != late).for_each(|bus| install(&mut feeder, bus));
+        offer(&mut feeder, 2);
+        assert_eq!(reporters(&feeder, EventKind::Release, 2), [], "bus {late} is late");
+        install(&mut feeder, late);
+        offer(&mut feeder, 3);
+        assert!(feeder.is_applying(3), "bus {late} was late");
+    }
+}
