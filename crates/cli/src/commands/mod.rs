@@ -2,6 +2,7 @@
 
 mod access_list;
 mod bench;
+mod change;
 mod check;
 mod collect;
 mod completions;
@@ -57,6 +58,8 @@ pub enum Command {
     Bench(bench::Args),
     /// Divide a case among hosts, and write a bundle for each.
     Provision(provision::Args),
+    /// Open and close switches, or add and remove devices and buses, in a case and in its bundles.
+    Change(change::Args),
     /// Check bundles as `node` would, without starting them.
     Validate(validate::Args),
     /// Run one bundle's node as `feederwided run` does, and accept the settings of a test bench.
@@ -101,6 +104,7 @@ impl Command {
             Self::Run(args) => run::run(&args),
             Self::Provision(args) => provision::run(&args),
             Self::Publish(args) => publish::run(&args),
+            Self::Change(args) => change::run(&args),
             Self::Validate(args) => validate::run(&args, feederwide_testnode::load),
             Self::Status(args) => status::run(&args),
             Self::Watch(args) => watch::run(&args),

@@ -5,12 +5,13 @@ use crate::extensions::Extensions;
 use crate::forecast::Intake;
 use crate::mqtt::{self, Subscription};
 use crate::wire::Wire;
-use crate::{Bundle, BundleError, StoreError, http};
+use crate::{Bundle, BundleError, Part, StoreError, http};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 use tokio::signal::unix::{self, SignalKind, signal};
+use tokio::task::JoinSet;
 
 /// Why a node could not start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -41,7 +42,7 @@ impl NodeError {
 ///
 /// Stopping needs no ceremony: whatever was confirmed is on disk, and the node must survive SIGKILL anyway.
 pub fn run(
-    load: impl FnOnce() -> Result<(Bundle, Extensions), BundleError>,
+    load: impl Fn() -> Result<(Bundle, Extensions), BundleError>,
     data_dir: Option<&Path>,
 ) -> Result<(), NodeError> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -66,22 +67,50 @@ pub fn die_with_parent(parent: i32) -> Result<(), NodeError> {
 }
 
 async fn serve(
-    load: impl FnOnce() -> Result<(Bundle, Extensions), BundleError>,
+    load: impl Fn() -> Result<(Bundle, Extensions), BundleError>,
     data_dir: Option<&Path>,
 ) -> Result<(), NodeError> {
     let listen = |kind| signal(kind).map_err(NodeError::while_trying("to listen for signals"));
     let hangups = listen(SignalKind::hangup())?;
     let (mut interrupts, mut terminations) =
         (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
-
-    let (mut bundle, extensions) = load()?;
-    if let Some(data_dir) = data_dir {
-        bundle.config.data_dir =
-            std::path::absolute(data_dir).map_err(NodeError::while_trying("to find --data-dir"))?;
+    let data_dir = data_dir.map(std::path::absolute).transpose();
+    let data_dir = data_dir.map_err(NodeError::while_trying("to find --data-dir"))?;
+    let load = || {
+        let (mut bundle, extensions) = load()?;
+        bundle.config.data_dir = data_dir.clone().unwrap_or(bundle.config.data_dir);
+        Ok((bundle, extensions))
+    };
+    tokio::select! {
+        outcome = serve_each_bundle(load, hangups) => outcome,
+        _ = interrupts.recv() => Ok(()),
+        _ = terminations.recv() => Ok(()),
     }
-    let tls = bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(&bundle, tls)).transpose()?;
+}
+
+/// A bundle with other sites takes the place of the running one. To the protocol that is a restart, but a very short one.
+async fn serve_each_bundle(
+    load: impl Fn() -> Result<(Bundle, Extensions), NodeError>,
+    mut hangups: unix::Signal,
+) -> Result<(), NodeError> {
+    let (mut bundle, mut extensions) = load()?;
+    loop {
+        let (mut engine, handle, mut clients) = start(&bundle, extensions)?;
+        (bundle, extensions) = tokio::select! {
+            outcome = engine.run() => return outcome.map_err(NodeError::while_trying("to wait for input")),
+            next = next_bundle(&load, &bundle, &mut hangups, &handle) => next,
+        };
+        tracing::info!("sites.json has changed; starting the controllers anew");
+        engine.close().await;
+        clients.shutdown().await;
+    }
+}
+
+/// Boots an engine, and starts the tasks through which clients reach it.
+fn start(bundle: &Bundle, extensions: Extensions) -> Result<(Engine, Handle, JoinSet<()>), NodeError> {
+    let tls = bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(bundle, tls)).transpose()?;
     let broker = bundle.broker()?;
-    let (engine, handle) = Engine::boot(&bundle, extensions)?;
+    let (engine, handle) = Engine::boot(bundle, extensions)?;
     let address = bundle.config.http.listen;
     let listener = http::listen(address);
     let listener = listener.map_err(NodeError::while_trying(format!("to bind HTTP {address}")))?;
@@ -90,22 +119,31 @@ async fn serve(
     }
     tracing::info!(name = bundle.config.name, buses = bundle.part.sites.len(), http = %address, "started");
 
-    let intake = Arc::new(Intake::new(&bundle.part, handle.clone()));
+    let (intake, mut clients) = (Arc::new(Intake::new(&bundle.part, handle.clone())), JoinSet::new());
     if let Some(broker) = broker {
         let subscription = Subscription::new(&broker, &bundle.config.name, &bundle.token, intake.bytes_max());
-        tokio::spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake), handle.clone()));
+        clients.spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake), handle.clone()));
     }
-    tokio::spawn(http::serve(listener, tls, http::routes(&bundle, handle.clone(), intake)));
-    tokio::spawn(reload_on(hangups, handle));
-    tokio::select! {
-        outcome = engine.run() => outcome.map_err(NodeError::while_trying("to wait for input")),
-        _ = interrupts.recv() => Ok(()),
-        _ = terminations.recv() => Ok(()),
-    }
+    clients.spawn(http::serve(listener, tls, http::routes(bundle, handle.clone(), intake)));
+    Ok((engine, handle, clients))
 }
 
-async fn reload_on(mut hangups: unix::Signal, engine: Handle) {
-    while hangups.recv().await.is_some() {
-        engine.reload().await;
+/// Has the engine read its keys again at each SIGHUP, until one finds a sound bundle with other sites.
+async fn next_bundle(
+    load: impl Fn() -> Result<(Bundle, Extensions), NodeError>,
+    running: &Bundle,
+    hangups: &mut unix::Signal,
+    engine: &Handle,
+) -> (Bundle, Extensions) {
+    loop {
+        hangups.recv().await;
+        if Part::read(&running.dir).is_ok_and(|part| part == running.part) {
+            engine.reload().await;
+            continue;
+        }
+        match load().and_then(|next| validate(&next.0).map(|()| next)) {
+            Ok(next) => return next,
+            Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),
+        }
     }
 }

@@ -78,6 +78,8 @@ pub struct BusStatus {
     pub phase: Phase,
     /// Whether it is the centre of its tree, once it knows.
     pub is_centre: Option<bool>,
+    /// The fingerprint of its whole tree, once it knows.
+    pub tree: Option<feederwide_controller::Fingerprint>,
     /// How far its iterate is from its neighbours'.
     pub residual: Option<f64>,
     /// What its devices are applying; `None` while they are under local control.
@@ -177,6 +179,7 @@ impl BusStatus {
             is_provisional: status.is_provisional,
             phase: status.phase,
             is_centre: status.is_centre,
+            tree: status.tree,
             residual: status.residual,
             applied,
             proof_void,

@@ -31,7 +31,9 @@ pub mod progress;
 pub mod statistics;
 
 pub use assess::{Assessment, Excess};
-pub use case::{Case, Conditions, Coordinates, Margin, MarginTooWide, UnratedReactance};
+pub use case::{
+    Case, Change, Conditions, Coordinates, Draft, Fields, Margin, MarginTooWide, Switch, UnratedReactance,
+};
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};

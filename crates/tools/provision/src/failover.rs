@@ -10,17 +10,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 impl Division<'_> {
     /// Lets a few hosts near each host run its buses in its place. Hosts are numbered in the order of their list.
-    pub fn with_standbys(mut self) -> Result<Self> {
+    pub fn with_standbys(self) -> Result<Self> {
         let (least, hosts) = (Group::LEAST_HOSTS, self.hosts.len());
         ensure!(
             hosts >= least,
             "failover needs at least {least} hosts, so that a majority outlives one, not {hosts}"
         );
-        self.groups = failover_groups(self.case.network(), &self.host_of);
+        let groups = failover_groups(self.case.network(), &self.host_of);
+        Ok(self.with_groups(groups))
+    }
+
+    /// Takes one group for each host, or none at all.
+    pub(crate) fn with_groups(mut self, groups: Vec<Group>) -> Self {
+        self.groups = groups;
         for (group, buses) in self.groups.iter().zip(&self.buses_of) {
             group.standbys.iter().for_each(|standby| self.runnable_on[standby.0 as usize].extend(buses));
         }
-        Ok(self)
+        self
     }
 
     /// Whether the hosts have standbys.

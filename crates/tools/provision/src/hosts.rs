@@ -55,7 +55,8 @@ impl Host {
         (0..count).map(host).collect()
     }
 
-    fn parse(line: &str) -> Result<Self> {
+    /// Reads one line of a list.
+    pub fn parse(line: &str) -> Result<Self> {
         let mut words = line.split_whitespace();
         let entry = words.next().unwrap_or_default();
         let buses = words.map(|word| word.parse().map(BusId).with_context(|| format!("`{word}` is no bus")));

@@ -7,6 +7,7 @@ mod partition;
 mod rotation;
 #[cfg(test)]
 mod tests;
+mod update;
 
 pub use broker::{
     BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
@@ -15,9 +16,10 @@ pub use broker::{
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
 pub use rotation::{RotationStep, rotate_keys};
+pub use update::{Effect, Update};
 
 use anyhow::{Context, Result, ensure};
-use feederwide_controller::{Key, Method};
+use feederwide_controller::{Key, LinkKeys, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::Session;
@@ -83,20 +85,28 @@ impl<'a> Division<'a> {
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
     pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         let bundles = self.write_bundles(dir, settings)?;
-        bundles.par_iter().zip(&self.runnable_on).try_for_each(|(bundle, buses)| {
-            let real = self.case.sessions().map(|session| self.submission(session, buses));
-            write_lines(&bundle.dir.join(FORECASTS_FILE), real)?;
-            let provisional =
-                self.case.sessions().filter_map(|session| self.provisional_submission(session, buses));
-            write_lines(&bundle.dir.join(PROVISIONAL_FILE), provisional)
-        })?;
+        bundles
+            .par_iter()
+            .enumerate()
+            .try_for_each(|(host, bundle)| self.write_forecasts(host, &bundle.dir))?;
         Ok(bundles)
+    }
+
+    fn write_forecasts(&self, host: usize, dir: &Path) -> Result<()> {
+        let buses = &self.runnable_on[host];
+        write_lines(
+            &dir.join(FORECASTS_FILE),
+            self.case.sessions().map(|session| self.submission(session, buses)),
+        )?;
+        let provisional =
+            self.case.sessions().filter_map(|session| self.provisional_submission(session, buses));
+        write_lines(&dir.join(PROVISIONAL_FILE), provisional)
     }
 
     /// Writes each host's bundle, without forecasts.
     pub fn write_bundles(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         // A link's key is kept at the index of the bus that its line feeds.
-        let keys: Vec<Key> = self.host_of.iter().map(|_| fresh_key()).collect();
+        let keys: Vec<LinkKeys> = self.host_of.iter().map(|_| fresh_key().into()).collect();
         let host_keys = self.host_keys();
         let write = |(index, host): (usize, &Host)| {
             let bundle = Bundle {
@@ -125,6 +135,7 @@ impl<'a> Division<'a> {
             energy_price: conditions.energy_price,
             loss_price: conditions.loss_price,
             issued_unix_s: None,
+            trees: Vec::new(),
             buses: Some(buses.iter().map(|&bus| sites[bus].bus).collect()),
             rows,
         }
@@ -181,11 +192,11 @@ impl<'a> Division<'a> {
         }
     }
 
-    fn keyring_of(&self, host: usize, keys: &[Key]) -> Keyring {
+    fn keyring_of(&self, host: usize, keys: &[LinkKeys]) -> Keyring {
         let sites = self.case.sites();
         let keys_at = |bus: usize| {
             let links = self.case.network().links(bus).iter();
-            links.map(|&(other, _)| (sites[other].bus, keys[bus.max(other)].into())).collect()
+            links.map(|&(other, _)| (sites[other].bus, keys[bus.max(other)])).collect()
         };
         Keyring(self.runnable_on[host].iter().map(|&bus| (sites[bus].bus, keys_at(bus))).collect())
     }

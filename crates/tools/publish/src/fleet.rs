@@ -1,12 +1,13 @@
 //! Which host needs which rows.
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
+use feederwide_controller::Fingerprint;
 use feederwide_model::{BusId, Site};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, Bundle, Part, ProvisionalSubmission, Row, Submission};
 use feederwide_provision::bundles_in;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 /// The hosts that forecasts go to. It is read from each bundle's `node.toml` and `sites.json`, and needs no keys.
@@ -14,6 +15,8 @@ pub struct Fleet {
     pub(crate) hosts: Vec<Recipient>,
     /// Every bus, once.
     sites: Vec<Site>,
+    /// The fingerprint of each bus's tree.
+    trees: HashMap<BusId, Fingerprint>,
 }
 
 pub(crate) struct Recipient {
@@ -39,7 +42,8 @@ impl Fleet {
         let read: Vec<_> = bundles_in(dir)?.into_par_iter().map(Recipient::read).collect::<Result<_>>()?;
         let (hosts, sites): (Vec<_>, Vec<_>) = read.into_iter().unzip();
         let sites: BTreeMap<_, _> = sites.into_iter().flatten().map(|site| (site.bus, site)).collect();
-        Ok(Self { hosts, sites: sites.into_values().collect() })
+        let trees = fingerprints(&sites).with_context(|| dir.display().to_string())?;
+        Ok(Self { hosts, trees, sites: sites.into_values().collect() })
     }
 
     /// The hosts' names, in the order of the outcomes.
@@ -68,6 +72,9 @@ impl Fleet {
                     energy_price,
                     loss_price,
                     issued_unix_s,
+                    trees: BTreeSet::from_iter(host.buses.iter().map(|bus| self.trees[bus]))
+                        .into_iter()
+                        .collect(),
                     buses,
                     rows,
                 }),
@@ -78,6 +85,30 @@ impl Fleet {
             id: MessageId { topic, session, issued_unix_s },
             bodies: self.hosts.par_iter().map(body).collect(),
         }
+    }
+}
+
+/// The fingerprint of each bus's tree.
+fn fingerprints(sites: &BTreeMap<BusId, Site>) -> Result<HashMap<BusId, Fingerprint>> {
+    let mut trees = HashMap::new();
+    for source in sites.values().filter(|site| site.line.is_none()) {
+        let (mut members, mut pending) = (Vec::new(), vec![source]);
+        while let Some(site) = pending.pop() {
+            for child in site.child_ports().map(|port| site.neighbours[port]) {
+                let own = sites.get(&child).filter(|own| own.line.is_some() && own.neighbours[0] == site.bus);
+                pending.push(
+                    own.with_context(|| format!("the bundle with bus {child} is missing or outdated"))?,
+                );
+            }
+            members.push(site);
+        }
+        let tree =
+            members.iter().map(|site| Fingerprint::of(site)).fold(Fingerprint::default(), Fingerprint::plus);
+        trees.extend(members.iter().map(|site| (site.bus, tree)));
+    }
+    match sites.keys().find(|bus| !trees.contains_key(bus)) {
+        Some(bus) => bail!("the bundle with the bus that feeds bus {bus} is missing or outdated"),
+        None => Ok(trees),
     }
 }
 

@@ -8,7 +8,7 @@
 //! | `host-keys.json` | only with standbys: the keys that it shares with the hosts of its groups (secret) |
 //! | `token` | the credential for writes to its HTTP API (secret) |
 //!
-//! A running node reads `keys.json` again on SIGHUP.
+//! A running node reads its keys again on SIGHUP, and the whole bundle if `sites.json` has changed.
 
 mod config;
 mod endpoint;
@@ -130,6 +130,14 @@ impl Keyring {
     }
 }
 
+impl NodeConfig {
+    /// Reads only the settings of the bundle in `dir`.
+    pub fn read(dir: &Path) -> Result<Self, BundleError> {
+        let path = dir.join(CONFIG_FILE);
+        files::parse_config(&path, &files::read_text(&path)?)
+    }
+}
+
 impl Bundle {
     /// Reads and checks the bundle in `dir`.
     pub fn read(dir: &Path) -> Result<Self, BundleError> {
@@ -183,7 +191,7 @@ impl Bundle {
     pub fn write(&self) -> Result<(), BundleError> {
         std::fs::create_dir_all(&self.dir).map_err(|error| BundleError::new(&self.dir, error))?;
         files::write_config(&self.dir.join(CONFIG_FILE), &self.config)?;
-        files::write_json(&self.dir.join(SITES_FILE), &self.part, files::PUBLIC)?;
+        self.part.write(&self.dir)?;
         files::write_text(&self.dir.join(TOKEN_FILE), &format!("{}\n", self.token), files::SECRET)?;
         self.host_keys.write_hosts(&self.dir)?;
         self.keys.write(&self.dir)
@@ -215,6 +223,11 @@ impl Part {
     /// Reads that of the bundle in `dir`, without checking it.
     pub fn read(dir: &Path) -> Result<Self, BundleError> {
         files::read_json(&dir.join(SITES_FILE))
+    }
+
+    /// Replaces that of the bundle in `dir`, atomically.
+    pub fn write(&self, dir: &Path) -> Result<(), BundleError> {
+        files::write_json(&dir.join(SITES_FILE), self, files::PUBLIC)
     }
 
     /// The buses that were provisioned on this node, without those that it only stands by for.

@@ -20,7 +20,7 @@ use crate::store::Store;
 use crate::wire::{End, Wire};
 use crate::{Bundle, BundleError, Keyring, NodeError};
 use event_log::EventLog;
-use feederwide_controller::{Action, Ticket};
+use feederwide_controller::{Action, Fingerprint, Ticket};
 use feederwide_model::{BusId, Epoch, Forecast, Instant, Session, Train};
 use fence::{Fence, Lineage};
 use handle::{Refusals, Request};
@@ -104,7 +104,7 @@ impl Engine {
     }
 
     /// Runs for ever, unless the operating system's timers or sockets fail.
-    pub async fn run(mut self) -> io::Result<()> {
+    pub async fn run(&mut self) -> io::Result<()> {
         let mut timer = Timer::new()?;
         loop {
             self.turn().map_err(io::Error::other)?;
@@ -126,6 +126,12 @@ impl Engine {
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
+    }
+
+    /// Stops the controllers as a crash would, and returns once another engine can have the socket and the store.
+    pub fn close(mut self) -> impl Future<Output = ()> {
+        self.shards.running_mut().for_each(|shard| shard.devices.stop());
+        self.store.close()
     }
 
     /// Does all that is due. Nothing that a controller asks for here leaves the process before its reports do.
@@ -252,8 +258,8 @@ impl Engine {
 
     fn answer(&mut self, request: Request) {
         match request {
-            Request::Forecast(forecasts, kind, answer) => {
-                let post = self.take_forecasts(forecasts, kind, answer);
+            Request::Forecast(forecasts, kind, trees, answer) => {
+                let post = self.take_forecasts(forecasts, kind, &trees, answer);
                 self.poll_dirty();
                 self.store.ask_receipt(Receipt::Client(post));
             }
@@ -271,6 +277,7 @@ impl Engine {
         &mut self,
         forecasts: Vec<(BusId, Forecast)>,
         kind: ForecastKind,
+        trees: &[Fingerprint],
         answer: oneshot::Sender<Refusals>,
     ) -> PendingPost {
         let mut post = PendingPost { kind, answer, refusals: Refusals::new(), unsaved: Vec::new() };
@@ -280,6 +287,9 @@ impl Engine {
                 if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), kind) {
                     post.refusals.push((bus, refusal));
                     continue;
+                }
+                if !trees.is_empty() {
+                    shard.hosted.mark_dirty(at.place).expect_trees(forecast.session, trees.to_vec());
                 }
                 post.unsaved.push((at, forecast.session));
             }

@@ -54,6 +54,7 @@ impl Submission {
             energy_price: heading.energy_price,
             loss_price: heading.loss_price,
             issued_unix_s: heading.issued_unix_s,
+            trees: Vec::new(),
             buses: heading.buses.as_deref().map(parse_buses).transpose().map_err(BadForecast)?,
             rows,
         })

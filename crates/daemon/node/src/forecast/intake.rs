@@ -48,7 +48,8 @@ impl Intake {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
         let forecasts = submission.forecasts(&self.sites)?;
         let buses = forecasts.len();
-        let refusals = self.engine.forecast(forecasts, kind).await.ok_or(NotTaken::Stopping)?;
+        let refusals =
+            self.engine.forecast(forecasts, kind, submission.trees).await.ok_or(NotTaken::Stopping)?;
         let refused = refusals.len();
         let first = refusals.into_iter().next();
         first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))

@@ -11,6 +11,7 @@ pub(crate) use intake::{Intake, NotTaken};
 pub(crate) use provisional::ProvisionalHeading;
 pub use provisional::ProvisionalSubmission;
 
+use feederwide_controller::Fingerprint;
 use feederwide_model::{
     BusId, Charge, Connection, DeviceId, DeviceRange, Forecast, KW_PER_MW, PhaseLoad, Power, Session, Site,
     UnixTime, Wiring,
@@ -50,6 +51,10 @@ pub struct Submission {
     /// forecast that is yet to be sent, as in a bundle, has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_unix_s: Option<f64>,
+    /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. If there are
+    /// none, it is meant for any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trees: Vec<Fingerprint>,
     /// The buses that this forecast is for; by default all of the node's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buses: Option<Vec<BusId>>,

@@ -35,7 +35,15 @@ impl ProvisionalSubmission {
 /// With prices of 0, which nobody reads.
 impl From<ProvisionalSubmission> for Submission {
     fn from(ProvisionalSubmission { session, buses, rows }: ProvisionalSubmission) -> Self {
-        Self { session, energy_price: 0.0, loss_price: 0.0, issued_unix_s: None, buses, rows }
+        Self {
+            session,
+            energy_price: 0.0,
+            loss_price: 0.0,
+            issued_unix_s: None,
+            trees: Vec::new(),
+            buses,
+            rows,
+        }
     }
 }
 

@@ -55,6 +55,7 @@ fn json_says_the_same_as_csv() {
     let rows =
         sites.iter().zip(&forecasts).flat_map(|(site, (_, forecast))| Row::all_of(site, forecast)).collect();
     let sent = Submission {
+        trees: Vec::new(),
         session: Session(3),
         energy_price: 80.0,
         loss_price: 5.0,

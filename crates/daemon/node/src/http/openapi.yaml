@@ -114,6 +114,7 @@ components:
         energy_price: { type: number }
         loss_price: { type: number }
         issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
+        trees: { type: array, items: { type: integer, minimum: 0, maximum: 4294967295 }, description: "The fingerprints of the trees that it is meant for; by default any. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     ProvisionalForecast:
@@ -207,7 +208,7 @@ components:
             busy_s: { type: number }
     Bus:
       type: object
-      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices, links]
+      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, tree, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices, links]
       properties:
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
@@ -216,6 +217,7 @@ components:
         is_provisional: { type: boolean, description: "It is solving on a provisional forecast, because the real one has not come." }
         phase: { $ref: "#/components/schemas/Phase" }
         is_centre: { type: [boolean, "null"] }
+        tree: { type: [integer, "null"], description: "The fingerprint of its whole tree, once it has caught up." }
         residual: { type: [number, "null"], description: How far its iterate is from its neighbours'. }
         applied:
           description: The setpoints in force, or null under local control.

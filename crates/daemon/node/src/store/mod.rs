@@ -128,6 +128,12 @@ impl<R: Send + 'static> Store<R> {
         receipts
     }
 
+    /// Returns once the thread has finished what it was handed, and has let go of the database.
+    pub async fn close(mut self) {
+        drop(self.batches);
+        while self.durable.recv().await.is_some() {}
+    }
+
     pub fn counters(&self) -> StoreCounters {
         self.counters
     }

@@ -1,16 +1,20 @@
 //! A case: a network and a run of forecasts, kept as a folder of CSV files (see `docs/case-format.md`).
 
+mod change;
 mod coordinates;
 mod phases;
 mod provisional;
 mod reactances;
 mod read;
+mod switches;
 mod unbalance;
 mod vary;
 mod write;
 
+pub use change::{Change, Draft, Fields};
 pub use coordinates::Coordinates;
 pub use reactances::UnratedReactance;
+pub use switches::Switch;
 pub use vary::{Margin, MarginTooWide};
 
 use crate::{Network, Problem, Tree};
@@ -93,6 +97,7 @@ pub struct Case {
     charges: BTreeMap<usize, Charge>,
     provisional: BTreeMap<Session, Provisional>,
     coordinates: Coordinates,
+    switches: Vec<Switch>,
 }
 
 impl Case {
@@ -111,6 +116,7 @@ impl Case {
             charges: BTreeMap::new(),
             provisional: BTreeMap::new(),
             coordinates: Coordinates::new(),
+            switches: Vec::new(),
         }
     }
 
@@ -135,7 +141,7 @@ impl Case {
         *range = charge.narrow(*range);
     }
 
-    /// Takes the case apart, so that it can be changed and put together again. Its charges, coordinates and
+    /// Takes the case apart, so that it can be changed and put together again. Its charges, coordinates, switches and
     /// provisional forecasts are lost.
     pub fn into_parts(self) -> (Network, Vec<Conditions>) {
         (self.network, self.conditions)

@@ -1,6 +1,7 @@
 //! Reading a case strictly. The first fault found is reported with its file, row and value.
 
 use super::phases::{read_connection, read_spec};
+use super::switches::{SWITCHES, read_switches};
 use super::{
     BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, Provisional, SESSIONS,
@@ -27,7 +28,8 @@ impl Case {
         for (session, conditions) in (1..).zip(&mut conditions) {
             complete(conditions, &network, |_| true).map_err(|device| lacks_row(&path, device, session))?;
         }
-        let case = Self { provisional, ..Self::new(network, conditions).with_charges(charges) };
+        let switches = read_switches(&folder.join(SWITCHES.0), &network)?;
+        let case = Self { provisional, switches, ..Self::new(network, conditions).with_charges(charges) };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 

@@ -1,8 +1,9 @@
 //! Writing a case.
 
+use super::switches::SWITCHES;
 use super::{
     BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
-    PHASE_LOAD_COLUMNS, PROVISIONAL, SESSIONS, phases,
+    PHASE_LOAD_COLUMNS, PROVISIONAL, SESSIONS, Switch, phases,
 };
 use feederwide_model::{DeviceKind, KW_PER_MW, Line, PhaseLoad, Power, Session};
 use std::fmt;
@@ -24,10 +25,13 @@ impl Case {
             self.sessions()
                 .try_for_each(|session| self.write_rows(out, session, self.conditions(session), |_| true))
         })?;
+        if self.switches.is_empty() {
+            remove_leftover(folder, SWITCHES.0)?;
+        } else {
+            write_file(folder, SWITCHES, |out| self.write_switches(out))?;
+        }
         if self.provisional.is_empty() {
-            // One that was left by an earlier case would be read as part of this one.
-            let path = folder.join(PROVISIONAL);
-            return if path.exists() { fs::remove_file(path) } else { Ok(()) };
+            return remove_leftover(folder, PROVISIONAL);
         }
         write_file(folder, (PROVISIONAL, &columns), |out| {
             self.provisional.iter().try_for_each(|(&session, provisional)| {
@@ -96,6 +100,13 @@ impl Case {
         Ok(())
     }
 
+    fn write_switches(&self, out: &mut impl Write) -> io::Result<()> {
+        self.switches.iter().try_for_each(|Switch { id, ends: [from, to], is_closed, line }| {
+            let (r, x, i_max) = (number(line.r_pu), number(line.x_pu), Number(line.i_max_pu));
+            writeln!(out, "{id},{from},{to},{is_closed},{r},{x},{i_max}")
+        })
+    }
+
     fn write_sessions(&self, out: &mut impl Write) -> io::Result<()> {
         self.sessions().zip(&self.conditions).try_for_each(|(session, conditions)| {
             writeln!(out, "{session},{},{}", number(conditions.energy_price), number(conditions.loss_price))
@@ -141,6 +152,12 @@ fn balanced_cells(line: Option<Line>) -> [String; 7] {
 fn phase_load_cells(part: &PhaseLoad) -> [String; PHASE_LOAD_COLUMNS.len()] {
     let capacitor_kvar = Some(part.capacitor_mvar * KW_PER_MW).filter(|kvar| *kvar != 0.0);
     [part.connection.to_string(), Number(capacitor_kvar).to_string(), Number(part.tap_pu).to_string()]
+}
+
+/// An optional file that was left by an earlier case would be read as part of this one.
+fn remove_leftover(folder: &Path, name: &str) -> io::Result<()> {
+    let path = folder.join(name);
+    if path.exists() { fs::remove_file(path) } else { Ok(()) }
 }
 
 pub(super) fn write_file(

@@ -1,0 +1,111 @@
+//! `feederwide change`
+
+use crate::exit::{Exit, bad_input};
+use anyhow::{Context, Result};
+use feederwide_grid::{Change, Fields};
+use feederwide_model::{BusId, DeviceId};
+use feederwide_provision::{Effect, Host, Update};
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that holds the case. Its files are changed.
+    case: PathBuf,
+    /// Also bring the bundles in this folder into line with the case, and say which hosts that affects.
+    #[arg(long, value_name = "DIR")]
+    bundles: Option<PathBuf>,
+    /// Open these switches.
+    #[arg(long, value_name = "SWITCH", num_args = 1..)]
+    open: Vec<u64>,
+    /// Close these switches.
+    #[arg(long, value_name = "SWITCH", num_args = 1..)]
+    close: Vec<u64>,
+    /// A row for devices.csv, such as `device=90,bus=7,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200`.
+    #[arg(long, value_name = "ROW", value_parser = fields)]
+    add_device: Vec<Fields>,
+    /// Remove these devices.
+    #[arg(long, value_name = "DEVICE", num_args = 1..)]
+    remove_device: Vec<u64>,
+    /// A row for buses.csv, such as `bus=31,parent=7,r_pu=0.01,x_pu=0.01,v_min_pu=0.95,v_max_pu=1.05`. It goes to its
+    /// parent's host, unless `host=HOST[:PORT]` names another, which may be new.
+    #[arg(long, value_name = "ROW", value_parser = fields)]
+    add_bus: Vec<Fields>,
+    /// Remove these buses, which must have no devices and feed no others.
+    #[arg(long, value_name = "BUS", num_args = 1..)]
+    remove_bus: Vec<u64>,
+    /// Only check the change, and say which hosts it would affect.
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub fn run(args: &Args) -> Result<Exit> {
+    let (change, placed) = args.change().map_err(bad_input)?;
+    let draft = change.draft(&args.case)?;
+    let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed).map_err(bad_input);
+    let update = args.bundles.as_ref().map(plan).transpose()?;
+    if !args.dry_run {
+        draft.commit().with_context(|| format!("writing {}", args.case.display()))?;
+        update.iter().try_for_each(Update::write)?;
+    }
+
+    let (network, mut out) = (draft.case.network(), io::stdout().lock());
+    let (buses, devices) = (network.sites().len(), network.devices().len());
+    let depth = network.trees().iter().map(|tree| tree.depth).max().unwrap_or(0);
+    writeln!(
+        out,
+        "The network is radial, with {buses} buses and {devices} devices, and is {depth} hops deep."
+    )?;
+    if let Some(update) = &update {
+        writeln!(out, "{} of {} hosts are affected.", update.effects().count(), update.hosts())?;
+        for (name, effect) in update.effects() {
+            writeln!(out, "  {name}: {}", describe(effect))?;
+        }
+    }
+    if args.dry_run {
+        writeln!(out, "Nothing was written.")?;
+    }
+    Ok(Exit::Success)
+}
+
+impl Args {
+    /// Also returns the hosts that were named for new buses.
+    fn change(&self) -> Result<(Change, BTreeMap<BusId, Host>)> {
+        let (mut add_buses, mut placed) = (self.add_bus.clone(), BTreeMap::new());
+        for row in &mut add_buses {
+            let Some(host) = row.remove("host") else { continue };
+            let bus = row.get("bus").and_then(|bus| bus.parse().ok()).context("a new bus needs a number")?;
+            placed.insert(BusId(bus), Host::parse(&host).with_context(|| format!("host={host}"))?);
+        }
+        let change = Change {
+            open: self.open.clone(),
+            close: self.close.clone(),
+            remove_devices: self.remove_device.iter().copied().map(DeviceId).collect(),
+            remove_buses: self.remove_bus.iter().copied().map(BusId).collect(),
+            add_buses,
+            add_devices: self.add_device.clone(),
+        };
+        Ok((change, placed))
+    }
+}
+
+fn fields(row: &str) -> Result<Fields, String> {
+    let field = |text: &str| {
+        let (column, value) = text.split_once('=').ok_or(format!("`{text}` is not COLUMN=VALUE"))?;
+        Ok((column.trim().to_owned(), value.trim().to_owned()))
+    };
+    row.split(',').map(field).collect()
+}
+
+fn describe(effect: &Effect) -> String {
+    match effect {
+        Effect::Changed(buses) => {
+            let buses: String = buses.iter().map(|bus| format!(" {bus}")).collect();
+            let which = if buses.is_empty() { buses } else { format!(" (buses{buses})") };
+            format!("install its sites.json and keys.json, and reload{which}")
+        }
+        Effect::New => "is new; install its bundle".to_owned(),
+        Effect::Retired => "has no bus left; switch it off".to_owned(),
+    }
+}

@@ -1,0 +1,199 @@
+//! Changing the network of a case in its files: switching, and adding or removing devices and buses.
+
+mod refeed;
+mod sheet;
+
+pub use sheet::Fields;
+
+use super::switches::SWITCHES;
+use super::{BUSES, CONNECTION, Case, DEVICES, FORECAST, PHASE_COLUMNS, PROVISIONAL, SESSIONS};
+use crate::InputError;
+use feederwide_model::{BusId, DeviceId, Line};
+use sheet::{Sheet, parse_id};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+use tempfile::TempDir;
+
+/// What to do to a case. The steps are taken in the order of these fields.
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    /// Switches to open.
+    pub open: Vec<u64>,
+    /// Switches to close.
+    pub close: Vec<u64>,
+    /// Devices to remove, with their rows in the forecasts.
+    pub remove_devices: Vec<DeviceId>,
+    /// Buses to remove, with their loads and switches. Each must have no devices and feed no bus.
+    pub remove_buses: Vec<BusId>,
+    /// New rows of `buses.csv`.
+    pub add_buses: Vec<Fields>,
+    /// New rows of `devices.csv`. In the case's own forecasts, such a device can inject no real power.
+    pub add_devices: Vec<Fields>,
+}
+
+/// A changed case that has been checked, and has not yet taken the place of the old one.
+pub struct Draft {
+    /// The case as it will be.
+    pub case: Case,
+    folder: PathBuf,
+    files: TempDir,
+}
+
+impl Change {
+    /// Makes the change in a copy of the case in `folder`, and checks the result as strictly as any case.
+    pub fn draft(&self, folder: &Path) -> Result<Draft, InputError> {
+        let refuse = |problem: String| InputError::in_file(folder, problem);
+        let (old, mut files) = (Case::read(folder)?, Files::read(folder)?);
+        files.switch(&old, &self.open, &self.close).map_err(refuse)?;
+        self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
+        self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
+        self.add_buses.iter().try_for_each(|row| files.add_bus(row)).map_err(refuse)?;
+        self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
+
+        let copy = TempDir::new_in(folder).map_err(|error| refuse(error.to_string()))?;
+        files.write(copy.path()).map_err(|error| refuse(error.to_string()))?;
+        let case = Case::read(copy.path()).map_err(|error| {
+            let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
+            InputError { file, problem: format!("after the change, {}", error.problem), ..error }
+        })?;
+        Ok(Draft { case, folder: folder.to_owned(), files: copy })
+    }
+}
+
+impl Draft {
+    /// Replaces the files of the old case.
+    pub fn commit(&self) -> io::Result<()> {
+        let files: Vec<_> = fs::read_dir(&self.files)?.collect::<Result<_, _>>()?;
+        files.iter().try_for_each(|file| fs::rename(file.path(), self.folder.join(file.file_name())))
+    }
+}
+
+struct Files {
+    buses: Sheet,
+    devices: Sheet,
+    switches: Sheet,
+    sessions: Sheet,
+    forecast: Sheet,
+    provisional: Sheet,
+}
+
+impl Files {
+    fn read(folder: &Path) -> Result<Self, InputError> {
+        Ok(Self {
+            buses: Sheet::read(folder, BUSES.0)?,
+            devices: Sheet::read(folder, DEVICES.0)?,
+            switches: Sheet::read(folder, SWITCHES.0)?,
+            sessions: Sheet::read(folder, SESSIONS.0)?,
+            forecast: Sheet::read(folder, FORECAST.0)?,
+            provisional: Sheet::read(folder, PROVISIONAL)?,
+        })
+    }
+
+    fn write(&self, folder: &Path) -> csv::Result<()> {
+        let Self { buses, devices, switches, sessions, forecast, provisional } = self;
+        [buses, devices, switches, sessions, forecast, provisional]
+            .iter()
+            .try_for_each(|sheet| sheet.write(folder))
+    }
+
+    fn switch(&mut self, case: &Case, open: &[u64], close: &[u64]) -> Result<(), String> {
+        let (network, mut switches) = (case.network(), case.switches().to_vec());
+        for (&id, is_closed) in open.iter().map(|id| (id, false)).chain(close.iter().map(|id| (id, true))) {
+            let row = switches
+                .iter()
+                .position(|switch| switch.id == id)
+                .ok_or(format!("there is no switch {id}"))?;
+            if std::mem::replace(&mut switches[row].is_closed, is_closed) == is_closed {
+                return Err(format!("switch {id} is {} already", if is_closed { "closed" } else { "open" }));
+            }
+            self.switches.set(row, "closed", is_closed);
+        }
+        let site = |bus| &network.sites()[network.bus_index(bus).expect("switches are between buses")];
+        for (bus, (parent, line)) in refeed::refeed(network, &switches)? {
+            if site(bus).wiring.is_some() || site(parent).wiring.is_some() {
+                return Err(format!(
+                    "the line that feeds bus {bus} has phases, and only balanced lines can be switched"
+                ));
+            }
+            // The line that it leaves may go out of service, and must come back as it was.
+            let (old_parent, old_line) = (site(bus).neighbours[0], site(bus).line.expect("it is no source"));
+            for row in (0..switches.len()).filter(|&row| switches[row].joins([bus, old_parent])) {
+                set_line(&mut self.switches, row, old_line);
+            }
+            let row = self.buses.rows_with("bus", bus.0)[0];
+            self.buses.set(row, "parent", parent);
+            set_line(&mut self.buses, row, line);
+        }
+        Ok(())
+    }
+
+    fn remove_device(&mut self, device: DeviceId) -> Result<(), String> {
+        self.forecast.remove("device", device.0);
+        self.provisional.remove("device", device.0);
+        self.devices.remove("device", device.0).then_some(()).ok_or(format!("there is no device {device}"))
+    }
+
+    fn remove_bus(&mut self, bus: BusId) -> Result<(), String> {
+        if let Some(&row) = self.buses.rows_with("parent", bus.0).first() {
+            return Err(format!(
+                "bus {bus} cannot be removed while it feeds bus {}",
+                self.buses.get(row, "bus")
+            ));
+        }
+        if let Some(&row) = self.devices.rows_with("bus", bus.0).first() {
+            return Err(format!(
+                "bus {bus} cannot be removed while it has device {}",
+                self.devices.get(row, "device")
+            ));
+        }
+        self.forecast.remove("bus", bus.0);
+        self.provisional.remove("bus", bus.0);
+        self.switches.remove("from_bus", bus.0);
+        self.switches.remove("to_bus", bus.0);
+        self.buses.remove("bus", bus.0).then_some(()).ok_or(format!("there is no bus {bus}"))
+    }
+
+    fn add_bus(&mut self, fields: &Fields) -> Result<(), String> {
+        add_row(&mut self.buses, fields, &[&BUSES.1[..], &PHASE_COLUMNS].concat())
+    }
+
+    fn add_device(&mut self, case: &Case, fields: &Fields) -> Result<(), String> {
+        add_row(&mut self.devices, fields, &[&DEVICES.1[..], &[CONNECTION]].concat())?;
+        let id = |column| fields.get(column).and_then(|cell| parse_id(cell));
+        let (bus, device) =
+            id("bus").zip(id("device")).ok_or("a new device needs numbers for `device` and `bus`")?;
+        let idle = |session| {
+            [
+                ("session", session),
+                ("bus", bus),
+                ("device", device),
+                ("p_kw", 0),
+                ("p_min_kw", 0),
+                ("p_max_kw", 0),
+            ]
+        };
+        case.sessions().for_each(|session| self.forecast.add(idle(session.0.into())));
+        let covered = self.provisional.rows_with("bus", bus).into_iter();
+        let covered: std::collections::BTreeSet<_> =
+            covered.filter_map(|row| parse_id(self.provisional.get(row, "session"))).collect();
+        covered.into_iter().for_each(|session| self.provisional.add(idle(session)));
+        Ok(())
+    }
+}
+
+/// A misspelt column would otherwise be added, and ignored for ever.
+fn add_row(sheet: &mut Sheet, fields: &Fields, known: &[&str]) -> Result<(), String> {
+    if let Some(column) =
+        fields.keys().find(|column| !known.contains(&column.as_str()) && !sheet.has_column(column))
+    {
+        return Err(format!("{} has no column `{column}`", sheet.name));
+    }
+    sheet.add(fields);
+    Ok(())
+}
+
+fn set_line(sheet: &mut Sheet, row: usize, line: Line) {
+    sheet.set(row, "r_pu", line.r_pu);
+    sheet.set(row, "x_pu", line.x_pu);
+    sheet.set(row, "i_max_pu", line.i_max_pu.map(|limit| limit.to_string()).unwrap_or_default());
+}

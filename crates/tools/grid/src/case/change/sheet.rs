@@ -1,0 +1,86 @@
+//! A CSV file held as text, so that whatever a change does not touch keeps its exact value.
+
+use crate::InputError;
+use std::collections::BTreeMap;
+use std::path::Path;
+
+/// A row's cells by column. A column that it lacks is empty.
+pub type Fields = BTreeMap<String, String>;
+
+pub(super) struct Sheet {
+    pub name: &'static str,
+    header: Vec<String>,
+    rows: Vec<Vec<String>>,
+}
+
+impl Sheet {
+    /// A file that does not exist has no rows, and is not written.
+    pub fn read(folder: &Path, name: &'static str) -> Result<Self, InputError> {
+        let path = folder.join(name);
+        let mut rows = Vec::new();
+        if path.exists() {
+            let reader = csv::ReaderBuilder::new().has_headers(false).trim(csv::Trim::All).from_path(&path);
+            let read = reader.and_then(|reader| reader.into_deserialize().collect());
+            rows = read.map_err(|error| InputError::in_file(&path, error))?;
+        }
+        let header = if rows.is_empty() { Vec::new() } else { rows.remove(0) };
+        Ok(Self { name, header, rows })
+    }
+
+    pub fn write(&self, folder: &Path) -> csv::Result<()> {
+        if self.header.is_empty() {
+            return Ok(());
+        }
+        let mut writer = csv::Writer::from_path(folder.join(self.name))?;
+        [&self.header].into_iter().chain(&self.rows).try_for_each(|row| writer.write_record(row))?;
+        Ok(writer.flush()?)
+    }
+
+    pub fn has_column(&self, column: &str) -> bool {
+        self.position(column).is_some()
+    }
+
+    /// The rows that have this number in this column.
+    pub fn rows_with(&self, column: &str, id: u64) -> Vec<usize> {
+        (0..self.rows.len()).filter(|&row| is_id(self.get(row, column), id)).collect()
+    }
+
+    pub fn get(&self, row: usize, column: &str) -> &str {
+        self.position(column).map_or("", |at| &self.rows[row][at])
+    }
+
+    /// Adds the column if need be.
+    pub fn set(&mut self, row: usize, column: &str, value: impl ToString) {
+        let at = self.position(column).unwrap_or_else(|| {
+            self.rows.iter_mut().for_each(|row| row.push(String::new()));
+            self.header.push(column.to_owned());
+            self.header.len() - 1
+        });
+        self.rows[row][at] = value.to_string();
+    }
+
+    pub fn add(&mut self, fields: impl IntoIterator<Item = (impl AsRef<str>, impl ToString)>) {
+        self.rows.push(vec![String::new(); self.header.len()]);
+        fields.into_iter().for_each(|(column, value)| self.set(self.rows.len() - 1, column.as_ref(), value));
+    }
+
+    /// Removes the rows that have this number in this column, and returns whether there were any.
+    pub fn remove(&mut self, column: &str, id: u64) -> bool {
+        let (at, before) = (self.position(column), self.rows.len());
+        self.rows.retain(|row| !at.is_some_and(|at| is_id(&row[at], id)));
+        self.rows.len() < before
+    }
+
+    fn position(&self, column: &str) -> Option<usize> {
+        self.header.iter().position(|own| own == column)
+    }
+}
+
+/// As everywhere in a case, `7.0` counts as 7.
+pub(super) fn parse_id(cell: &str) -> Option<u64> {
+    cell.strip_suffix(".0").unwrap_or(cell).parse().ok()
+}
+
+fn is_id(cell: &str, id: u64) -> bool {
+    parse_id(cell) == Some(id)
+}
