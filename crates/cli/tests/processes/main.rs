@@ -12,3 +12,4 @@ mod provisional;
 mod publish;
 mod run;
 mod support;
+mod switching;

@@ -16,13 +16,13 @@ fn table(bench: &Bench, session: usize) -> String {
     name
 }
 
-fn start_all(bench: &Bench, hosts: &[Host]) -> Vec<Running> {
+pub fn start_all(bench: &Bench, hosts: &[Host]) -> Vec<Running> {
     let nodes = hosts.iter().map(|host| bench.start_node(host)).collect();
     hosts.iter().for_each(Host::wait_until_ready);
     nodes
 }
 
-fn failure(bench: &Bench, line: &str, code: i32) -> String {
+pub fn failure(bench: &Bench, line: &str, code: i32) -> String {
     let output = bench.output(line);
     assert_eq!(output.status.code(), Some(code), "{output:?}");
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()

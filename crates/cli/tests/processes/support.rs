@@ -4,6 +4,7 @@ use rand::random_range;
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::LazyLock;
@@ -88,9 +89,22 @@ impl Bench {
 
     /// Writes bundles for this many hosts on loopback.
     pub fn provision(&self, count: usize, options: &str) -> Vec<Host> {
+        self.provision_buses((0..count).map(|_| 0..0), options)
+    }
+
+    /// The same, for one host for each range of buses.
+    pub fn provision_buses(
+        &self,
+        buses: impl ExactSizeIterator<Item = Range<u32>>,
+        options: &str,
+    ) -> Vec<Host> {
+        let count = buses.len();
         let (block, port) = (random_range(0..=255), random_range(10_000..30_000));
         let addresses: Vec<_> = (1..=count).map(|host| format!("127.250.{block}.{host}:{port}")).collect();
-        self.write("hosts", &addresses.join("\n"));
+        let line = |(address, buses): (&String, Range<u32>)| {
+            buses.fold(address.clone(), |line, bus| format!("{line} {bus}"))
+        };
+        self.write("hosts", &Vec::from_iter(addresses.iter().zip(buses).map(line)).join("\n"));
         self.succeed(&format!("provision case --hosts hosts --out bundles {options}"));
         let is_bench = options.contains("--bench") || options.contains("--emulate");
         let issued = Arc::default();
@@ -107,6 +121,13 @@ impl Bench {
             }
         };
         addresses.into_iter().map(host).collect()
+    }
+
+    /// A host that `change` has added.
+    pub fn added_host(&self, like: &Host, address: &str) -> Host {
+        let bundle = format!("bundles/{}", address.replace(':', "-"));
+        let token = self.read(&format!("{bundle}/token")).trim().to_owned();
+        Host { address: address.to_owned(), bundle, token, ..like.clone() }
     }
 
     /// A copy of a host's bundle, without its state, that listens on another address of the same block.
@@ -188,6 +209,12 @@ impl Host {
         let (status, body) = curl(&[&format!("http://{}{path}", self.address)]);
         assert_eq!(status, 200, "{body}");
         serde_json::from_str(&body).unwrap()
+    }
+
+    /// Nothing, if the node does not answer at the moment.
+    pub fn try_get(&self, path: &str) -> Option<Value> {
+        let (status, body) = curl(&[&format!("http://{}{path}", self.address)]);
+        serde_json::from_str(&body).ok().filter(|_| status == 200)
     }
 
     /// By series, with its labels.

@@ -5,7 +5,7 @@ use crate::radial::{Bus, Radial};
 use crate::{Imported, three_phase};
 use feederwide_grid::generate::{Day, Sampler, draw_device};
 use feederwide_grid::{BusSpec, Case, Conditions, LARGEST_NUMBER, Network, Problem};
-use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Line, Power};
+use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Power};
 use num_complex::Complex64;
 
 /// The voltage limits of a bus for which neither the file nor the options give any.
@@ -105,7 +105,8 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
     check_sizes(&network, &conditions)?;
 
     let elements = units.iter().filter_map(|(device, unit)| Some((*device, unit.element?))).collect();
-    let case = Case::new(network, conditions).with_coordinates(radial.coordinates);
+    let case =
+        Case::new(network, conditions).with_coordinates(radial.coordinates).with_switches(radial.switches);
     if let [first, others @ ..] = &case.unrated_reactances()[..] {
         notes.push(format!(
             "unrated lines with next to no resistance got a rating that their current cannot reach: {} in all, such \
@@ -145,11 +146,7 @@ fn describe(id: u64, Bus { node, referral, feed }: &Bus, options: &Options) -> R
     if !(0.0 <= v_min && v_min <= v_max && 0.0 < v_max && v_max < 100.0) {
         return Err(format!("bus {id} would have the voltage limits `{v_min}` to `{v_max}`"));
     }
-    let feed = feed.map(|feed| {
-        let impedance = feed.impedance * referral.powi(2);
-        let i_max_pu = feed.i_max.filter(|i_max| (1e-9..1e9).contains(i_max)).map(|i_max| i_max / referral);
-        (BusId(feed.parent), Line { r_pu: impedance.re, x_pu: impedance.im, i_max_pu })
-    });
+    let feed = feed.map(|feed| (BusId(feed.parent), feed.line(*referral)));
     Ok(BusSpec {
         bus: BusId(id),
         feed,

@@ -13,6 +13,7 @@ pub struct Circuit {
     pub branches: Vec<Branch>,
     /// Pairs of nodes that a closed switch makes one.
     pub couplers: Vec<(u64, u64)>,
+    pub switches: Vec<Switched>,
     pub coordinates: Coordinates,
     pub notes: Vec<String>,
 }
@@ -100,6 +101,13 @@ impl Sequences {
         let [negative, zero] = [self.negative, self.zero].map(|impedance| impedance * ratio.powi(2));
         Self { negative, zero, shift_deg: -self.shift_deg, zero_path }
     }
+}
+
+/// A switch, with the branch that it is in. That is among the circuit's branches only if all its switches are closed.
+pub struct Switched {
+    pub id: u64,
+    pub is_closed: bool,
+    pub branch: Branch,
 }
 
 impl Circuit {

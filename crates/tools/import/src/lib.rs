@@ -8,6 +8,7 @@ mod circuit;
 mod matpower;
 mod pandapower;
 mod radial;
+mod switches;
 mod three_phase;
 
 pub use build_case::{Options, Schedule};

@@ -5,8 +5,10 @@
 //! are `k` times the real ones, its impedances `k²` times and its currents `1 / k` times. Powers do not change.
 
 use crate::circuit::{Branch, Circuit, Node, Sequences, ZeroPath};
-use feederwide_grid::Coordinates;
+use crate::switches::keep_switches;
 use feederwide_grid::statistics::upper_median;
+use feederwide_grid::{Coordinates, Switch};
+use feederwide_model::Line;
 use num_complex::Complex64;
 use std::collections::BTreeMap;
 
@@ -14,6 +16,7 @@ pub struct Radial {
     pub buses: BTreeMap<u64, Bus>,
     /// Each node that a switch joins to another, and the bus that stands for both.
     pub fused: BTreeMap<u64, u64>,
+    pub switches: Vec<Switch>,
     pub coordinates: Coordinates,
     pub notes: Vec<String>,
 }
@@ -38,20 +41,27 @@ impl Feed {
     pub fn other_sequences(&self) -> Sequences {
         self.sequences.unwrap_or(Sequences::uncoupled(self.impedance))
     }
+
+    /// As the case has it, at a bus with this referral.
+    pub fn line(&self, referral: f64) -> Line {
+        let impedance = self.impedance * referral.powi(2);
+        let i_max_pu = self.i_max.filter(|i_max| (1e-9..1e9).contains(i_max)).map(|i_max| i_max / referral);
+        Line { r_pu: impedance.re, x_pu: impedance.im, i_max_pu }
+    }
 }
 
 pub fn reduce(
-    Circuit { mut nodes, branches, couplers, coordinates, mut notes }: Circuit,
+    Circuit { mut nodes, branches, couplers, switches: switched, coordinates, mut notes }: Circuit,
 ) -> Result<Radial, String> {
     let fused = fuse(&mut nodes, &couplers);
     // A meshed network is refused as such, whatever else is wrong with it.
     let impedances = branches.iter().try_for_each(check_impedance);
     let mut outgoing: BTreeMap<u64, Vec<Branch>> = BTreeMap::new();
-    for branch in branches {
+    for branch in &branches {
         let [from, to] = [branch.from, branch.to].map(|end| fused.get(&end).copied().unwrap_or(end));
         // A branch that a switch bypasses carries nothing.
         if from != to {
-            let branch = Branch { from, to, ..branch };
+            let branch = Branch { from, to, ..branch.clone() };
             outgoing.entry(to).or_default().push(reversed(&branch));
             outgoing.entry(from).or_default().push(branch);
         }
@@ -80,7 +90,14 @@ pub fn reduce(
             "{referred} buses have their voltages and limits referred through off-nominal ratios"
         ));
     }
-    Ok(Radial { coordinates, buses, fused, notes })
+    let switches = keep_switches(&switched, &branches, (&buses, &fused));
+    if switches.len() < switched.len() {
+        notes.push(format!(
+            "{} switches were left out, because their lines have a parallel, lack a supply or would need a ratio",
+            switched.len() - switches.len()
+        ));
+    }
+    Ok(Radial { switches, coordinates, buses, fused, notes })
 }
 
 fn check_impedance(Branch { name, impedance, .. }: &Branch) -> Result<(), String> {

@@ -135,3 +135,12 @@ fn losing_any_one_character_never_causes_a_panic() {
     let refused = damaged.filter(|text| import_with((name, text), "", "", &Options::default()).is_err());
     assert!(refused.count() > 100);
 }
+
+#[test]
+fn a_switch_in_a_pandapower_line_comes_with_that_line() {
+    let case = plain(TOWN).case;
+    let [switch] = case.switches() else { panic!("{:?}", case.switches()) };
+    assert_eq!((switch.id, switch.ends, switch.is_closed), (1, [BusId(12), BusId(13)], false));
+    // 2 km of 0.313 ohms each, and the base impedance is 400 ohms.
+    assert!(is_near(switch.line.r_pu, 2.0 * 0.313 / 400.0), "{switch:?}");
+}

@@ -2,9 +2,9 @@
 
 use super::frames::{Net, Row};
 use super::{Reader, Terminal, sequences};
-use crate::circuit::{Branch, ZeroPath};
+use crate::circuit::{Branch, Switched, ZeroPath};
 use num_complex::Complex64;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::f64::consts::TAU;
 
 /// A line or transformer: its series part, and what its shunts consume at nominal voltage.
@@ -13,16 +13,21 @@ type Model = (Branch, Complex64);
 impl Reader {
     pub(super) fn add_branches(&mut self, net: &Net) -> Result<(), String> {
         let switches = net.frame("switch")?;
-        let mut open = BTreeSet::new();
+        let (mut open, mut in_lines) = (BTreeSet::new(), BTreeMap::<u64, Vec<_>>::new());
         for row in switches.rows() {
-            match (row.text("et"), row.flag("closed")) {
-                (Some("b"), Some(true)) => self.couple(row)?,
-                (Some(kind), Some(false)) => {
-                    _ = open.insert((kind, row.reference("element")?, row.reference("bus")?))
-                }
-                (Some(_), Some(true)) => {}
-                (None, _) => return Err(row.error("et", "but must be b, l or t")),
-                (_, None) => return Err(row.error("closed", "but must be true or false")),
+            let kind = row.text("et").ok_or_else(|| row.error("et", "but must be b, l or t"))?;
+            let is_closed =
+                row.flag("closed").ok_or_else(|| row.error("closed", "but must be true or false"))?;
+            if kind == "b" {
+                self.couple(row, is_closed)?;
+                continue;
+            }
+            let element = row.reference("element")?;
+            if !is_closed {
+                open.insert((kind, element, row.reference("bus")?));
+            }
+            if kind == "l" {
+                in_lines.entry(element).or_default().push((row.id, is_closed));
             }
         }
         let hertz = net.setting("f_hz").unwrap_or(50.0);
@@ -41,33 +46,40 @@ impl Reader {
                     };
                     self.add_sequences(&mut branch, model, is_closed)?;
                 }
+                for &(id, is_closed) in
+                    in_lines.get(&row.id).filter(|_| table == "line").into_iter().flatten()
+                {
+                    self.circuit.switches.push(Switched { id, is_closed, branch: branch.clone() });
+                }
                 self.add((branch, shunt), is_closed)?;
             }
         }
         Ok(())
     }
 
-    /// A closed switch between two buses. One with an impedance is a line, with pandapower's r = 2 x.
-    fn couple(&mut self, row: Row) -> Result<(), String> {
+    /// A switch between two buses. One with an impedance is a line, with pandapower's r = 2 x. So is an open one.
+    fn couple(&mut self, row: Row, is_closed: bool) -> Result<(), String> {
         let (from, to) = (self.terminal(row, "bus")?, self.terminal(row, "element")?);
-        match row.optional("z_ohm").filter(|&ohms| ohms > 0.0) {
-            _ if !(from.is_live && to.is_live) => {}
-            None => self.circuit.couplers.push((from.bus, to.bus)),
-            Some(ohms) => {
-                let impedance = Complex64::new(2.0, 1.0) * ohms / (5f64.sqrt() * from.kv.powi(2));
-                let branch = Branch {
-                    name: row.name(),
-                    from: from.bus,
-                    to: to.bus,
-                    ratio: 1.0,
-                    impedance,
-                    i_max: None,
-                    sequences: None,
-                };
-                self.circuit.connect(branch, Complex64::ZERO)?;
-            }
+        let ohms = row.optional("z_ohm").filter(|&ohms| ohms > 0.0);
+        if !(from.is_live && to.is_live) {
+            return Ok(());
         }
-        Ok(())
+        if is_closed && ohms.is_none() {
+            self.circuit.couplers.push((from.bus, to.bus));
+            return Ok(());
+        }
+        let impedance = Complex64::new(2.0, 1.0) * ohms.unwrap_or(0.0) / (5f64.sqrt() * from.kv.powi(2));
+        let branch = Branch {
+            name: row.name(),
+            from: from.bus,
+            to: to.bus,
+            ratio: 1.0,
+            impedance,
+            i_max: None,
+            sequences: None,
+        };
+        self.circuit.switches.push(Switched { id: row.id, is_closed, branch: branch.clone() });
+        if is_closed { self.circuit.connect(branch, Complex64::ZERO) } else { Ok(()) }
     }
 
     /// Gives a branch its other sequences, and its closed ends its zero-sequence shunt.

@@ -45,6 +45,10 @@ pub fn read(text: &str, is_unbalanced: bool) -> Result<Circuit, String> {
     if is_unbalanced {
         net.frame("ext_grid")?.rows().try_for_each(|row| reader.add_grid_impedance(row))?;
     }
+    if reader.is_unbalanced {
+        // Only balanced lines can be switched.
+        reader.circuit.switches.clear();
+    }
     Ok(Circuit { coordinates: geodata::read(&net), ..reader.circuit })
 }
 

@@ -1,0 +1,202 @@
+//! `feederwide change`, on running nodes that take their new bundles on SIGHUP.
+
+use crate::publish::{failure, publish, start_all};
+use crate::support::{Bench, Host, Running, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+
+/// Moves buses 8 to 11 from the first feeder to the end of the second.
+const TRANSFER: &str = "change case --bundles bundles --open 1 --close 2";
+
+/// Two feeders, 0 to 11 and 12 to 23, with a battery at every other bus. Eight hosts get three buses each, in order.
+fn two_feeders(options: &str) -> (Bench, Vec<Host>) {
+    let bench = Bench::new(1);
+    let mut buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n".to_owned();
+    let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n".to_owned();
+    let mut forecast = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n".to_owned();
+    for bus in 0..24 {
+        buses += &if bus % 12 == 0 {
+            format!("{bus},,,,,1,1\n")
+        } else {
+            format!("{bus},{},0.004,0.003,,0.9,1.1\n", bus - 1)
+        };
+        (1..=4).for_each(|session| forecast += &format!("{session},{bus},,{},10,,\n", 40 + 5 * session));
+        if bus % 2 == 1 {
+            devices += &format!("{bus},{bus},battery,50,,75,800,100\n");
+            (1..=4).for_each(|session| forecast += &format!("{session},{bus},{bus},0,,-40,40\n"));
+        }
+    }
+    bench.write("case/buses.csv", &buses);
+    bench.write("case/devices.csv", &devices);
+    bench.write("case/forecast.csv", &forecast);
+    bench.write("case/sessions.csv", "session,energy_price,loss_price\n1,80,50\n2,80,50\n3,80,50\n4,80,50\n");
+    let switches =
+        "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,7,8,true,0,0,\n2,11,23,false,0.004,0.003,\n";
+    bench.write("case/switches.csv", switches);
+    let hosts = bench.provision_buses((0..8).map(|host| 3 * host..3 * host + 3), options);
+    (bench, hosts)
+}
+
+/// Runs a change, checks that it names just the hosts whose files it alters, and returns those.
+fn change(bench: &Bench, hosts: &[Host], line: &str) -> Vec<usize> {
+    let files = |host: &Host| {
+        ["sites.json", "keys.json", "token", "node.toml"]
+            .map(|file| fs::read(bench.path(&host.bundle).join(file)).ok())
+    };
+    let before: Vec<_> = hosts.iter().map(files).collect();
+    bench.succeed(&format!("{line} --dry-run"));
+    assert!(hosts.iter().map(files).eq(before.iter().cloned()));
+    let said = bench.succeed(line);
+    let altered: Vec<_> = (0..hosts.len()).filter(|&host| files(&hosts[host]) != before[host]).collect();
+    let named = (0..hosts.len()).filter(|&host| said.contains(&format!("  {}:", hosts[host].name())));
+    assert_eq!(Vec::from_iter(named), altered, "{said}");
+    altered
+}
+
+fn reload(bench: &Bench, host: &Host, node: &Running) {
+    bench.succeed(&format!("validate {}", host.bundle));
+    let uptime_s = || host.try_get("/v1/status").and_then(|status| status["uptime_s"].as_f64());
+    let sent = std::time::Instant::now();
+    node.signal(Signal::HUP);
+    wait_until("it runs the new bundle", || uptime_s().is_some_and(|up| up <= sent.elapsed().as_secs_f64()));
+}
+
+fn buses(hosts: &[Host]) -> Vec<Value> {
+    hosts.iter().flat_map(|host| host.get("/v1/buses").as_array().unwrap().clone()).collect()
+}
+
+/// Until each of the two trees has one view of itself.
+fn wait_until_settled(hosts: &[Host]) {
+    hosts.iter().for_each(Host::wait_until_ready);
+    wait_until("the change has spread", || {
+        let buses = buses(hosts);
+        let trees = BTreeSet::from_iter(buses.iter().map(|bus| bus["tree"].as_u64()));
+        trees.len() == 2 && !trees.contains(&None) && buses.len() >= 24
+    });
+}
+
+fn commit(bench: &Bench, hosts: &[Host], session: usize) {
+    wait_until_settled(hosts);
+    bench.succeed(&publish(bench, session));
+    hosts.iter().for_each(|host| host.wait_until_applied(session));
+}
+
+fn centres(hosts: &[Host]) -> Vec<u64> {
+    let centres = buses(hosts).into_iter().filter(|bus| bus["is_centre"] == true);
+    centres.map(|bus| bus["bus"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_load_transfer_touches_three_hosts_and_the_next_session_commits() {
+    let (bench, hosts) = two_feeders("--links lan");
+    let nodes = start_all(&bench, &hosts);
+    commit(&bench, &hosts, 1);
+    assert_eq!(centres(&hosts), [5, 17]);
+    let untouched = [0, 1, 4, 5, 6].map(|host| hosts[host].clone());
+    let state = |hosts: &[Host]| {
+        let setpoints = Vec::from_iter(buses(hosts).iter().map(|bus| bus["applied"]["setpoints"].clone()));
+        (setpoints, Vec::from_iter(hosts.iter().map(|host| host.get("/v1/status")["epoch"].clone())))
+    };
+    let before = state(&untouched);
+
+    assert_eq!(change(&bench, &hosts, TRANSFER), [2, 3, 7]);
+    [2, 3, 7].into_iter().for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    wait_until_settled(&hosts);
+    assert_eq!(state(&untouched), before);
+    assert_eq!(centres(&hosts), [3, 19]);
+    commit(&bench, &hosts, 2);
+
+    assert_eq!(change(&bench, &hosts, "change case --bundles bundles --open 2 --close 1"), [2, 3, 7]);
+    [7, 2, 3].into_iter().for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    commit(&bench, &hosts, 3);
+    assert_eq!(change(&bench, &hosts, "change case --bundles bundles"), [0; 0]);
+}
+
+/// Host 7 has the bus that the tie ends at. All the links that it knows of stay up, so only the forecast can stop its tree.
+#[test]
+fn a_tree_commits_nothing_while_one_of_its_hosts_keeps_the_old_bundle() {
+    let (bench, hosts) = two_feeders("--links lan");
+    let nodes = start_all(&bench, &hosts);
+    commit(&bench, &hosts, 1);
+    change(&bench, &hosts, TRANSFER);
+    [2, 3].into_iter().for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    wait_until("the first tree is whole", || centres(&hosts[..2]) == [3]);
+    wait_until("its news has spread", || {
+        BTreeSet::from_iter(buses(&hosts[..2]).iter().map(|bus| bus["tree"].as_u64())).len() == 1
+    });
+    bench.succeed(&publish(&bench, 2));
+    hosts[0].wait_until_applied(2);
+    let is_named =
+        |bus: &Value| bus["reason"].as_str().is_some_and(|reason| reason.contains("another network"));
+    wait_until("the second tree says why it cannot", || buses(&hosts[4..]).iter().any(is_named));
+    assert!(buses(&hosts[4..]).iter().all(|bus| bus["applied"]["session"] == 1));
+    assert!(buses(&hosts[3..4]).iter().all(|bus| bus["applied"]["session"] != 2));
+
+    reload(&bench, &hosts[7], &nodes[7]);
+    commit(&bench, &hosts, 3);
+}
+
+#[test]
+fn a_device_and_a_bus_on_a_new_host_come_and_go() {
+    let (bench, mut hosts) = two_feeders("--links lan");
+    let mut nodes = start_all(&bench, &hosts);
+    commit(&bench, &hosts, 1);
+    let device = "device=90,bus=4,kind=solar,s_max_kva=10,cost_p=-15,cost_pp=1000,cost_qq=200";
+    assert_eq!(change(&bench, &hosts, &format!("change case --bundles bundles --add-device {device}")), [1]);
+    reload(&bench, &hosts[1], &nodes[1]);
+    commit(&bench, &hosts, 2);
+    assert_eq!(hosts[1].get("/v1/buses/4")["applied"]["setpoints"][0]["device"], 90);
+
+    let address = hosts[0].address.replace(".1:", ".9:");
+    let bus = format!("bus=24,parent=23,r_pu=0.01,x_pu=0.01,v_min_pu=0.9,v_max_pu=1.1,host={address}");
+    assert_eq!(change(&bench, &hosts, &format!("change case --bundles bundles --add-bus {bus}")), [7]);
+    hosts.push(bench.added_host(&hosts[0], &address));
+    nodes.push(bench.start_node(&hosts[8]));
+    reload(&bench, &hosts[7], &nodes[7]);
+    commit(&bench, &hosts, 3);
+
+    let removal = "change case --bundles bundles --remove-bus 24 --remove-device 90";
+    assert_eq!(change(&bench, &hosts, removal), [1, 7, 8]);
+    (_, _) = (hosts.pop(), nodes.pop());
+    [1, 7].into_iter().for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    commit(&bench, &hosts, 4);
+}
+
+#[test]
+fn a_standby_runs_the_new_network_for_an_affected_host_that_is_down() {
+    let (bench, hosts) = two_feeders("--links lan --failover");
+    let mut nodes: Vec<_> = start_all(&bench, &hosts).into_iter().map(Some).collect();
+    commit(&bench, &hosts, 1);
+    let new_host = "--add-bus bus=24,parent=23,r_pu=0.01,x_pu=0.01,v_min_pu=0.9,v_max_pu=1.1,host=elm";
+    assert!(bench.refusal(&format!("change case --bundles bundles {new_host}")).contains("with standbys"));
+
+    nodes[3] = None;
+    for host in change(&bench, &hosts, TRANSFER) {
+        nodes[host].iter().for_each(|node| reload(&bench, &hosts[host], node));
+    }
+    let live = [&hosts[..3], &hosts[4..]].concat();
+    wait_until_settled(&live);
+    let said = failure(&bench, &format!("{} --wait-s 5", publish(&bench, 2)), 1);
+    assert!(said.contains("7 of 8 hosts"), "{said}");
+    live.iter().for_each(|host| host.wait_until_applied(2));
+    assert_eq!(buses(&live).len(), 24);
+}
+
+#[test]
+fn a_bad_bundle_is_not_taken() {
+    let bench = Bench::new(1);
+    let hosts = bench.provision(1, "--links lan");
+    let node = bench.start_logged_node(&hosts[0], "log");
+    let (keys, epoch) =
+        (format!("{}/keys.json", hosts[0].bundle), hosts[0].get("/v1/status")["epoch"].clone());
+    let old_keys = bench.read(&keys);
+    bench.succeed(
+        "change case --bundles bundles --add-bus bus=99,parent=1,r_pu=0,x_pu=0,v_min_pu=0.9,v_max_pu=1.1",
+    );
+    bench.write(&keys, &old_keys);
+    node.signal(Signal::HUP);
+    wait_until("it says so", || bench.read("log").contains("has no key for its link"));
+    assert_eq!(hosts[0].get("/v1/status")["epoch"], epoch);
+}
