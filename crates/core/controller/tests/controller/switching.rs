@@ -116,3 +116,40 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
         assert!(feeder.is_applying(3), "bus {late} was late");
     }
 }
+
+#[test]
+fn a_vote_that_was_still_being_saved_is_no_decision_when_its_bus_becomes_the_centre() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[1].stalled = Some(Vec::new());
+    feeder.offer(2, 0..BUSES);
+    feeder.run(1.0);
+    switch(&mut feeder, &[(4, &[0]), (0, &[1, 4]), (3, &[2, 5]), (5, &[3])]);
+    feeder.run(1.0);
+    feeder.offer(2, [0, 3, 4, 5]);
+    feeder.run(5.0);
+    assert_eq!(feeder.status(1).is_centre, Some(true));
+    for ticket in feeder.buses[1].stalled.take().unwrap() {
+        feeder.buses[1].controller.on_saved(feeder.now, ticket);
+    }
+    feeder.run(70.0);
+    assert_eq!(reporters(&feeder, EventKind::Release, 2), []);
+    assert!(feeder.commits(3));
+}
+
+#[test]
+fn a_forecast_that_names_the_new_tree_commits_although_it_came_before_the_bundles() {
+    let mut feeder = Feeder::after(1);
+    REWIRED.into_iter().for_each(|change| rewire(&mut feeder, change));
+    let offer = |feeder: &mut Feeder, bus: usize| {
+        feeder.offer(2, [bus]);
+        let trees = vec![provisioned(feeder)];
+        feeder.buses[bus].controller.expect_trees(Session(2), trees);
+    };
+    [1, 2, 5].into_iter().for_each(|bus| offer(&mut feeder, bus));
+    for (bus, _) in REWIRED {
+        feeder.restart(bus);
+        offer(&mut feeder, bus);
+        feeder.run(3.0);
+    }
+    assert!(feeder.is_applying(2));
+}
