@@ -138,16 +138,15 @@ fn a_vote_that_was_still_being_saved_is_no_decision_when_its_bus_becomes_the_cen
 
 #[test]
 fn a_forecast_that_names_the_new_tree_commits_although_it_came_before_the_bundles() {
-    let mut feeder = Feeder::after(1);
-    REWIRED.into_iter().for_each(|change| rewire(&mut feeder, change));
+    let (mut feeder, mut wanted) = (Feeder::after(1), Feeder::after(0));
+    REWIRED.into_iter().for_each(|change| rewire(&mut wanted, change));
     let offer = |feeder: &mut Feeder, bus: usize| {
         feeder.offer(2, [bus]);
-        let trees = vec![provisioned(feeder)];
-        feeder.buses[bus].controller.expect_trees(Session(2), trees);
+        feeder.buses[bus].controller.expect_trees(Session(2), vec![provisioned(&wanted)]);
     };
     [1, 2, 5].into_iter().for_each(|bus| offer(&mut feeder, bus));
-    for (bus, _) in REWIRED {
-        feeder.restart(bus);
+    for change @ (bus, _) in REWIRED {
+        switch(&mut feeder, &[change]);
         offer(&mut feeder, bus);
         feeder.run(3.0);
     }
