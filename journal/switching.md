@@ -28,6 +28,11 @@ sessions, and the next session committed. Each rule was then removed in turn, an
 themselves passed without rule 1 and without rule 2, so they are weaker evidence than their number suggests. The model check does not cover changes, and nor
 does the simulator. `crates/cli/tests/processes/switching.rs` does on eight real nodes, also with an old bundle, and with standbys and a dead host.
 
+**The runbook, tried.** pandapower's `mv_oberrhein` imports with all its 322 switches. It ran on 12 daemons with a broker, and with signals in place of
+`systemctl`. `--open 99 --close 48` moved load from one substation to the other. It affected 3 hosts and rewired 14 of the 179 buses. The other 165 showed
+their setpoints when asked 5 s later, and the next session was applied everywhere. So was the one after a bus with a solar device had been added on a thirteenth host. The switched
+`buses.csv` had exactly the values that `import` gives after moving the same two switches in pandapower.
+
 **Found on the way.**
 - A bus could draft a vote, become the centre while the disk was saving it, and then take that vote for a decision, although it stood on only part of the
   tree. Such a vote is now dropped.
