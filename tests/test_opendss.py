@@ -46,6 +46,11 @@ def test_applied_setpoints_keep_every_node_within_its_limits_in_opendss(program,
     assert abs(max(plant.excesses(1, record).values())) < 0.001
 
 
+def test_buses_keep_their_coordinates(tmp_path):
+    case = from_opendss(master(tmp_path, "makebuslist\nsetbusxy bus=d x=300 y=40"))
+    assert case.coordinates.merge(case.buses)[["name", "x", "y"]].values.tolist() == [["d", 300, 40]]
+
+
 @pytest.mark.parametrize(
     "more, message",
     [

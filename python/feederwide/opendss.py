@@ -66,6 +66,8 @@ def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings):
         rows.append(describe(bus) | describe_branch(bus, parent, ratings) | band)
     numbers = {bus.name: bus.number for bus in buses.values() if bus.number}
     write_case(Path(out), rows, numbers, loads, devices)
+    if places := list(read_coordinates(engine, numbers)):
+        write(Path(out) / "coordinates.csv", "bus x y", places)
 
 
 def solved_circuit(master, load_scale):
@@ -112,6 +114,14 @@ def read_buses(engine):
         if bus.kv == 0:
             raise UnsupportedElement(f"bus {name} has no base voltage; use `set voltagebases` and `calcvoltagebases`")
     return buses
+
+
+def read_coordinates(engine, numbers):
+    """The rows of `coordinates.csv`, for the buses that `BusCoords` or `SetBusXY` has placed."""
+    for name, number in numbers.items():
+        engine.Circuit.SetActiveBus(name)
+        if engine.Bus.Coorddefined():
+            yield {"bus": number, "x": engine.Bus.X(), "y": engine.Bus.Y()}
 
 
 def read_customers(engine, load_scale):
