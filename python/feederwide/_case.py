@@ -84,7 +84,8 @@ class Case:
     def check(self, links: Links | None = None) -> pd.DataFrame:
         """Checks the tables, and returns the size and shape of each tree.
 
-        With `links`, further columns estimate whether the 60 s deadline is within reach over such links.
+        With `links`, further columns estimate whether the 60 s deadline is within reach over such links. The estimates
+        were fitted to balanced networks. An unbalanced one can take up to twice as long, which `simulate` measures.
         """
         trees, unrated = self._checked().check(links)
         if unrated:

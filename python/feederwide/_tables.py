@@ -5,6 +5,7 @@ import hashlib
 import re
 from collections.abc import Hashable, Mapping
 from pathlib import Path
+from typing import Any
 
 import pandas as pd
 
@@ -14,11 +15,15 @@ from ._errors import FileError, InputError
 TEXT_COLUMNS = ["phases", "connection", "ratio", "angle_deg"]
 # Integers that may be missing. As floats they would lose digits above 2**53.
 OPTIONAL_ID_COLUMNS = ["parent", "device", "element", "candidate", "vote"]
+# Older versions of pandas get the last digit of some numbers wrong unless asked not to. Newer ones warn if they are asked.
+PANDAS_VERSION = tuple(int(part) for part in pd.__version__.split(".")[:2])
+EXACT_NUMBERS: dict[str, Any] = {"float_precision": "round_trip"} if PANDAS_VERSION < (3, 1) else {}
 
 
 def read(path: Path) -> pd.DataFrame:
     types = dict.fromkeys(TEXT_COLUMNS, "str") | dict.fromkeys(OPTIONAL_ID_COLUMNS, "Int64")
-    return pd.read_csv(path, dtype=types, float_precision="round_trip", skipinitialspace=True, low_memory=False)
+    table: pd.DataFrame = pd.read_csv(path, dtype=types, skipinitialspace=True, low_memory=False, **EXACT_NUMBERS)
+    return table
 
 
 def write(tables: Mapping[str, pd.DataFrame], folder: Path) -> None:
