@@ -221,6 +221,8 @@ try:
     getattr(case, sys.argv[1])(*["record"] * (sys.argv[1] == "simulate"), threads=1, progress=True)
 except KeyboardInterrupt:
     worked = time.process_time()
+    still_open = [os.path.realpath(f"/proc/self/fd/{file}") for file in os.listdir("/proc/self/fd")]
+    assert not any(path.startswith(os.path.realpath("record")) for path in still_open), still_open
     # tqdm keeps one thread of its own.
     while threads() > before + 1:
         time.sleep(0.01)

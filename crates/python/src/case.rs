@@ -1,7 +1,7 @@
 //! What can be done with a case. In each method, `show` and `threads` are those of [`worker::run`].
 
 use crate::errors::{bad_argument, exception, parse};
-use crate::worker;
+use crate::worker::{self, Interrupt};
 use feederwide_bench::outline::outline;
 use feederwide_central::solve_sessions;
 use feederwide_faults::Script;
@@ -67,7 +67,7 @@ impl CheckedCase {
         threads: Option<usize>,
     ) -> PyResult<(String, SetpointColumns)> {
         let case = self.0.clone();
-        worker::run(show, threads, move |progress| {
+        worker::run(show, threads, Interrupt::AtOnce, move |progress| {
             let (rows, setpoints) = solve_sessions(&case, session.map(Session), progress)?;
             let columns = setpoints.iter().map(|row| (row.session.0, row.device.0, row.p_kw, row.q_kvar));
             Ok((serde_json::to_string(&rows)?, columns.collect()))
@@ -83,7 +83,7 @@ impl CheckedCase {
         threads: Option<usize>,
     ) -> PyResult<()> {
         let (case, options) = (self.0.clone(), settings.options()?);
-        worker::run(show, threads, move |progress| {
+        worker::run(show, threads, Interrupt::OnceStopped, move |progress| {
             feederwide_sim::record(&case, &options, &folder, progress)?;
             Ok(())
         })
@@ -98,7 +98,7 @@ impl CheckedCase {
         threads: Option<usize>,
     ) -> PyResult<String> {
         let (case, allowances) = (self.0.clone(), circumstances.allowances()?);
-        worker::run(show, threads, move |progress| {
+        worker::run(show, threads, Interrupt::AtOnce, move |progress| {
             Ok(serde_json::to_string(&verify_with_progress(&case, &folder, &allowances, progress)?)?)
         })
     }
@@ -112,7 +112,9 @@ impl CheckedCase {
         threads: Option<usize>,
     ) -> PyResult<PathBuf> {
         let case = self.0.clone();
-        worker::run(show, threads, move |progress| Ok(report::write(&case, &folder, &title, progress)?))
+        worker::run(show, threads, Interrupt::AtOnce, move |progress| {
+            Ok(report::write(&case, &folder, &title, progress)?)
+        })
     }
 }
 

@@ -19,13 +19,23 @@ struct Shared {
     is_cancelled: AtomicBool,
 }
 
+/// When an interruption reaches the caller.
+#[derive(PartialEq)]
+pub enum Interrupt {
+    /// At once. The central solver cannot be stopped in the middle of a session, so the work goes on in the background
+    /// until it next reports its progress.
+    AtOnce,
+    /// Once the work has stopped. Work that writes files needs this, because the caller may start it again in the same folder.
+    OnceStopped,
+}
+
 /// Runs `work` on this many `threads`, or by default on one for each core, and calls `show` with the share that is done.
 ///
-/// On Ctrl-C, or if `show` raises an exception, this returns at once. The central solver cannot be stopped in the
-/// middle of a session, so the work may go on in the background until it next reports its progress.
+/// Ctrl-C, or an exception from `show`, cancels the work and becomes the result.
 pub fn run<T: Send + 'static>(
     show: &Bound<PyAny>,
     threads: Option<usize>,
+    interrupt: Interrupt,
     work: impl FnOnce(Progress) -> anyhow::Result<T> + Send + 'static,
 ) -> PyResult<T> {
     // The pool is not the global one, whose threads a process made by `fork` would wait for in vain.
@@ -53,6 +63,9 @@ pub fn run<T: Send + 'static>(
         let share = f64::from_bits(shared.share_done.load(Relaxed));
         if let Err(interruption) = py.check_signals().and_then(|()| show.call1((share,))) {
             shared.is_cancelled.store(true, Relaxed);
+            if interrupt == Interrupt::OnceStopped {
+                _ = py.detach(|| worker.join());
+            }
             return Err(interruption);
         }
     }
