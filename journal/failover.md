@@ -115,6 +115,13 @@ For a fleet of ten it would be a good one.
 **Modbus devices.** They cannot check an epoch, so the new holder waits out a write that the former may still have under way; see [fencing](fencing.md). The simulator
 does not model that wait, so its takeovers are those of devices behind a gateway that checks epochs.
 
+## Two faults that a review found in the daemon
+- **A standby ignored corrections.** It has no controller to refuse a forecast with a wrong number or a time of issue in the future, so it keeps that one. It then
+  dropped the corrected forecast as late or repeated, and still told the client that it was saved. It now replaces the held forecast by one with a lower number
+  that was issued no earlier, or by one issued earlier if the held time is in the future. The price is that an old session which is posted again with a new time displaces the held one until the next forecast.
+- **One tree could block another's devices.** A shard's devices were written only once *all* its buses had heard from their neighbours. A host can hold parts of two
+  trees, so a cut link in one stopped the other from applying its sessions there. Each connected part of a shard now waits only for itself, as it does without standbys.
+
 ## Seen and left alone
 - A host whose disk is full, or which has lost one link but still hears its group, keeps its lease. Its sessions fail as they would without standbys.
 - A standby hands a shard back only when every link of it is up and no session is under way. So one that cannot reach a neighbouring bus, or whose

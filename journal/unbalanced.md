@@ -85,3 +85,24 @@ A cold start does not fit the deadline at all, and the session after it may stil
 ## 6. Regulators
 Their positions come with each forecast, and the proof is for those positions. We built neither a controller that commands them nor a proof that allows for their own control, so the two were not compared.
 [The results](../docs/results.md#unbalanced-feeders) show what happens in OpenDSS if their own controls are left on.
+
+## 7. A second derivation, and a search for false certificates
+A second engineer derived sections 3 to 5 of [the text](../docs/unbalanced.md) again, and compared each step with the code. No unsound step was found. The text had left out that
+the rounding of a slope is one more error in the fixed-point argument, that the power flow is not shown to be the only one, and what Kirchhoff's residuals and `u_min` are. It now says so.
+
+Random estimates mostly make a bound loose, which hides mistakes. So `crates/core/certificate/tests/unbalanced/search.rs` searches by hill climbing: it changes one estimate or setpoint at a time, 1,500 times, and keeps each
+change that brings the certificate nearer to being false. Its feeders have 5 to 9 buses, impedance matrices that are not symmetric, linear costs, and prices that may be zero or negative. The tests use 24 of them. With 500:
+
+| what the search raises | searches | false above | the greatest found |
+| --- | --- | --- | --- |
+| the true excess over a limit, as a share of its tolerance | 474 | 0.95 | 0.945 |
+| the true cost less the certified one, as a share of the cost | 474 | 0 | 0 |
+| the lower bound less the cost of the central solver's feasible setpoints, likewise | 454 | 0 | -1.3e-12 |
+
+The other feeders were not certified at the start, or had no feasible setpoints to compare with. We had expected a quarter of the first row's searches to come within 0.01 of 0.95, and they come only within 0.03. Without the tangents' error bound they
+do come within 0.001, so the rest is what that bound costs.
+
+Four bugs were planted, and the 24 feeders caught each: no error in the tangents (0.952 in the first row), half the curvature in a substitution (0.3% in the second), a quarter of `α` (5% in the third), and no `|du|²` term
+in inequality (2) (0.0009% in the third). The last two overstate a leg's curvature, which the random tests on whole trees could not see.
+
+The search uses the project's own power flow, which builds its legs with the same code as the certificate. It therefore cannot find a mistake in how connections are read. Feeders of hundreds of buses were not searched.
