@@ -1,0 +1,72 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their measurements, the choice, and what went wrong.
+An entry describes the code as it was when the entry was written. For how things work today, start with
+[the architecture](../docs/architecture.md).
+
+[The glossary](../docs/glossary.md) explains the terms. Older entries use words that have since been replaced, and
+[Standard words](words.md) translates them. The *referee* is a generator of cases and a checker of records that shares no code
+with this project, and is not in this repository.
+
+## Finding the setpoints
+- [The baseline](baseline.md): the textbook method, against which the solver is measured.
+- [The solver](solver.md): why a bus tells its neighbour how its whole side would respond, and what keeps that stable.
+- [Asynchrony](asynchrony.md): why no bus waits for a common step, and how old a neighbour's values may be.
+- [Fast links](tempo.md): running the solver faster where the links allow it.
+- [Penalties that move outwards](wall-retreat.md): proving the cost when many voltages lie close to a limit.
+- [Deep networks](deep-networks.md): attempts to save a round trip in trees that are hundreds of hops deep.
+- [Unbalanced feeders](unbalanced.md): a second solver and proof, which treat each phase separately.
+
+## Proving them right
+- [The certificate](certificate.md): how votes of fixed size prove the limits and the cost.
+- [Real substations](substations.md): proving the cost behind switches and pure reactances.
+- [Safe but unproved](safe-but-unproved.md): committing setpoints whose limits are proved, but not their cost.
+- [Forecast error](forecast-error.md): what happens when the forecast is wrong, and a safety margin.
+
+## Agreeing on them
+- [Votes](votes.md): why there are no rounds of voting.
+- [The commit](commit.md): how late the decision may be made.
+- [The transport](transport.md): sending copies of a datagram to shorten its delay.
+- [Tree-wide parameters](tree-wide-parameters.md): making sure that all buses use the same prices and settings.
+
+## Forecasts and sessions
+- [Publishing](publishing.md): getting a forecast to 12,000 hosts.
+- [Provisional forecasts](provisional-forecasts.md): carrying on when a bus's forecast does not come.
+- [Session numbers](session-numbers.md): refusing, and undoing, a number that is far too high.
+- [Wall clocks](wall-clocks.md): bearing a host whose clock is wrong.
+- [Every forecast on record](every-forecast.md): reporting a true outcome for each session, also after restarts.
+
+## Restarts and dead machines
+- [Recovery](recovery.md): why a restarted bus believes its neighbours and not its disk.
+- [Rejoining](rejoining.md): how a restarted bus resumes solving without spreading stale values.
+- [Fencing](fencing.md): late writes to devices, and two copies of one node.
+- [Failover](failover.md): how a standby takes over from a dead machine.
+- [Failover groups](failover-groups.md): how many hosts decide on a takeover, and which.
+
+## Devices
+- [SunSpec](sunspec.md): keeping neighbours in the same session when real devices fail.
+- [Register steps](register-steps.md): rounding setpoints before the vote.
+- [Devices out of reach](devices-out-of-reach.md): leaving a device out of a session.
+- [Batteries](batteries.md): batteries that run full or empty.
+
+## The daemon and the tools
+- [The layout](layout.md): the layers of crates, and the daemon as a program of its own.
+- [The daemon](daemon.md): its threads and bottlenecks in real time.
+- [Storage](storage.md): where a node keeps its state.
+- [HTTP connections](http-connections.md): letting a forecast in while other clients hold every connection.
+- [The runbook, tried out](operating.md): what carrying out its procedures showed.
+- [The live view](live-view.md): showing a running fleet on a map.
+- [Switching](switching.md): changing the network while the controllers run.
+- [The Python package](python.md): using the project from a notebook.
+- [Standard words](words.md): the renaming of the project's private terms.
+
+## Testing and measuring
+- [The simulator](simulator.md): making it fast, parallel and exactly repeatable.
+- [Seeded faults](faults.md): what simulations with random faults found.
+- [The model check](model-check.md): exploring every state of the protocol on small trees.
+- [Test networks](test-networks.md): generating networks that are hard but feasible.
+- [The central solver](central-solver.md): getting the optimum right, against which the cost is measured.
+- [The deadline](deadline.md): where it is met, and where not.
+- [Many machines](many-machines.md): runs on real machines.
+- [Ten times larger](ten-times-larger.md): 120,000 buses, and what limits a million.
+- [Against distopf](peers.md): a comparison with another distributed solver.
