@@ -3,7 +3,7 @@
 ## The problem
 An outside audit ran 400 buses with random faults (seed 31362), and found no row at all for session 6. The whole tree had been
 down when that forecast was issued. The buses came back 47 s later and were given it. None could know whether a former
-incarnation had voted, so none said anything. `verify` called that a broken promise. The sweep had an excuse for it: any
+incarnation had voted, so none said anything. `verify` called that a broken promise. The sweep, which runs many simulations with random faults, had an exemption for it: any
 session without rows passed if every bus had been down or had missed its forecast.
 
 Saying more is not trivial, because every report must be true. A bus without a vote has two things that it could say:
@@ -16,14 +16,14 @@ A bus that has put a forecast on record must say one of them within 60 s. So the
 
 ## What was built
 A bus puts a forecast on record as soon as it is sure of a true answer. The table is in `agreement/src/open_sessions.rs`.
-The new part is knowing that the whole tree has restarted, and it took three tries. Each was judged by the sweep, with its
-excuse removed.
+The new part is knowing that the whole tree has restarted, and it took three tries. Each was judged by the sweep, with that
+exemption removed.
 
 | how a bus knows that every bus has restarted since the forecast | what the sweep found |
 | --- | --- |
 | recovery replies carry the longest uptime on their side (`48489f6`) | About one seed in 10,000 had no rows. The tree had booted some tens of milliseconds after the issue, and the first estimate of a link's delay is worse than that |
 | the same, with 2 s of margin towards "restarted" (`c37b385`) | 95 of 40,000 seeds failed, nearly all for doubt without a vote. A bus had booted just *before* the issue |
-| each bus compares the forecast's age with its own boot, which is exact, and the least such session flows through the tree. Uptimes, with 2 s of margin *both* ways, speak only for buses that lack the forecast | 6 of 60,000 seeds, of which five were the close call below and one was doubt without a vote |
+| each bus compares the forecast's age with its own boot, which is exact, and the least such session flows through the tree. Uptimes, with 2 s of margin *both* ways, speak only for buses that lack the forecast | 6 of 60,000 seeds, of which five were the case under "What is left" and one was doubt without a vote |
 
 Uptimes also answer the opposite question. If some bus has been up since before the forecast and never got it, then it never
 voted, and the session is `failed` and not in doubt.
@@ -32,7 +32,7 @@ voted, and the session is `failed` and not in doubt.
 If some bus never gets the forecast, or has a wrong clock, *and* some bus booted within 2 s of its issue, neither kind of evidence decides. The
 buses then stay silent. So does a bus that goes down again before it has caught up. The simulator works these two cases out
 from the faults, and calls such a session `withheld`, as it does one whose forecast reached no bus. That is narrower than the
-old excuse, which would have passed seed 31362 however the controllers behaved.
+old exemption, which would have passed seed 31362 however the controllers behaved.
 
 Putting every forecast on record the moment it arrives would close both gaps, but it would open a worse one. A bus that comes
 back alone, with its neighbours down for more than a minute, would owe an answer and have no true one.
@@ -54,7 +54,7 @@ record went through `verify` and through an independent checker of the same rule
 any of the 400. They held 89 sessions with doubt but no vote, and 52 withheld sessions. At that commit 50,000 seeds of the sweep
 found nothing, nor did 5,000 with standbys. At `b2421c5`, seed 31362 had 400 `forecast` and 400 `in_doubt` rows for session 6.
 
-## The gate that is checked is the gate that ships
+## The rule that is model checked is now the rule that ships
 The model check let the agreement decide which forecast a bus solves, while the shipped controller threw that answer away and
 decided for itself. The two happened to agree. The controller now acts on the agreement's answer, and its own rule is gone.
 

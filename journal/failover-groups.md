@@ -14,7 +14,7 @@ tend to fail together, since they share a power supply or a radio mast.
 Each row is 20,000 random draws of 1% of 1,000 hosts, and 4,000 draws for 12,000 hosts. The hosts are listed in the order of a
 walk through the tree. A *stride* of 2 means that the members of a group are every second host of that list.
 
-| group | standbys | stride | some shard stops, of 1,000 | of 12,000 | adjacent failures that are borne |
+| group | standbys | stride | some shard stops, of 1,000 | of 12,000 | hosts in a row of the list that may fail |
 | --- | --- | --- | --- | --- | --- |
 | 3 | 2 | 1 | 17.0% | 90.5% | 1 |
 | 5 | 2 | 1 | 0.42% | 6.67% | 2 |
@@ -27,7 +27,7 @@ walk through the tree. A *stride* of 2 means that the members of a group are eve
 - With seven members, nearly all of the remaining risk is that a home and both standbys are down. A third standby would
   remove it, for half as many copies again and a fourth shard on every host. We kept two. With 12,000 hosts and 1% of them down,
   that is a 1.5% chance of being stopped until one of three particular machines is repaired.
-- The stride is free: it changes nothing for random failures, and doubles the run of adjacent hosts that may fail.
+- The stride is free: it changes nothing for random failures, and doubles the run of consecutive hosts that may fail.
 
 ## Why half of the group lies on each side
 If the network is cut in two, a home next to the cut still has itself and three members on its own side, which is a majority. So no

@@ -15,8 +15,8 @@ There were two causes. We had treated a write that we gave up on as one that had
 had always meant "dead", so the links accepted whichever incarnation spoke last, and the devices obeyed anyone.
 
 ## Ordering incarnations
-With "the last to answer a challenge wins", two live copies can each be accepted by a different neighbour. So incarnations
-now have epochs, and a link never goes down in epoch. A new copy acts only when every neighbour has accepted it, which
+With "the last to answer a challenge wins", two live copies can each be accepted by a different neighbour. An *incarnation* is one run of a node, from a boot until it stops. Incarnations
+now have *epochs*, which are numbers that order them, and a link never goes down in epoch. A new copy acts only when every neighbour has accepted it, which
 gives the one fact that the rest builds on: *an answer from any neighbour shows that no higher copy had begun to act*.
 
 | where the epoch could come from | verdict |
@@ -42,7 +42,7 @@ From a boot to the first value at the neighbour, over 2,000 restarts of one link
 | 99th percentile | 0.96 s | 2.12 s | 1.81 s | 2.04 s |
 
 ## The devices
-Modbus has no fencing token, so the former copy must stop by itself. Promise 3 stands in the way: a node that is merely cut
+To *fence* a former copy is to make sure that it can no longer affect anything. A Modbus device cannot check an epoch, so the former copy must stop by itself. Promise 3 stands in the way: a node that is merely cut
 off must keep its setpoints up, and it cannot tell the two cases apart.
 
 | option | verdict |
@@ -54,7 +54,7 @@ off must keep its setpoints up, and it cannot tell the two cases apart.
 The lease is 5 s from the sending of a probe that a neighbour on another host has echoed. It must exceed the worst round
 trip of 4 s. Probes are sent only when a driver wants to write, so an idle node sends nothing more, and a changeover waits
 for one more round trip. The price is paid at the start: a node with real devices is `ready` 15.1 s after it has caught up.
-Our own plant checks epochs instead, so `run` waits for nothing.
+Our simulated devices check epochs instead, so `run` waits for nothing.
 
 **A renewal is a read and then a write,** and the new copy's release can fall between the two. Waiting out the write delay
 after each first release would close that, but would keep the bus and its neighbours under local control for 12 s after
@@ -107,7 +107,7 @@ heard of its successor. Saving the epoch would narrow that to a lost disk, but n
 standbys have. [The guarantees](../docs/guarantees.md#two-copies-of-a-node) list this and the other cases that remain.
 
 ## Why not Noise
-We were asked to put a reviewed handshake in place of ours. We measured `Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s` from
+Our handshake has had no outside review, so we considered replacing it with one from the Noise Protocol Framework. We measured `Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s` from
 `snow` 0.10.3 with its default primitives, in a release build, as the best of 15 runs on a busy machine.
 
 | | ours | Noise |

@@ -1,10 +1,10 @@
-# Strangers that hold every connection
+# Clients without a token that hold every HTTP connection
 
 **Problem.** A node serves 128 connections at once, and further clients used to wait in the kernel's queue. Reading the status needs no
-token. So 140 clients that asked for a page every 3 s kept a node's forecast out for a whole session.
+token. So 140 clients without one, called *strangers* below, that asked for a page every 3 s kept a node's forecast out for a whole session.
 
 **Options.**
-- *More places, or shorter timeouts.* A stranger just opens more connections, or asks more often.
+- *More connections at once, or shorter timeouts.* A stranger just opens more connections, or asks more often.
 - *A second port for posts.* A stranger can connect to that one too.
 - *Close a connection that has not shown the token whenever a new one comes.* Built first (`4d8eb9c`). It passed the outside audit's
   scenario once, and failed it the second time. There, 200 strangers on the client's own address reconnect as soon as they are closed.

@@ -55,7 +55,7 @@ The first grouping was wrong in three places. `fleet` was both a tool (provision
 with faults), and is now split. `record` is the record of a trial, so it belongs to the test bench. And `cli` depends on
 everything, so it is in no group.
 
-A crate earns its manifest if it keeps a dependency out of another crate, or if it has two users that should not depend on
+Code deserves a crate of its own if that keeps a dependency out of another crate, or if it has two users that should not depend on
 each other. `report` did neither, and is now a module of `record`. `study` is now a second program of `bench`, with the
 scripts that compare other tools beside it. We first meant to leave `study` apart so that work on the solver would rebuild
 quickly, but that guess was wrong: after a trivial edit to the solver, `study` rebuilt in 0.7 s and `bench` in 1.4 s.

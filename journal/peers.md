@@ -2,7 +2,7 @@
 
 distopf 1.0.2 is the one distributed solver we found that installs and runs. Its ENApp cuts a network into areas,
 solves each centrally with a linear power flow, and swaps boundary flows and voltages in lock-step rounds.
-`bench/peers` repeats all of this.
+`crates/testbench/bench/scripts/peers` repeats all of this.
 
 ## A problem that both can pose
 ENApp's path has no current limits and one generator a bus, so the problem is smaller than ours: minimise the losses

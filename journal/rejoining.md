@@ -11,7 +11,7 @@ once would tell its parent that nothing lies behind it, and the whole path to th
 - *Wait for a while, then speak.* Any timeout is a guess about the links, and a wrong guess breaks the promise.
 - *Speak on a port once all the other ports have answered.* In a tree this cannot deadlock, and it needs no timer.
 
-**Choice.** Lives are named by random numbers and accepted by challenge (`crates/link/src/handshake.rs`). After that a
+**Choice.** Lives are named by random numbers and accepted by challenge (`crates/core/link/src/handshake.rs`). After that a
 bus says *unknown* on each port until all its other neighbours have given a real answer, so a blank stretch fills in
 from its live edges. At the first boot the answer is *cold*, which spreads from the leaves while the centre is being
 found, and so costs the first session nothing. A bus with a checkpoint of this session or the last does not wait for

@@ -107,7 +107,7 @@ loses no real power.
   on one source, because the reactances are then crossed *towards* the source. We never had the rated feeder that was first reported, so we cannot be sure
   that its cause is this one.
 - **The longest summary was miscounted** by 12 bytes. The new assertion stopped the first run, and a test now builds one of full length.
-- **The yardstick failed twice more.** With 20 times their usual seeds, the four soundness tests of the bound gave two alarms in 140,000 trees. In both, our
+- **The central solver, against which the bound is tested, was wrong twice more.** With 20 times their usual seeds, the four soundness tests of the bound gave two alarms in 140,000 trees. In both, our
   central solver was too low, by 0.02% and 0.3%. The referee's optimum was above the bound.
 
 We planted seven bugs in the lift and its region, and the tests caught all seven. Undoing each repair also fails a test, except that of the reference price: the small cases that we tried for it passed either way.

@@ -7,9 +7,9 @@
 50 s and one failed, where none of the smaller networks' took 39 s. Work and memory are linear.
 
 ## The measurement
-    harrowmere.py CASE --buses 120000 --start 12 --seed 1 --sessions 9     # the referee's generator; or 12000, 17.5
+    GENERATOR CASE --buses 120000 --start 12 --seed 1 --sessions 9         # the referee's generator; or 12000, 17.5
     /usr/bin/time -v feederwide sim CASE --out OUT --threads 10            # the counts are in OUT/summary.json
-    judge.py CASE OUT
+    CHECKER CASE OUT                                                       # the referee's checker
 
 All are one tree 300 deep, with a diameter of 450 to 460, on `field`, at `8a67a5d`. Each pair is 12,000 buses and then
 120,000, in seconds to apply. One seed gives two different networks, under the same clouds.

@@ -13,7 +13,7 @@ The same was true of the choice of solver, and of the time of issue, which is wh
 - *Both: one 4-byte digest in each vote, and the values once on a separate lane.* Chosen.
 
 The digest is what makes a commit safe: a bus merges only votes with its own digest, so a commit has one throughout. Two
-different sets of values pass for the same with a chance of 2⁻³². The announced values only give the reason its words, and they
+different sets of values pass for the same with a chance of 2⁻³². The announced values only let the failure's reason say what differs, and they
 do so at once. They also give a bus without a forecast the session's prices.
 
 **A cost to clients.** A client that read its clock anew for each node used to work, and now fails with `different_issue_times`.

@@ -1,4 +1,4 @@
-# Unbalanced feeders: a second formulation behind one seam
+# Unbalanced feeders: a second formulation behind one interface
 
 ## The problem
 Setpoints that were proved on the balanced equivalent of the IEEE 8500-node feeder were 0.03 to 0.07 pu off in OpenDSS. The model had to
@@ -9,16 +9,16 @@ only numerically and only towards the source. It had no proof of the limits. [Th
 The cases are the IEEE feeders with random devices and with limits that are made to bind, six sessions each. Seeds 1 and 2 were for tuning.
 Design choices were compared in a throwaway lock-step harness, with hops of 90 ms and no loss. *Right* is the hop from which the exact power flow keeps the
 limits, and *proved* the hop at which the farthest buses cast the votes that the centre accepts. On the 8500, 280 such hops became a decision at about 37 s
-in `sim`, and the last decision that fits is at about 46 s. The losers below were a few lines each, and were not committed. [The results](../docs/results.md#unbalanced-feeders)
+in `sim`, and the last decision that fits is at about 46 s. The rejected options below were a few lines each, and were not committed. [The results](../docs/results.md#unbalanced-feeders)
 come from `sim`, on other seeds, and were judged by an outside checker with Ipopt's optimum.
 
 ## 1. One formulation or two
 A balanced case is the case of one phasor, so one formulation could serve. We did not measure that. Its messages are longer (73 bytes against 53), and its
 bound is against another optimum than the one that the balanced promise names. So there are two, behind `controller/src/formulation`. One seed with random faults gave the
-same `events.csv` and `setpoints.csv`, byte for byte, before and after the seam (400 buses, at `6891e5a` and four commits earlier).
+same `events.csv` and `setpoints.csv`, byte for byte, before and after that interface was added (400 buses, at `6891e5a` and four commits earlier).
 
 ## 2. The proof of the limits
-The balanced proof carries a window of one squared voltage. Here the cut has up to six real coordinates, and thousands of limits lie behind it.
+The balanced proof carries a range for one squared voltage. Here the state of the line between two buses has up to six real coordinates, and thousands of limits lie behind it.
 
 | option | why not, or why |
 | --- | --- |
@@ -66,7 +66,7 @@ On four evening cases, 20 sessions, with at most 550 hops each:
 | current penalties at 0.2 of the gain | 0 | 187 |
 | **all penalties at 0.15 of the gain** | **0** | **177** |
 
-The seeds of that first measurement were then spent, so the European figures in the results are from three more. On the 8500 the change did not help: the same four runs went from 17 to 15 of 20
+The seeds of that first measurement had now been used for tuning, so the European figures in the results are from three more. On the 8500 the change did not help: the same four runs went from 17 to 15 of 20
 warm sessions. Lowering only the current penalties might keep both, and was not measured in `sim`.
 
 **Speed.** A step with matrices of dynamic size took about 30 µs, over a third of it in the allocator. Three fixed sizes brought that to 12 µs.
