@@ -3,18 +3,19 @@
 **Problem.** Any change meant new keys and a reinstall on every host, and reversing parents by hand. That was crude, and it was safe for a simple
 reason: every controller restarted, and old and new could not talk. Once only the affected hosts restart, three things can go wrong.
 
-1. *The centre moves under running controllers.* Heights are learned from neighbours, so opening one switch can move the centre a hundred hops away.
+1. *The centre moves under running controllers.* The buses find the centre from the height, in hops, of each side of each link.
+   They learn those heights from their neighbours, so opening one switch can move the centre a hundred hops away.
    While the news spreads, a vote that was made for one neighbour could be offered to another, and two buses could each think that they decide.
 2. *One session could be committed twice,* once by the old tree and once by the new. Rewired buses lose their saved records, so they cannot prevent it.
-3. *A host can miss its bundle without any link noticing.* Close a tie to bus 23, and leave that bus's host with its old bundle. Every link that it knows
-   of is up. Its tree commits for a network that no longer exists, while the buses beyond the tie hold an older session. That breaks promise 2.
+3. *A host can miss its bundle without any link noticing.* Close a switch that connects bus 23 to another feeder, and leave that bus's host with its old bundle. Every link that it knows
+   of is up. Its tree commits for a network that no longer exists, while the buses beyond that switch hold an older session. That breaks promise 2.
 
 **Options.** Only the last was built. The others fell to the arguments given, and have no numbers.
 - *Restart every controller of the tree,* by flooding a revision number. That is the restart of a whole tree, after which no bus is sure of its
   setpoints, and it would happen daily for one solar panel. A host that gets its bundle late would change the tree again within the same revision.
 - *Put a revision number in the tree-wide settings.* Then every host needs a new bundle, which is what was to be avoided.
-- *Give new keys to all the links of a changed bus.* That solves 3 only if a neighbour is on another host, and that host gets its bundle.
-- *Let the buses compute what they are voting on.* A fingerprint of the tree is the sum of a hash of each site. Each side's sum travels in the same
+- *Give new keys to all the links of a changed bus.* That solves the third problem only if a neighbour is on another host, and that host gets its bundle.
+- *Let the buses compute what they are voting on.* A fingerprint of the tree is the sum of a hash of each bus's own data. Each side's sum travels in the same
   message as its height, so two buses with the same fingerprint also agree on the centre.
 
 **Choice.** The fingerprint, with three rules, one for each problem: votes merge only on equal fingerprints; a bus votes on one fingerprint in each
@@ -26,7 +27,7 @@ the messages of an ordinary session are as long as before. The second rule has a
 a session, in all 6 orders of the three restarts, with 3 gaps between them. In all 1,152 runs there was at most one candidate, no neighbours applied different
 sessions, and the next session committed. Each rule was then removed in turn, and at least one test of that file failed each time. The 1,152 runs
 themselves passed without rule 1 and without rule 2, so they are weaker evidence than their number suggests. The model check does not cover changes, and nor
-does the simulator. `crates/cli/tests/processes/switching.rs` does on eight real nodes, also with an old bundle, and with standbys and a dead host.
+does the simulator. `crates/cli/tests/processes/switching.rs` makes changes on eight real nodes, also with an old bundle, and with standbys and a dead host.
 
 **The runbook, tried.** pandapower's `mv_oberrhein` imports with all its 322 switches. It ran on 12 daemons with a broker, and with signals in place of
 `systemctl`. `--open 99 --close 48` moved load from one substation to the other. It affected 3 hosts and rewired 14 of the 179 buses. The other 165 showed
