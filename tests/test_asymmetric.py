@@ -25,6 +25,9 @@ def village():
     for near, far in zip([busbar, *street], street[:3]):
         pp.create_line_from_parameters(net, near, far, 0.12, 0.32, 0.08, 210, 0.3, **zero_sequence)
     pp.create_switch(net, street[2], street[3], "b")
+    tie = pp.create_line_from_parameters(net, busbar, street[2], 0.3, 0.32, 0.08, 210, 0.3, **zero_sequence)
+    pp.create_switch(net, busbar, tie, "l", closed=False)
+    pp.create_switch(net, busbar, 1, "l")
     pp.create_shunt(net, street[0], q_mvar=-0.005)
     pp.create_asymmetric_load(net, station, p_a_mw=0.15, q_c_mvar=0.05)
     pp.create_load(net, street[0], 0.012, 0.003, type="delta")

@@ -164,13 +164,15 @@ def test_setpoints_go_back_into_pandapower(result):
         assert 1000 * (injected - net.res_storage[pandapowers].sum()) == pytest.approx(answer.setpoints[ours].sum())
 
 
-def test_coordinates_survive_an_edit(tmp_path):
+def test_coordinates_and_switches_survive_an_edit(tmp_path):
     net = village()
     net.bus["geo"] = [f'{{"coordinates": [{10 * bus}, 5], "type": "Point"}}' for bus in net.bus.index]
+    tie = pp.create_switch(net, 9, pp.create_line(net, 9, 6, 5, "48-AL1/8-ST1A 20.0"), "l", closed=False)
     case = feederwide.from_pandapower(net)
     case.devices["cost_qq"] *= 2
     case.write(tmp_path)
     assert Case.read(tmp_path).coordinates.set_index("bus").loc[9].tolist() == [90, 5]
+    assert Case.read(tmp_path).switches[["switch", "closed"]].values.tolist() == [[tie, False]]
 
 
 def test_pandapower_mistakes_name_the_element_and_change_nothing():

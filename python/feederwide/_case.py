@@ -17,7 +17,7 @@ from ._progress import progress_bar
 from ._record import Links, Record, RecordFolder
 
 REQUIRED_TABLES = ["buses", "devices", "sessions", "forecast"]
-OPTIONAL_TABLES = ["provisional", "coordinates"]
+OPTIONAL_TABLES = ["provisional", "coordinates", "switches"]
 
 
 @dataclass(frozen=True, eq=False)
@@ -55,6 +55,8 @@ class Case:
     """The forecast that a bus uses if the real one does not reach it."""
     coordinates: pd.DataFrame | None = None
     """Where the buses are (`bus`, `x`, `y`), for the maps of the report."""
+    switches: pd.DataFrame | None = None
+    """The switches that the command `feederwide change` can move. They must agree with `buses`, so editing `closed` moves none."""
     notes: Sequence[str] = ()
     """What an importer had to approximate or leave out."""
     _last_checked: tuple[bytes, _native.CheckedCase] | None = field(default=None, init=False)
