@@ -5,6 +5,7 @@ use crate::poll::Reading;
 use crate::view::{Answers, HostView};
 use feederwide_client::Snapshot;
 use feederwide_controller::Phase;
+use feederwide_failover::Role;
 use feederwide_node::BusStatus;
 use feederwide_node::devices::DeviceState;
 use serde::Serialize;
@@ -141,12 +142,15 @@ fn of_node(answers: &Answers, host: usize, Snapshot { node, buses }: &Snapshot) 
         let neighbours = status.links.iter().map(|link| &link.neighbour);
         network.bus_index(status.bus).is_some_and(|bus| neighbours.eq(&network.sites()[bus].neighbours))
     };
-    let is_at_home = |status: &&BusStatus| {
-        node.failover.is_some()
-            || network.bus_index(status.bus).is_none_or(|bus| answers.fleet.home_of[bus] == host)
+    let shards = || node.failover.iter().flat_map(|failover| &failover.shards);
+    let may_run = |home: usize| {
+        home == host || shards().any(|shard| shard.role == Role::Standby && shard.home.0 as usize == home)
+    };
+    let is_in_place = |status: &&BusStatus| {
+        network.bus_index(status.bus).is_none_or(|bus| may_run(answers.fleet.home_of[bus]))
     };
     let (unlike, misplaced) =
-        (buses.iter().find(|it| !is_as_in_case(it)), buses.iter().find(|it| !is_at_home(it)));
+        (buses.iter().find(|it| !is_as_in_case(it)), buses.iter().find(|it| !is_in_place(it)));
     let own_number = node.failover.as_ref().map(|failover| failover.host.0 as usize);
     vec![
         unlike.map(|status| {

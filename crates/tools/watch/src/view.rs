@@ -7,7 +7,7 @@ use feederwide_client::Snapshot;
 use feederwide_controller::Phase;
 use feederwide_failover::{ShardStatus, Status as FailoverStatus};
 use feederwide_grid::Tree;
-use feederwide_model::Session;
+use feederwide_model::{HostId, Session};
 use feederwide_node::BusStatus;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -148,13 +148,18 @@ impl<'a> Answers<'a> {
 
     fn host_view(&self, host: usize) -> HostView {
         let (buses, group) = (&self.fleet.buses_of[host], &self.shards[host]);
-        let reporter = buses.iter().find_map(|&bus| self.buses[bus]).map(|(reporter, _)| reporter);
+        let claimants = group.iter().filter(|&&(member, shard)| shard.holder == Some(HostId(member as u32)));
+        let claimant =
+            claimants.map(|&(member, _)| member).max_by_key(|&member| self.readings[member].asked());
+        let without_standbys =
+            self.readings[host].snapshot().filter(|it| it.node.failover.is_none()).map(|_| host);
         // If the holder itself does not answer, the others of its group still know who it is.
         let named = group.iter().filter_map(|&(member, shard)| Some((member, shard.holder?.0 as usize)));
         let named =
             named.filter(|&(_, holder)| self.readings.get(holder).is_some_and(|it| it.snapshot().is_none()));
-        let holder =
-            reporter.or(named.max_by_key(|&(member, _)| self.readings[member].asked()).map(|(_, it)| it));
+        let holder = without_standbys
+            .or(claimant)
+            .or(named.max_by_key(|&(member, _)| self.readings[member].asked()).map(|(_, it)| it));
         // A standby that is cut off counts all the others as failed, so the holder's own count comes first.
         let counts = || group.iter().filter_map(|&(member, shard)| Some((member, shard.failures_tolerated?)));
         let own_count = counts().find(|&(member, _)| Some(member) == holder).map(|(_, count)| count);
