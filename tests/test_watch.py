@@ -151,6 +151,21 @@ def test_the_page_says_when_it_has_lost_its_server_and_sessions_go_on(feederwide
     expect(problem(page, "host 0")).to_contain_text("which the list of hosts puts elsewhere")
 
 
+def test_a_host_that_has_not_taken_a_change_of_network_is_named(feederwide, start, page, tmp_path):
+    fleet = Fleet(feederwide, start, tmp_path)
+    page.goto(url_of(fleet.watch()))
+    expect(page.locator("#states")).to_have_text("100 waiting for a forecast", **PATIENTLY)
+    row = "bus=500,parent=7,r_pu=0.01,x_pu=0.01,v_min_pu=0.9,v_max_pu=1.1"
+    feederwide("change", fleet.case, "--bundles", tmp_path / "bundles", "--add-bus", row)
+
+    page.goto(url_of(start("watch", fleet.case, "--bundles", tmp_path / "bundles", "--listen", "127.0.0.1:0")))
+    expect(page.locator("#problems")).to_contain_text("its bus 7 is missing from the case, or has other neighbours there")
+    for node in fleet.nodes:
+        node.send_signal(signal.SIGHUP)
+    expect(page.locator("#states")).to_have_text("101 waiting for a forecast", **PATIENTLY)
+    expect(page.locator("#problems-note")).to_have_text("nothing", **PATIENTLY)
+
+
 FAULTS = """
 [[fault]]
 session = 1

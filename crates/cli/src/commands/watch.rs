@@ -5,7 +5,7 @@ use crate::hosts::HostList;
 use anyhow::Result;
 use feederwide_client::StatusQuery;
 use feederwide_grid::Case;
-use feederwide_provision::Division;
+use feederwide_provision::{Division, hosts_in};
 use feederwide_watch::{Options, Watch};
 use std::io::{self, Write};
 use std::net::SocketAddr;
@@ -14,13 +14,17 @@ use std::time::Duration;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Give it the case and the hosts that `provision` was given. It runs until it is stopped."
+    after_help = "Give it the case, and either the bundles or the hosts that `provision` was given. It runs until it is stopped."
 )]
 pub struct Args {
     /// The folder that holds the case. Its forecasts are not read.
     case: PathBuf,
     #[command(flatten)]
     hosts: HostList,
+    /// Take the hosts and their buses from the bundles in this folder, and not from a list. Use this once `change` has
+    /// changed the network. No key or token is read.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["hosts", "nodes"])]
+    bundles: Option<PathBuf>,
     /// Where to serve the page. It has no login, so anybody who can reach this address can see the network.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7380")]
     listen: SocketAddr,
@@ -34,7 +38,8 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let case = Case::read_without_sessions(&args.case)?;
-    let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
+    let hosts = args.bundles.as_deref().map_or_else(|| args.hosts.read(), hosts_in).map_err(bad_input)?;
+    let division = Division::new(&case, hosts).map_err(bad_input)?;
     let options = Options {
         title: super::report::title_of(&args.case)?,
         listen: args.listen,

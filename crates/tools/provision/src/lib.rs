@@ -16,7 +16,7 @@ pub use broker::{
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
 pub use rotation::{RotationStep, rotate_keys};
-pub use update::{Effect, Update};
+pub use update::{Effect, Update, hosts_in};
 
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, LinkKeys, Method};

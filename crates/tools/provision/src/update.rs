@@ -144,13 +144,28 @@ impl Existing {
         let all = |keys: &Keyring| Vec::from_iter(keys.0.values().flat_map(BTreeMap::values).map(bytes));
         sorted(&self.part) == sorted(part) && all(&self.keys) == all(keys)
     }
+}
 
-    fn host(&self) -> Result<Host> {
-        let address = self.part.address.as_ref();
-        let address =
-            address.with_context(|| format!("the bundle of {} has no address; provision anew", self.name))?;
-        Ok(Host { name: self.name.clone(), ..Host::parse(address)? })
-    }
+/// The hosts of the bundles in a folder, each with its own buses. With standbys they are in the order of their
+/// numbers, and otherwise in that of their names. It reads no key and no token.
+pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
+    let read = |dir: PathBuf| {
+        let part = Part::read(&dir)?;
+        let host = Host { buses: part.home_buses(), ..bundle_host(&Bundle::read_name(&dir)?, &part)? };
+        Ok((part.failover.map(|plan| plan.host), host))
+    };
+    let mut hosts: Vec<_> = bundles_in(dir)?.into_par_iter().map(read).collect::<Result<_>>()?;
+    hosts.sort_by_key(|&(number, _)| number);
+    Ok(hosts.into_iter().map(|(_, host)| host).collect())
+}
+
+/// Without its buses.
+fn bundle_host(name: &str, part: &Part) -> Result<Host> {
+    let address = part
+        .address
+        .as_ref()
+        .with_context(|| format!("the bundle of {name} has no address; provision anew"))?;
+    Ok(Host { name: name.to_owned(), ..Host::parse(address)? })
 }
 
 /// The buses of a bundle that is missing from the folder would otherwise be taken for new ones, and moved.
@@ -167,7 +182,8 @@ fn check_complete(old: &[Existing]) -> Result<()> {
 
 /// The existing hosts in their order and then the new ones, each with its buses.
 fn place_buses(case: &Case, old: &[Existing], placed: &BTreeMap<BusId, Host>) -> Result<Vec<Host>> {
-    let mut hosts: Vec<_> = old.iter().map(Existing::host).collect::<Result<_>>()?;
+    let mut hosts: Vec<_> =
+        old.iter().map(|bundle| bundle_host(&bundle.name, &bundle.part)).collect::<Result<_>>()?;
     let homes = old.iter().enumerate().map(|(host, bundle)| (host, bundle.part.home_buses()));
     let mut host_of: HashMap<_, _> =
         homes.flat_map(|(host, buses)| buses.into_iter().map(move |bus| (bus, host))).collect();
