@@ -70,6 +70,7 @@ impl<P: Payload> Agreement<P> {
         let is_unfinished =
             |session| session > self.switch.released() && session >= self.outcomes.committed();
         if let Some(vote) = self.votes.latest().filter(|vote| is_unfinished(vote.session)) {
+            self.recalled_vote = Some(vote.session);
             self.put_on_record(vote.clone(), out);
         }
     }

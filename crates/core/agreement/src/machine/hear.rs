@@ -99,7 +99,8 @@ impl<P: Payload> Agreement<P> {
         self.dirty = true;
         self.hear_of(session, now);
         let has_ended = !self.open_sessions.contains(session) || session == self.outcomes.committed();
-        if has_ended && self.provisional.contains(session) {
+        let may_have_voted = self.provisional.contains(session) || self.recalled_vote == Some(session);
+        if has_ended && may_have_voted {
             // Opened again, it would look like a session in which this bus never voted, and be reported as failed.
             self.belated.extend(is_fresh.then_some(session));
         } else if session != self.switch.released() {

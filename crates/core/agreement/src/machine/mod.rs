@@ -48,6 +48,8 @@ pub struct Agreement<P: Payload> {
     received: Received,
     /// The sessions that the controller has begun to solve on provisional forecasts.
     provisional: Received,
+    /// The session of a vote that was found on the disk and offered again. Its forecast may be yet to come.
+    recalled_vote: Option<Session>,
     /// Real forecasts that came after their sessions had ended without them, until they are on record.
     belated: Vec<Session>,
     votes: Votes<P::Summary, P::Setpoints>,
@@ -107,6 +109,7 @@ impl<P: Payload> Agreement<P> {
             start: None,
             received: Received::default(),
             provisional: Received::default(),
+            recalled_vote: None,
             belated: Vec::new(),
             votes: Votes::restore(votes, boot.entropy, boot.rate),
             obstacle: None,
