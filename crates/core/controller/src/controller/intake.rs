@@ -89,7 +89,10 @@ impl Controller {
         let SessionHeader { session, issued, .. } = header;
         self.date_forecasts(now);
         let (clock, agreement) = (self.tree_wide.clock(), &mut self.voting.agreement);
-        match clock.agreed(now) {
+        // Clocks that were reported while this bus was paused can seem to be behind. So a forecast is refused as being from
+        // the future only if the host's own clock says so too.
+        let unless_behind = |time| if issued - time > LONGEST_LEAD { clock.own(now).max(time) } else { time };
+        match clock.agreed(now).map(unless_behind) {
             Some(time) if issued - time > LONGEST_LEAD => Err(ForecastError::FromTheFuture(issued - time)),
             Some(time) => Ok(agreement.on_aged_forecast(now, session, time - issued)),
             None => {

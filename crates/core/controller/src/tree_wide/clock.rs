@@ -183,7 +183,12 @@ impl TreeClock {
 
     /// The tree's time, and until that is known, the host's own. No promise may rest on it.
     pub fn best_guess(&self, now: Instant) -> UnixTime {
-        self.agreed(now).unwrap_or_else(|| self.own.unwrap_or_default().reading(now))
+        self.agreed(now).unwrap_or_else(|| self.own(now))
+    }
+
+    /// What the host's own clock shows.
+    pub fn own(&self, now: Instant) -> UnixTime {
+        self.own.unwrap_or_default().reading(now)
     }
 
     /// By how many seconds the host's own clock is ahead of the tree's time.

@@ -59,3 +59,17 @@ fn no_older_iterate_leaves_with_the_start_on_a_provisional_forecast() {
         Options { links: Profile::Lan, seed: 82153, machines: Some(3), failover: true, ..Options::default() };
     assert_recovers_with("provisional-start", 150, options);
 }
+
+#[test]
+fn a_session_in_which_a_saved_vote_was_committed_is_not_failed_when_its_forecast_comes_late() {
+    assert_recovers_with("recalled-vote", 70, Options { seed: 94951, ..Options::default() });
+}
+
+#[test]
+fn clocks_that_were_reported_during_a_pause_do_not_get_a_forecast_refused() {
+    assert_recovers_with(
+        "paused-clocks",
+        70,
+        Options { links: Profile::Uniform, seed: 69567, ..Options::default() },
+    );
+}
