@@ -40,6 +40,11 @@ It ran on loopback with Mosquitto 2.0.11 and the development build, on 32 cores 
 The broker's one thread is the limit, at about 60 µs for a message and its receipt. The real forecasts are all sent before the first
 provisional one, so those do not delay them. The broker held 277 MB.
 
+A second run, at a load average of 44 to 49, gave 0.57 to 0.79 s for the forecast and 1.24 to 1.48 s for the provisional one.
+
+Real daemons were tried at a smaller size: 1,000 `feederwided` processes with one bus each, which all shared one disk, at a load average of 35 to 41.
+In three sessions the last receipt came after 0.63, 0.47 and 0.27 s, and every bus applied each session. 12,000 real daemons were not tried.
+
 **A wrong guess.** The delivery was expected to be the hard part, and it was the connecting. All 12,000 were subscribed 64 s after the
 broker's first start, and 73 s after a SIGKILL and restart, with the broker's thread busy throughout at about 4 ms for each connection.
 A `publish` that was started at that moment got only 2 messages through in its 40 s, and exited with 3. So at this size a restart can cost one
