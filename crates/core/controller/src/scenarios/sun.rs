@@ -3,12 +3,14 @@
 //! One bus's forecast says little about a feeder, and many buses have no solar at all. So for the first seconds of a
 //! session each iterate message carries a [`SunSample`]: sums over all the buses behind it whose news has come so far.
 
-use feederwide_model::{DeviceKind, Forecast, Site};
+use feederwide_model::{DeviceKind, Forecast, Session, Site};
 use std::ops::Add;
 
 /// A scenario must be nearer than the last forecast by this share of the solar rating. Local clouds come and go all
 /// day, and the last iterate is the better start for those.
 const LEAST_GAIN: f64 = 0.25;
+/// The solar power must also have risen or fallen by this factor, since a sample may hold only a few devices.
+const LEAST_FACTOR: f32 = 3.0;
 
 /// Sums over some buses, in MW.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -17,7 +19,7 @@ pub(crate) struct SunSample {
     rating: f32,
     /// The solar power that was available in the last forecast.
     before: f32,
-    /// The same in the new one, less any rise in their load, which the network feels as it would a cloud.
+    /// The same in the new one. In a tree's first forecast the load is taken off, because those scenarios have none.
     after: f32,
 }
 
@@ -27,10 +29,11 @@ impl SunSample {
     pub(super) fn of_bus(site: &Site, old: &Forecast, new: &Forecast) -> Self {
         let solar = || site.devices.iter().enumerate().filter(|(_, device)| device.kind == DeviceKind::Solar);
         let available = |forecast: &Forecast| solar().map(|(at, _)| forecast.ranges[at].p_max).sum::<f64>();
+        let unforeseen_load = if old.session == Session(0) { new.load.p } else { 0.0 };
         Self {
             rating: solar().map(|(_, device)| device.s_max_mva).sum::<f64>() as f32,
             before: available(old) as f32,
-            after: (available(new) - (new.load.p - old.load.p)) as f32,
+            after: (available(new) - unforeseen_load) as f32,
         }
     }
 
@@ -42,7 +45,8 @@ impl SunSample {
     /// Whether a sun of this share is clearly more like the new forecast than the last forecast is.
     pub(super) fn favours(self, share: f64) -> bool {
         let change = f64::from(self.after - self.before).abs();
-        self.rating > 0.0 && self.distance_to(share) + LEAST_GAIN * f64::from(self.rating) < change
+        let is_drastic = self.before.max(self.after) > LEAST_FACTOR * self.before.min(self.after);
+        is_drastic && self.distance_to(share) + LEAST_GAIN * f64::from(self.rating) < change
     }
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
