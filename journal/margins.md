@@ -1,0 +1,44 @@
+# Margins: spending the cost tolerance on feasibility
+
+## The problem
+In many slow sessions the true flow or voltage comes to its limit from the wrong side, over hundreds of hops, while the cost is already
+right. The fifth promise allows 1% of cost. Could that buy setpoints that are within the limits sooner?
+
+## How it was measured
+With `feederwide-study --hops 1000`, on the 84 slowest or deepest of `generate --family 216 --first 3000`, and on 18 networks of 4,000 buses and depth 300.
+Each cell has the warm sessions in time and the mean hops until proved. At noon, in time means 130 hops, which is about 40 s. A few sessions either way is noise.
+`bf91cc3` has every variant behind a `K_name=value` variable.
+
+First we loosened the certificate, to see what any margin could gain. With no test of cost at all, the deepest class went from 93 to 102 of 122. With four times
+the tolerance on limits it also went to 102. So both halves are late, and trading one for the other cannot gain much there.
+
+| variant | diameter 200 to 500, of 115 | 500 to 600, of 122 | noon, of 54 |
+| --- | --- | --- | --- |
+| none | 107, 183 | 93, 165 | 51, 37 |
+| **A.** a rating tightens by half of what the true flow exceeds the iterate's (`bi=0.5`) | 98, 231 | 96, 150 | 51, 37 |
+| the same, at most 1.5% and fading slowly | 100, 226 | 94, 148 | 51, 37 |
+| the same for voltages too (`bv=0.3`) | 99, 218 | 94, 176 | 51, 39 |
+| **B.** all limits tighten, scaled by the source to cost 40% of the tolerance (`ev=0.006 ei=0.02`) | 106, 171 | 89, 198 | 51, 19 |
+| the same at 15% | 105, 170 | 94, 160 | 54, 23 |
+| **C.** a wide, weak penalty on each voltage, weighted by the bus's own share (`mv=1`) | 105, 188 | 93, 167 | 51, 37 |
+| twice the weight, and wider (`mv=2 sv=0.006`) | 106, 189 | 91, 172 | 51, 34 |
+| four times the weight, on currents too | 104, 204 | 89, 192 | 53, 25 |
+
+A needs the true flow in every message. It halves some sessions, but it is feedback with a long delay, and networks with linear costs then fail. B needs two more numbers.
+**C at twice the weight is kept, in deep trees only,** because it sends nothing and helps where the setpoints are only a little late. On 120 more noon sessions it had 118
+in time against 115, the same as B. In `sim` on three networks of 12,000 buses, with [scenarios](scenarios.md):
+
+| | without | with |
+| --- | --- | --- |
+| noon on `radio` | 19 of 45 | 25 of 45 |
+| noon on `field`, worst of 57 | 52.9 s | 46.6 s |
+| the family, diameter 500 to 600 | 96 of 122 | 94 of 122 |
+
+## One allowance for a subtree
+Member 1017 of the family never proved four of its six sessions. Sixteen limits each had a complementarity gap within [its allowance](wall-retreat.md), and
+their sum was over the tolerance. Summing the gaps would need another number in each message. But a bus already knows `m`, the sum of the voltage multipliers below it.
+So its allowance is now scaled by its own part of `m`, and by at least a tenth. All six sessions commit.
+
+## Wrong guesses
+- That measuring the true flow would give a margin only where one was needed, and so cost nothing. Member 3195 went from 1 to 336 hops to no proof at all.
+- That a voltage summed down from the source's true one would serve in the same way. It is a round trip old, and made cold starts and clouds slower.

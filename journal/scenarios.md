@@ -1,0 +1,72 @@
+# Scenarios: solving likely forecasts before they come
+
+## The problem
+A session starts from the last iterate. In it, each neighbour's message describes a whole side of the tree as it was under the
+last forecast. When the price triples or a cloud comes, all those descriptions are wrong at once. The truth takes 300 hops to
+cross a feeder of the reference case, a newly binding limit needs a further round trip, and the deadline has about 350 hops to spare.
+Between sessions the buses have 240 s with nothing to do.
+
+## Finding the bottleneck
+We plotted prices, voltages and true currents along the worst path of some thirty slow sessions, against time. There were four patterns.
+
+1. **A cold bus does not know the source's voltage** until that has crossed the feeder, so for 300 hops it solves the wrong problem.
+2. **After a cloud or a price shock, a bus trusts the old view of the far side.** It sees its own solar fall, and expects the distant solar to make up for it.
+3. **A binding limit is approached from the wrong side.** The iterate says that the line is at its rating, while the true flow is 2% above it for
+   200 hops, because distant devices have yet to respond. [Margins](margins.md) address this.
+4. **Many nested limits begin to bind at once,** and prices swing by thousands for 600 hops. Nothing that we tried cures this.
+
+To see what preparation could gain at best, `feederwide-study` was given foreknowledge (`bf91cc3`, `K_oracle`): before each session it settled on the old
+forecast with the new price, the new total sun, or both and the new total load. Each cell has the sessions in time and the mean hops until proved.
+
+| 4,000 buses and 300 deep, unless it is the family | no preparation | the price | price and sun | and load |
+| --- | --- | --- | --- | --- |
+| reference shape, price tripled or halved | 18 of 18, 97 | | 18, 34 | |
+| reference shape, cloud comes or lifts | 9 of 12, 234 | | 12, 50 | |
+| `--with jumps`, where limits are made to bind | 17 of 18, 195 | 16, 152 | | 15, 150 |
+| `--with cloud`, likewise | 5 of 12, 469 | 5, 469 | | 8, 271 |
+| family members from 3000, diameter 500 to 600 | 93 of 122, 165 | 97, 140 | | 107, 91 |
+
+So preparation can cure shocks on ordinary networks. **Even perfect knowledge of the totals does not bring the deep members of the family to 95%.**
+
+## What was built
+[The solver's page](../docs/solver.md#prepared-starts) describes it. These were the decisions.
+
+- **Whole iterates, not sensitivities.** A message could carry its derivative in the sun. We did not build that: a curtailed inverter has
+  the derivative 0, and it is the set of binding limits that a shock changes.
+- **The sun is sampled first, and then all switch together.** Every bus is told the price, but a bus sees only its own solar. If each chose at once, the view
+  of the far side would change with every hop. So they add up samples for 2.5 s. A bus that has switched ignores neighbours that have yet to choose,
+  since one such message would bring the old view back.
+- **Scenarios follow the loads from one period to the next,** with messages ten times coarser than a session's. That costs about 45 kB a link and period on `field`.
+- **Only deep trees have them.** A tree that news crosses in under 10 s has time for any start.
+- **They are not saved.** The checkpoint is no larger, and a restarted bus makes them again from its real iterate.
+- **A cold tree prepares while it finds its centre.** On twelve cold starts at noon with 12,000 buses, the study needed 305 to 635 hops. After solving
+  an empty network it needed 215 to 415, and after solving one with 40% sun and no load, 55 to 240.
+
+## Results
+`sim` at `5e83855` and at `1f15eff`, which has the margin too. All networks are new, with 12,000 buses, from our generator and the outside one in turn.
+The outside referee judged every record and found nothing broken.
+
+| sessions applied in 60 s | before | after | target |
+| --- | --- | --- | --- |
+| the price triples or halves (3 networks) | 9 of 9, worst 44.8 s | 9 of 9, worst 39.2 s | 99% |
+| a cloud takes 75% to 95% of the solar, or lifts (3) | 6 of 6, median 45.1 s | 6 of 6, median 34.9 s | 99% |
+| cold, near noon (12) | 8 of 12, median 54.7 s | **12 of 12**, median 39.2 s | 9 of 10 |
+| noon on `radio` (3) | 32 of 36 | **35 of 36** | 95% |
+| noon on `field` (3) | 36 of 36, median 31.4 s, worst 35.3 s | 36 of 36, median 31.6 s, worst 35.6 s | p99 40 s |
+| kB a link and period at noon, and in a cold session | 244, 694 | 289, 713 | 500 |
+
+These samples are far too small to show 99%, and these networks were easier than those used in development. There (seeds 1, 21 and 23 from 11:00, with an
+earlier form of the code) noon's worst session took 46.6 s, and `radio` applied 25 of 45. With limits made to bind, on 6,000 buses, `--with jumps` applied 9 of 9 and `--with cloud`
+only 3 of 6. We did not simulate a whole day again.
+
+The sweep's networks are too small to have scenarios between sessions. With the threshold of depth set to zero, 1,500 seeds found nothing.
+
+## Wrong guesses
+- **That more suns would serve a cold start better.** With a scenario at 80% sun, 7 of 12 cold starts were in time. Without load that is more than any real feeder
+  exports, so its limits bind hard, and sunny districts chose it. Without it the five that had failed took 38 to 48 s.
+- **That the cold scenarios suffered from a price resolution near zero.** Resetting it changed nothing.
+- **That price shocks were the main loss.** Foreknowledge of the price won 5 of the family's 37 late sessions with a diameter over 200.
+
+## Not built
+A piecewise response in the upward message. It would help pattern 4 only if the swings come from hidden device ranges. In the case that we traced, batteries
+respond over the whole range of prices, and the session fails even with foreknowledge.
