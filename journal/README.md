@@ -15,7 +15,7 @@ with this project, and is not in this repository.
 - [Fast links](tempo.md): running the solver faster where the links allow it.
 - [Penalties that move outwards](wall-retreat.md): proving the cost when many voltages lie close to a limit.
 - [Deep networks](deep-networks.md): attempts to save a round trip in trees that are hundreds of hops deep.
-- [Scenarios](scenarios.md): solving other prices and other suns between sessions, for shocks and cold starts.
+- [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
 - [Margins](margins.md): spending some of the cost tolerance to be within the limits sooner.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, which treat each phase separately.
 

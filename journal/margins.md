@@ -6,11 +6,12 @@ right. The fifth promise allows 1% of cost. Could that buy setpoints that are wi
 
 ## How it was measured
 With `feederwide-study --hops 1000`, on the 84 slowest or deepest of `generate --family 216 --first 3000`, and on 18 networks of 4,000 buses and depth 300.
-Each cell has the warm sessions in time and the mean hops until proved. At noon, in time means 130 hops, which is about 40 s. A few sessions either way is noise.
-`bf91cc3` has every variant behind a `K_name=value` variable.
+Each cell has two numbers. For example, "107, 183" means that 107 warm sessions were in time, and that the proof came after 183 hops on average.
+At noon, in time means 130 hops, which is about 40 s. A few sessions either way is noise.
+At `bf91cc3`, every variant can be chosen with an environment variable: `bi=0.5` in the table stands for `K_bi=0.5`.
 
 First we loosened the certificate, to see what any margin could gain. With no test of cost at all, the deepest class went from 93 to 102 of 122. With four times
-the tolerance on limits it also went to 102. So both halves are late, and trading one for the other cannot gain much there.
+the tolerance on limits it also went to 102. So the proof of the cost and that of the limits are both late, and trading one for the other cannot gain much there.
 
 | variant | diameter 200 to 500, of 115 | 500 to 600, of 122 | noon, of 54 |
 | --- | --- | --- | --- |
@@ -24,7 +25,7 @@ the tolerance on limits it also went to 102. So both halves are late, and tradin
 | twice the weight, and wider (`mv=2 sv=0.006`) | 106, 189 | 91, 172 | 51, 34 |
 | four times the weight, on currents too | 104, 204 | 89, 192 | 53, 25 |
 
-A needs the true flow in every message. It halves some sessions, but it is feedback with a long delay, and networks with linear costs then fail. B needs two more numbers.
+A needs the true flow in every message. It halves the time of some sessions, but it is feedback with a long delay, and networks with linear costs then fail. B needs two more numbers.
 **C at twice the weight is kept, in deep trees only,** because it sends nothing and helps where the setpoints are only a little late. On 120 more noon sessions it had 118
 in time against 115, the same as B. In `sim` on three networks of 12,000 buses, with [scenarios](scenarios.md):
 
@@ -35,7 +36,8 @@ in time against 115, the same as B. In `sim` on three networks of 12,000 buses, 
 | the family, diameter 500 to 600 | 96 of 122 | 94 of 122 |
 
 ## One allowance for a subtree
-Member 1017 of the family never proved four of its six sessions. Sixteen limits each had a complementarity gap within [its allowance](wall-retreat.md), and
+Member 1017 of the [family](test-networks.md) never proved four of its six sessions. A limit's *complementarity gap* is its multiplier times the
+distance from the limit, and it counts against the cost tolerance. Sixteen limits each had a gap within [its allowance](wall-retreat.md), and
 their sum was over the tolerance. Summing the gaps would need another number in each message. But a bus already knows `m`, the sum of the voltage multipliers below it.
 So its allowance is now scaled by its own part of `m`, and by at least a tenth. All six sessions commit.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 A session starts from the last iterate. In it, each neighbour's message describes a whole side of the tree as it was under the
-last forecast. When the price triples or a cloud comes, all those descriptions are wrong at once. The truth takes 300 hops to
+last forecast. When the price triples or a cloud comes, all those descriptions are wrong at once. News of the change takes 300 hops to
 cross a feeder of the reference case, a newly binding limit needs a further round trip, and the deadline has about 350 hops to spare.
 Between sessions the buses have 240 s with nothing to do.
 
@@ -16,7 +16,7 @@ We plotted prices, voltages and true currents along the worst path of some thirt
 4. **Many nested limits begin to bind at once,** and prices swing by thousands for 600 hops. Nothing that we tried cures this.
 
 To see what preparation could gain at best, `feederwide-study` was given foreknowledge (`bf91cc3`, `K_oracle`): before each session it settled on the old
-forecast with the new price, the new total sun, or both and the new total load. Each cell has the sessions in time and the mean hops until proved.
+forecast with the new price, the new total sun, or both and the new total load. Each cell has the sessions that were in time, and then the mean number of hops until the proof.
 
 | 4,000 buses and 300 deep, unless it is the family | no preparation | the price | price and sun | and load |
 | --- | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ only 3 of 6. We did not simulate a whole day again.
 The sweep's networks are too small to have scenarios between sessions. With the threshold of depth set to zero, 1,500 seeds found nothing.
 
 ## Wrong guesses
-- **That more suns would serve a cold start better.** With a scenario at 80% sun, 7 of 12 cold starts were in time. Without load that is more than any real feeder
+- **That more amounts of sun would serve a cold start better.** With a scenario at 80% sun, 7 of 12 cold starts were in time. Without load that is more than any real feeder
   exports, so its limits bind hard, and sunny districts chose it. Without it the five that had failed took 38 to 48 s.
 - **That the cold scenarios suffered from a price resolution near zero.** Resetting it changed nothing.
 - **That price shocks were the main loss.** Foreknowledge of the price won 5 of the family's 37 late sessions with a diameter over 200.
