@@ -23,7 +23,7 @@ import fleet.forgeries
 import forgeries
 from checks import DEADLINE_S, breaches
 from fleet.record import FleetRecord
-from fleet.trial import Drills, FleetTrial
+from fleet.trial import Drills, FleetTrial, SlowFleet
 from record import Record
 from sprint import Sprint
 from trial import Trial
@@ -83,6 +83,8 @@ def plan(arguments):
         for seed in range(arguments.seed, arguments.seed + count):
             links = list(SMALL_LINKS)[seed // 2 % len(SMALL_LINKS)]
             trials.append(kind(seed, *FLEET_SIZES[seed % len(FLEET_SIZES)], links, rounds))
+    if arguments.fleets:
+        trials += [SlowFleet(2 * arguments.seed, *size, "lan", 0) for size in FLEET_SIZES[:2]]
     return trials
 
 
@@ -94,7 +96,7 @@ def run_and_check(trial, binary, folder, subnet):
 
 def check(folder):
     gc.disable()  # A large record is millions of objects, and has no cycles.
-    is_fleet = folder.name.endswith((FleetTrial.label, Drills.label))
+    is_fleet = folder.name.endswith((FleetTrial.label, Drills.label, SlowFleet.label))
     record = (FleetRecord if is_fleet else Record)(folder)
     suite = FLEETS if is_fleet else LARGE if len(record.node_of) > 1000 else SMALL
     counts = Counter({

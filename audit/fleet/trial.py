@@ -1,4 +1,4 @@
-"""The two kinds of trial for a fleet. Both begin and end with a session that has no fault.
+"""The kinds of trial for a fleet. All begin and end with a session that has no fault.
 
 A `Drills` trial has one fault at a time, of those that docs/failover.md says the fleet bears. Each drill has the sessions:
 
@@ -11,6 +11,8 @@ A `FleetTrial` has the random, overlapping faults of the other trials, and then:
     degraded      a tenth of the devices are out of reach, and some buses get only a provisional forecast
     starved       one bus gets no forecast of either kind, and a host dies. Every other bus must report the session
     outage        a home and both its standbys are down
+
+In a `SlowFleet` every datagram between hosts takes 2 s, the most that links are specified to take, and a host dies and returns.
 """
 
 import asyncio
@@ -44,6 +46,22 @@ class FleetStorm(Storm):
             self.spawn(self.annoy(self.lose_devices, random.Random(self.dice.random())))
         if self.dice.random() < 0.4:
             self.withhold_forecasts(session)
+        if self.dice.random() < 0.25:
+            self.spawn(self.annoy(self.partition, random.Random(self.dice.random())))
+
+    async def partition(self, _, dice):
+        """Splits the hosts into two random sets. The second cannot hear the first, and mostly not the other way either."""
+        hosts = [node.host for node in self.bench.nodes]
+        first = dice.sample(hosts, len(hosts) // 2)
+        directions = [(one, other) for one in first for other in hosts if other not in first]
+        directions += [direction[::-1] for direction in directions] if dice.random() < 0.7 else []
+        losses = [(direction, 1.0) for direction in directions]
+        self.bench.losses.extend(losses)
+        try:
+            await asyncio.sleep(self.period_s * dice.choice(self.DURATIONS))
+        finally:
+            for loss in losses:
+                self.bench.losses.remove(loss)
 
     async def calm(self):
         await super().calm()
@@ -230,3 +248,20 @@ class Drills(FleetTrial):
             hit_all()
         await asyncio.sleep(TAKEOVER_S)
         await until(lambda: self.is_applied(session), STRUCK_S - TAKEOVER_S)
+
+
+class SlowFleet(FleetTrial):
+    """Its sessions need not be applied in time. Leases must last, and devices must keep their setpoints."""
+
+    label = "slow"
+
+    async def sessions(self, _):
+        hosts = [node.host for node in self.bench.nodes]
+        self.bench.detours.extend(((one, other), 1.98) for one in hosts for other in hosts)
+        await asyncio.sleep(self.bench.revert_s + 2)
+        self.storm.inflict(self.dice.choice(self.bench.nodes), "kill", FOR_EVER_S, dice=self.dice)
+        await asyncio.sleep(self.bench.revert_s + 2)
+        await self.come_home()
+        await self.session("slow")
+        self.bench.detours.clear()
+        await asyncio.sleep(TAKEOVER_S)
