@@ -44,6 +44,18 @@ mod tests {
     use std::collections::BTreeMap;
     use std::time::Duration;
 
+    /// The slowest round trip that is specified takes 4 s, and an acknowledgement can wait for a heartbeat.
+    #[test]
+    fn an_acknowledgement_counts_although_its_batch_has_been_sent_again() {
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        let mut outbox = Outbox::default();
+        outbox.push(HostId(0), (BusId(1), 0), (Epoch(1), 0), [7].into());
+        let [first, again, nothing] = [0, 3000, 4500].map(|millis| outbox.next_batch(1000, at(millis)));
+        assert_eq!([&first, &again, &nothing].map(|(_, fragments)| fragments.len()), [1, 1, 0]);
+        outbox.acknowledge(first.0);
+        assert!(outbox.is_done_with(HostId(0)));
+    }
+
     proptest! {
         /// Each step saves a record and sends one batch, which is lost, held back, or delivered.
         #[test]

@@ -10,6 +10,9 @@ use std::time::Duration;
 /// A batch that has not been acknowledged for this long is sent again.
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 
+/// Its acknowledgement counts for this long all the same, because a round trip can take longer than [`RETRY_AFTER`].
+const FORGET_AFTER: Duration = Duration::from_secs(6);
+
 /// Names one fragment: the holder's count of its record's version, and its index.
 type FragmentId = (u64, u16);
 
@@ -21,6 +24,8 @@ pub(crate) struct Outbox {
     unsent: BTreeMap<FragmentId, RecordKey>,
     /// Oldest first.
     in_flight: VecDeque<Batch>,
+    /// Those that have been queued again, oldest first.
+    overdue: VecDeque<Batch>,
     batches_sent: u32,
 }
 
@@ -70,8 +75,10 @@ impl Outbox {
     /// The fragments to send now in at most `room` bytes, with the number that will acknowledge them.
     pub fn next_batch(&mut self, mut room: usize, now: Instant) -> (u32, Vec<Fragment>) {
         while let Some(overdue) = self.in_flight.pop_front_if(|batch| batch.sent_at + RETRY_AFTER <= now) {
-            self.unsent.extend(overdue.fragments);
+            self.unsent.extend(overdue.fragments.iter().copied());
+            self.overdue.push_back(overdue);
         }
+        while self.overdue.pop_front_if(|batch| batch.sent_at + FORGET_AFTER <= now).is_some() {}
         let (mut ids, mut fragments) = (Vec::new(), Vec::new());
         while let Some((&id, &key)) = self.unsent.last_key_value() {
             if let Some(fragment) = self.fragment(id, key) {
@@ -91,8 +98,10 @@ impl Outbox {
     }
 
     pub fn acknowledge(&mut self, number: u32) {
-        let place = self.in_flight.iter().position(|batch| batch.number == number);
-        let Some(batch) = place.and_then(|place| self.in_flight.remove(place)) else { return };
+        let take = |batches: &mut VecDeque<Batch>| {
+            batches.iter().position(|batch| batch.number == number).and_then(|place| batches.remove(place))
+        };
+        let Some(batch) = take(&mut self.in_flight).or_else(|| take(&mut self.overdue)) else { return };
         for ((count, index), key) in batch.fragments {
             if let Some(record) = self.records.get_mut(&key).filter(|record| record.version.1 == count) {
                 record.missing.retain(|&missing| missing != index);
