@@ -16,7 +16,7 @@ mod supervisor;
 
 use super::{Command, Driver, Inbox};
 use crate::SunSpecConfig;
-use feederwide_controller::Ticket;
+use feederwide_controller::{Order, Ticket};
 use feederwide_model::{BusId, DeviceId, Site};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -96,9 +96,12 @@ impl Dispatcher {
                 goal,
             }));
         }
-        let awaited =
-            command.devices.iter().copied().filter(|device| !command.already_released.contains(device));
-        let awaited: BTreeSet<_> = awaited.collect();
+        // A device that an apply leaves out has met the release before it.
+        let awaited = command.setpoints().filter(|(device, setpoint)| match command.order {
+            Order::Release => !command.already_released.contains(device),
+            Order::Apply { .. } => setpoint.is_some(),
+        });
+        let awaited: BTreeSet<_> = awaited.map(|(device, _)| device).collect();
         if awaited.is_empty() {
             self.inbox.confirm(vec![command.clone()]);
         }
@@ -140,4 +143,46 @@ enum Fault {
     ReadBack { point: &'static str, written: i32, read: i32 },
     #[error("{point} cannot express {wanted:.3} W or var, so its scale has changed since the vote")]
     Inexpressible { point: &'static str, wanted: f64 },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SunSpecUnit;
+    use crate::devices::{Devices, Notice, Terms};
+    use feederwide_model::{Device, DeviceKind, Epoch, Session};
+
+    /// An apply is saved, and copied to the standbys, only once it is confirmed. Until then a successor would release it.
+    #[tokio::test]
+    async fn an_apply_does_not_wait_for_a_silent_device_that_it_leaves_out() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (bus, id) = (BusId(1), DeviceId(1));
+        let units = vec![SunSpecUnit { device: id, address: silent.local_addr().unwrap(), unit: 1 }];
+        let device = Device {
+            id,
+            kind: DeviceKind::Solar,
+            s_max_mva: 1.0,
+            q_per_p: None,
+            cost_p: 0.0,
+            cost_pp: 0.0,
+            cost_qq: 0.0,
+            fallback_mw: None,
+        };
+        let (devices, neighbours) = (vec![device], Vec::new());
+        let site = Site { bus, line: None, wiring: None, neighbours, v_min_pu: 1.0, v_max_pu: 1.0, devices };
+        let config = SunSpecConfig { revert_s: 30, write_delay_s: 10, units };
+        let mut driver = Devices::start(&config, &[site], &[vec![bus]], Terms::UNLIMITED);
+        let order = Order::Apply { session: Session(1), setpoints: vec![None] };
+        let (ticket, epoch) = (Ticket(1), Epoch(1));
+        driver.command(Command {
+            bus,
+            devices: vec![id],
+            order,
+            already_released: Vec::new(),
+            ticket,
+            epoch,
+        });
+        let confirmed = async { while !matches!(driver.notice().await, Notice::Confirmed(_)) {} };
+        tokio::time::timeout(Duration::from_secs(5), confirmed).await.expect("it waited for the device");
+    }
 }
