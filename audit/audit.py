@@ -133,13 +133,13 @@ def check(folder):
     return dict(folder=folder, counts=counts, worst=worst, breaches=found, buses=len(record.node_of), suite=suite.title)
 
 
-def unnoticed(suite, folder):
-    """The checks that pass although the record in `folder`, which must be a clean one, was doctored to fail them."""
+def unnoticed(suite, folder, names):
+    """Those of these checks that pass although the record in `folder`, which must be a clean one, was doctored to fail them."""
     missed = []
-    for name, function in suite.checks.items():
+    for name in names:
         record = suite.read(folder)
         suite.forgeries[name](record)
-        missed += [] if any(function(record)) else [name]
+        missed += [] if any(suite.checks[name](record)) else [name]
     return missed
 
 
@@ -181,7 +181,11 @@ def main():
     print(f"\n{len(clean)} of {len(results)} trials kept every promise.")
     for suite in (SMALL, FLEETS):
         if models := [result for result in clean if result["suite"] == suite.title and is_model(result)]:
-            names = unnoticed(suite, min(models, key=lambda result: abs(result["buses"] - 30))["folder"])
+            # A check can have nothing to say of one network, such as one whose last session has no right setpoints.
+            models.sort(key=lambda result: abs(result["buses"] - 30))
+            names = list(suite.checks)
+            for model in models[:3]:
+                names = unnoticed(suite, model["folder"], names)
             print(f"{suite.title}: {len(suite.checks) - len(names)} of {len(suite.checks)} checks failed on a doctored record.", *names)
             missed += names
     if not arguments.out and not arguments.recheck:

@@ -14,7 +14,7 @@ UNCHANGED = [
     "cost_is_near_optimal", "bad_posts_are_refused", "nodes_stay_up_and_bounded",
 ]
 CHECKS = {name: checks.CHECKS[name] for name in UNCHANGED}
-PROVISIONAL_AFTER_S, DEVICE_TOLERANCE_MW = 3, 1e-6
+PROVISIONAL_AFTER_S, LONGEST_DELAY_S, DEVICE_TOLERANCE_MW = 3, 2, 1e-6
 
 
 def check(function):
@@ -97,8 +97,11 @@ def fleet_carries_on(record):
 @check
 def healthy_homes_keep_their_leases(record):
     """Loss and delay alone do not end a lease, and nor do the faults of other hosts, if the fleet bears them."""
+    is_slow = any(issue["kind"] == "slow" for issue in record.issues.values())
     for time, node, home in record.lease_ends:
-        if node == home and not record.faults_between(node, time - 10, time) and not record.is_stormy(time, time):
+        is_beyond_range = record.lag_s(time - 5, time + GRACE_S) > (0 if is_slow else LONGEST_DELAY_S)
+        is_disturbed = record.faults_between(node, time - 10, time) or record.is_stormy(time, time)
+        if node == home and not is_disturbed and not is_beyond_range:
             yield f"host {node} lost its own lease at {time:.3f}, with no fault"
 
 

@@ -97,9 +97,12 @@ class FleetRecord(Record):
         spans = ((time - 15, min((one for one in ends if one > time), default=math.inf)) for time in stormy)
         return any(first <= end and start <= last for first, last in spans)
 
+    def lag_s(self, start, end):
+        """How long the audit itself was held up, as it can be on an overloaded machine. No link or device works then."""
+        return sum(lag["seconds"] for lag in self.notes["lag"] if start <= lag["time"] <= end)
+
     def was_unreachable(self, device, start, end):
-        """No device answers while the audit itself is held up, as it can be on an overloaded machine."""
-        if sum(lag["seconds"] for lag in self.notes["lag"] if start <= lag["time"] <= end) >= ANSWER_TIME_S:
+        if self.lag_s(start, end) >= ANSWER_TIME_S:
             return True
         notes = [note for note in self.notes["reach"] if device in note["devices"] and note["time"] <= end]
         earlier = [note for note in notes if note["time"] <= start]
