@@ -59,12 +59,30 @@ These samples are far too small to show 99%, and these networks were easier than
 earlier form of the code) noon's worst session took 46.6 s, and `radio` applied 25 of 45. With limits made to bind, on 6,000 buses, `--with jumps` applied 9 of 9 and `--with cloud`
 only 3 of 6. We did not simulate a whole day again.
 
+**The family caught a regression.** On `generate --family 216 --first 7000`, sessions with a diameter of 500 to 600 fell from 79 of 116 (`e2e055f`) to 70.
+The sample of the sun then counted a rise in load as a cloud, and a large load or a few devices were enough to make a district switch for nothing. Since `45aed03` a warm
+session switches only if the solar power itself has changed threefold. That set has thus been used in development. The table above was not repeated, except for the
+clouds: 6 of 6 again, in 32 to 40 s.
+
+| members from 7000, warm and exact | `e2e055f` | `1f15eff`, by the referee | `45aed03` | target |
+| --- | --- | --- | --- | --- |
+| diameter under 200 | | 894 of 899 | | all, **missed** |
+| under 500 | 1,091 of 1,118 | 1,098 of 1,118 | | 99%, **missed** |
+| 500 to 600 | 79 of 116 | 70 of 116 | 81 of 116 | 95%, **missed** |
+
+**The limit on bytes holds in ordinary warm sessions only.** One of the three lifting clouds took 512 kB a link, a cold session takes about 700 kB as it did before, and the
+family's mean is 575 kB.
+
+**Provisional forecasts gained nothing** in the one test that we made: 18 noon sessions on two networks of 4,000 buses took a mean of 31.4 s with them and 31.1 s without.
+We did not try one that foretells a shock.
+
 The sweep's networks are too small to have scenarios between sessions. With the threshold of depth set to zero, 1,500 seeds found nothing.
 
 ## Wrong guesses
 - **That more amounts of sun would serve a cold start better.** With a scenario at 80% sun, 7 of 12 cold starts were in time. Without load that is more than any real feeder
   exports, so its limits bind hard, and sunny districts chose it. Without it the five that had failed took 38 to 48 s.
 - **That the cold scenarios suffered from a price resolution near zero.** Resetting it changed nothing.
+- **That a rise in load could be treated as a cloud.** See the regression above.
 - **That price shocks were the main loss.** Foreknowledge of the price won 5 of the family's 37 late sessions with a diameter over 200.
 
 ## Not built
