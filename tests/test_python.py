@@ -211,6 +211,8 @@ INTERRUPTED = """
 import os, sys, time
 import feederwide
 
+# A shell starts background jobs with this signal ignored, and children inherit that.
+import signal; signal.signal(signal.SIGINT, signal.default_int_handler)
 feederwide._progress.DELAY_S = 0
 case = feederwide.generate(300, 20, sessions=288)
 threads = lambda: len(os.listdir("/proc/self/task"))
