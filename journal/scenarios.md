@@ -66,15 +66,15 @@ clouds: 6 of 6 again, in 32 to 40 s.
 
 | members from 7000, warm and exact | `e2e055f` | `1f15eff`, by the referee | `45aed03` | target |
 | --- | --- | --- | --- | --- |
-| diameter under 200 | | 894 of 899 | | all, **missed** |
-| under 500 | 1,091 of 1,118 | 1,098 of 1,118 | | 99%, **missed** |
+| diameter under 200 | 887 of 899 | 894 of 899 | 894 of 899 | all, **missed** |
+| under 500 | 1,091 of 1,118 | 1,098 of 1,118 | 1,103 of 1,118 | 99%, **missed** |
 | 500 to 600 | 79 of 116 | 70 of 116 | 81 of 116 | 95%, **missed** |
 
 **The limit on bytes holds in ordinary warm sessions only.** One of the three lifting clouds took 512 kB a link, a cold session takes about 700 kB as it did before, and the
 family's mean is 575 kB.
 
 **Provisional forecasts gained nothing** in the one test that we made: 18 noon sessions on two networks of 4,000 buses took a mean of 31.4 s with them and 31.1 s without.
-We did not try one that foretells a shock.
+Those provisional forecasts only repeat the last session, so they foretell nothing. We did not try one that foretells a shock.
 
 The sweep's networks are too small to have scenarios between sessions. With the threshold of depth set to zero, 1,500 seeds found nothing.
 
