@@ -15,7 +15,6 @@ import csv
 import subprocess
 import sys
 import tempfile
-import types
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,12 +22,10 @@ import numpy as np
 import pandas as pd
 from opendssdirect import DSSException
 
-# The importer is pure Python. Skipping the package's __init__.py saves compiling its native module.
-sys.modules["feederwide"] = types.ModuleType("feederwide")
-sys.modules["feederwide"].__path__ = [str(Path(__file__).resolve().parents[4] / "python/feederwide")]
-from feederwide import opendss
+from importer import opendss
 
 TOLERANCE_PU = 0.001
+TAP_STEP_PU = 0.00625
 CONTROLS_DID_NOT_SETTLE = 485  # OpenDSS's error number
 # Strategy: who sets the inverters, and the steps after which the regulators' and capacitors' own controls act.
 STRATEGIES = {
@@ -301,8 +298,8 @@ def run(strategy, scenario, folder):
             if found is not None:
                 setpoints = found
                 plant.solve(period, possible(), controls=3 in controls_act_after)
-        moves = [(later - earlier).abs() for earlier, later in ((start.iloc[:, 2:], positions[-1].iloc[:, 2:]),
-                                                                (positions[-1].iloc[:, 2:], plant.positions().iloc[:, 2:]))]
+        stages = [table[["tap_pu", "capacitor_kvar"]] for table in (start, positions[-1], plant.positions())]
+        moves = [(later - earlier).abs() for earlier, later in zip(stages, stages[1:])]
         yield {
             "strategy": strategy,
             "period": period + 1,
@@ -311,7 +308,7 @@ def run(strategy, scenario, folder):
             "nodes": len(plant.excesses()),
             "lowest_pu": round(plant.voltages().min(), 4),
             "highest_pu": round(plant.voltages().max(), 4),
-            "tap_steps": round(sum(move.tap_pu.sum() for move in moves) / 0.00625),
+            "tap_steps": round(sum(move.tap_pu.sum() for move in moves) / TAP_STEP_PU),
             "capacitors_switched": int(sum((move.capacitor_kvar > 0).sum() for move in moves)),
             "controls_settled": plant.settled,
             "solar_kw": round(sun.sum(), 1),
