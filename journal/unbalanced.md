@@ -106,3 +106,54 @@ Four bugs were planted, and the 24 feeders caught each: no error in the tangents
 in inequality (2) (0.0009% in the third). The last two overstate a leg's curvature, which the random tests on whole trees could not see.
 
 The search uses the project's own power flow, which builds its legs with the same code as the certificate. It therefore cannot find a mistake in how connections are read. Feeders of hundreds of buses were not searched.
+
+## The closed loop
+**The question.** A regulator's own control moves in answer to our setpoints. If each forecast carries the newest positions, do the sessions and the regulators settle together? And is it enough to
+hold the regulators while a session's setpoints are in force? `bench/scripts/closed-loop` tries both, with OpenDSS as the feeder. [The results](../docs/results.md#unbalanced-feeders) define *fixed*, *held* and *free*, and have the main table.
+
+**The setting.** Half of the customers have solar, and there are no other devices and no current limits. Forecasts are exact, and links are `field`, without faults. A cloud that takes up to 30% of the sun drifts along the feeder, and
+each load varies by 10%. The upper limit on the 8500 is 1.065 pu, because the substation's regulator aims at a band that reaches 1.0625. OpenDSS solves steady states, so the delays of the regulators and the seconds before
+a session is applied are not simulated. On the 8500, in one or two early periods of each *held* or *free* run, its controls were still moving after 200 iterations. We used the positions that they had reached.
+
+`feederwide sim` cannot be paused, so each period simulates all the sessions so far again, and checks that the earlier ones come out the same. On the 8500 that allowed only 5 periods. The longer runs below use `feederwide solve`
+(`--central`). They show how the regulators answer optimal setpoints, and say nothing about our deadline.
+
+| IEEE 8500, central solver | periods | nodes outside after the new setpoints |
+| --- | --- | --- |
+| free, constant sun and load (`--cloud 0 --load-noise 0`) | 16 | 3,673, 2,509, 2,021, 1,058, 723, 437, and then always 0, with no more moves |
+| free, seeds 1 to 3 | 12, 16 and 16 | some in all of the first six periods. Later, some in 18 of 26, and up to 820 |
+| held, seeds 1 to 3 | 12, 16 and 16 | 0 in all 44 |
+
+- **Free regulators settle if nothing changes, but it takes seven periods, or 35 minutes.** Under a moving cloud they did not stay settled.
+- **Holding them only postpones their answer.** Just before the next session, with the new sun and loads and the regulators released, some nodes were outside in all 44 periods: from 2 to 1,092 after the sixth.
+- **The inverters end up working against the regulators.** On seed 1 their reactive power grew from 3.0 to 7.5 Mvar over twelve periods. Our reading is that the inverters lower the voltage at a regulator, which then raises it again.
+- **After the taps moved, the distributed solver missed its deadline.** They moved by about 30 steps in all after the first applied session, and the next one failed. But with fixed positions it applied only 1 of 5 warm sessions too, so we cannot blame the taps alone.
+
+So passing the positions along is not enough on this feeder. Fixed positions are the only use that we can recommend, and a controller that commands the taps is still to be built.
+
+**The IEEE 123** needs far more solar before its limits matter (`--solar 5`, about 15 MW). These are seeds 1 to 3, with six periods each, from `feederwide sim`. The limits are 0.95 and 1.05 pu, and there are 278 nodes.
+
+| | sessions applied | outside, after an applied session | outside, at the end of any period | solar curtailed |
+| --- | --- | --- | --- | --- |
+| no control | | | 14 to 70 | 0 |
+| volt-var, with or without volt-watt | | | 4 to 24 | under 0.01% |
+| fixed | 14 of 18 | 0 | 0 to 186 | 0.5% |
+| held | 14 of 18 | 0 | 0 to 10 | 1.0% |
+| free | 14 of 18 | some in 5 of the 14, and up to 18 | 0 to 18 | 1.0% |
+
+All the failures are on seed 2, where the cost could not be proved. With fixed positions they were the first four sessions, so there were no setpoints yet, and the voltage reached 1.22 pu.
+
+**A fault that this found.** `feederwide verify` found no broken promise in four of those nine records. On the other five it gave no verdict, because the central solver stopped with `NumericalError` or `InsufficientProgress`. `feederwide solve` also stops
+on the problem below, whose energy price is 0, and not if that price is 1.
+
+## Against distopf, on the IEEE 123
+`bench/scripts/peers_unbalanced.py` minimises the losses at the peak, by the reactive power of 51 single-phase inverters, with fixed taps and from a cold start. Each side reads the same OpenDSS file with its own importer, and OpenDSS
+measures every answer. With idle inverters the losses are 94.34 kW.
+
+| | time | losses, limits slack | with a lower limit of 0.9969 pu |
+| --- | --- | --- | --- |
+| Feederwide, simulated `field` links | 5.2 s | 86.68 kW | 86.72 kW, lowest voltage 0.9966 |
+| distopf, central, linear power flow | 0.8 s | 87.04 kW | 87.00 kW, lowest voltage 0.9951 |
+| distopf's ENApp, 3 areas, 10 rounds | 9.5 and 14.3 s in two runs | 87.58 kW | stops: an area is infeasible |
+
+The times are not alike. Ours is the links' delay without any computing, and theirs is computing on a busy machine without any links. The lower limit barely binds at the true optimum, so that column mostly shows the error of the linear power flow.
