@@ -33,7 +33,7 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     for _ in 0..MOST_ROUNDS {
         let (target, is_feasible) = match setpoints.is_empty() {
             true => (Vec::new(), true),
-            false => Linearisation::about(problem, &setpoints, weight).solve()?,
+            false => solve_round(problem, &setpoints, weight)?,
         };
         infeasible_rounds += usize::from(!is_feasible);
         if infeasible_rounds == INFEASIBLE_ROUNDS {
@@ -55,6 +55,14 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
         }
     }
     Ok(best)
+}
+
+/// One round's program. If the cone solver stalls on it, another proximal weight gives a program with the same fixed points.
+fn solve_round(problem: &Problem, setpoints: &[Power], weight: f64) -> Result<(Vec<Power>, bool), Stalled> {
+    let attempt = |factor: f64| Linearisation::about(problem, setpoints, factor * weight).solve();
+    [3.0, 0.3, 10.0, 30.0]
+        .into_iter()
+        .fold(attempt(1.0), |outcome, factor| outcome.or_else(|_| attempt(factor)))
 }
 
 /// Moves the setpoints as far towards `target` as the voltage does not collapse. Returns the length of the step.
