@@ -103,6 +103,25 @@ because the home came back with its own disk in time to apply the commit. Only i
 **A fault in our own test rig.** On real processes, two of six sessions with a kill were applied only in part, where the simulator had almost none. The emulation of link delay held
 datagrams in the *sending* process, so killing it destroyed datagrams that a real network would have delivered. Datagrams between hosts are now delayed where they arrive.
 
+## What later checks found
+None of these showed on our link profiles, whose *typical* delay is short. A second engineer and the audit tried paths that are always slow.
+
+- At a steady delay of 1.3 s, which the specification allows, **no shard ever started**. Both rounds of a claim had to fit into one lease period.
+- At a steady 2 s with 2% loss, three healthy hosts lost 107 leases in two simulated hours. Heartbeats now go every 125 ms on such paths, and they lose none. So our reason for five seconds, above, was too tight.
+- With a round trip of over 3 s no copy was ever acknowledged, so a shard was never handed back.
+
+Two sweeps of 200,000 seeds each, half of them with standbys, found eleven failing seeds. Those that are mended are kept as tests.
+
+| seeds | what happened | outcome |
+| --- | --- | --- |
+| 94951 | A bus voted on a provisional forecast, restarted and applied the session. When the real forecast came two sessions later, it reported that session as failed. | Mended. |
+| 94232 | After a bus's monotonic clock jumped, it misjudged the time of day for a minute, and failed every session meanwhile. | Mended: its neighbours now send their clocks again. |
+| 58368, 69567, 85660 | A paused bus took old clock reports for new ones, and refused a forecast as being from the future. | Mended. |
+| 82153, with standbys | A bus sent one last iterate of the old session in the step in which it started on a provisional forecast. | Mended. |
+| 21341, 36028, with standbys | The simulator's model of the driver confirmed a release while its own write was under way. The real driver cannot. | The model is mended. |
+| 65171; 53893, with standbys | A clock was stopped for half a second several times in one session, and the bus reported more than 1 s late. | Left failing. Such a clock is outside the assumed 1%. |
+| 72740, with standbys | On three buses, the cost was not proved in the session after one that failed on a voltage limit. It failed safely. | Left failing. |
+
 ## What a takeover still costs
 **The centre's host.** The two sessions that the chosen design lost above are those in which the centre's machine was killed, and the same happened on
 [100 real machines](many-machines.md). If the buses on every side of that machine have voted by the time the standby starts, it cannot know that the former centre did
@@ -111,6 +130,9 @@ not commit, because a copy proves nothing about what did not happen. It closes t
 This could be closed. Before deciding, the centre would tell a majority of its group that it is about to, and a standby would learn that with its lease.
 That puts one more round trip into every session, to save one in *N* of the sessions in which one of *N* machines dies. We judged it a bad trade for 1,000 machines, and did not build it.
 For a fleet of ten it would be a good one.
+
+**Several adjacent hosts at once.** Only the host that would take over next gets each copy twice. If it dies together with the home, the other standby takes over from single copies. With six consecutive
+machines killed in mid-session, 6 of 28 such sessions were committed but not applied at every bus. Sending twice to both standbys should cure most of that, for more bytes; we did not measure it.
 
 **Modbus devices.** They cannot check an epoch, so the new holder waits out a write that the former may still have under way; see [fencing](fencing.md). The simulator
 does not model that wait, so its takeovers are those of devices behind a gateway that checks epochs.

@@ -54,11 +54,22 @@ The replaced machine's logbook was kept on a disk that the power loss spared, an
 An earlier run, at `9757330`, also broke nothing. But we had planned its faults for sessions of 30 s, and without emulation they
 take 7 to 10 s, so three of the faults came too late to delay anything.
 
-## Not done: 1,000 machines
-`provision` divides the case into 1,000 bundles of 7 to 31 buses, but we could not get that many machines: two requests for 1,000 and one
-for 500 failed. Nothing has run on more than 300.
+## With standbys, on 100 machines
+At `d0a2dae`, with `--failover`, the same real delay and loss, and no emulation. A 101st machine simulated the devices. A machine that is lost "for good" had its
+power cut and was never started again; its disk was kept only for its logbook. The outside checker found no promise broken.
 
-From 20 to 300 machines the times did not move. On 1,000, more of the links on the long paths would cross a real network. Even
-if all 450 did, at the 1 ms that we saw, that would add half a second. That is an estimate, and it leaves out the likelier risk: one
-machine in 1,000 that stalls or is lost fails the session for all. The other evidence is
-[12,000 processes on one machine](daemon.md), where every link crosses a socket.
+| session | fault | applied everywhere after |
+| --- | --- | --- |
+| 1, cold | | 13.6 s |
+| 2 | a machine is lost for good at 2 s | 11.1 s |
+| 3 | the centre's machine is lost for good at 1 s | lost; 11,968 buses in doubt |
+| 4 | three machines are each cut off from all others for 35 s | 11.1 s |
+| 5 | three adjacent machines, the source's among them, are lost for good | 17.3 s |
+| 6 | a machine hears nothing for 35 s | 13.2 s |
+| 7 | a machine is frozen for 30 s | 13.4 s |
+| 8 | ten machines are cut off from the rest for 25 s | 34.6 s |
+| 9 and 10 | none, with five machines still lost | 13.6 and 14.7 s |
+
+Standbys took over 6 s after a power cut. Session 3 is [the known cost](failover.md#what-a-takeover-still-costs) of losing the centre's machine in mid-session.
+
+## 1,000 machines
