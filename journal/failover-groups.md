@@ -29,6 +29,9 @@ walk through the tree. A *stride* of 2 means that the members of a group are eve
   that is a 1.5% chance of being stopped until one of three particular machines is repaired.
 - The stride is free: it changes nothing for random failures, and doubles the run of consecutive hosts that may fail.
 
+**Measured.** In 106 simulated runs with ten of 1,000 machines down, a home and both its standbys were down in two. That is far more than the table expects, and we found no reason for it.
+It is why [the first target](../docs/results.md#when-machines-fail) was missed, and it argues for the third standby.
+
 ## Why half of the group lies on each side
 If the network is cut in two, a home next to the cut still has itself and three members on its own side, which is a majority. So no
 lease changes hands and no device falls back; the sessions merely fail until the cut heals. If all members lay on one side, a

@@ -3,7 +3,7 @@
 The reference case from 11:30, with a period of 62 s and an MTU of 1,500, as [the guide](../docs/many-machines.md) describes.
 Each machine is a virtual one with one core (AMD EPYC) and 4 GiB, and their traffic goes through tunnels that use that
 core, so it is slower than a real network's and varies more. Each row is one run. The referee, allowing the clocks 0.1 s,
-found nothing broken in any session that was run.
+found nothing broken in any run on up to 300 machines.
 
 ## `field` links, emulated on every link
 | machines | at | buses on each | cold session | warm sessions, s | a node's processor time | its resident memory |
@@ -73,3 +73,24 @@ power cut and was never started again; its disk was kept only for its logbook. T
 Standbys took over 6 s after a power cut. Session 3 is [the known cost](failover.md#what-a-takeover-still-costs) of losing the centre's machine in mid-session.
 
 ## 1,000 machines
+At `626d072`, with `--failover`, emulated `field` links and 7 to 31 buses on each machine. Seven of the machines had eight cores. It took three attempts.
+
+1. **The tree did not form in time.** No bus caught up until 150 s after the start, so sessions 1 and 2 failed. Session 3 was committed, with ten machines already off. The virtual network
+   listed a few pairs of machines as unable to reach each other. One such link stops a tree even with standbys, but we did not prove that this was the cause.
+2. **One machine simulated all the devices,** and the virtual network could not keep a thousand tunnels to it open. Sessions were committed, but some buses reported that they were in doubt, presumably
+   because their devices did not confirm the release. We stopped in session 3.
+3. **Twenty machines simulated the devices,** each for fifty consecutive hosts. The period was 52 s, to fit the time that we had left.
+
+The records of the first two attempts were not kept, and so not judged. In the third, ten machines, the source's and the centre's among them, lost power 46 s into session 2. Their
+logbooks were copied off, and they were destroyed. Standbys ran all their buses within 7 s.
+
+| session | 1, cold | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| applied everywhere after, s | 67.4, **late** | 29.7 | 33.2 | 32.0 | 30.3 | 31.8 | 34.6 |
+
+In the cold session 98% of the buses had applied by 39 s, and 46 applied after the deadline. We did not find out why. One machine was also about a minute late to start, and its standby covered for it.
+The worst cost was 0.18% above the optimum. The median node used 10 s of processor time in 395 s and 16 MB, and the greatest 19 s and 19 MB. Some machines were also running simulations, at the lowest priority.
+
+**The clocks.** Allowing the clocks 0.1 s, as in all earlier runs, the outside checker reports a broken promise: devices were told setpoints before their bus applied them. Allowing 0.2 s, it finds nothing. We read this as the
+offset between the clock of a host and that of the machine with its devices, for two reasons. The lead is at most 0.168 s, and at each of the 116 buses concerned it is the same in all seven sessions to within 0.035 s. And at the one that we traced, the devices
+logged the setpoint before the bus logged the release that it has to wait for. We did not measure the offsets directly.
