@@ -110,7 +110,7 @@ None of these showed on our link profiles, whose *typical* delay is short. A sec
 - At a steady 2 s with 2% loss, three healthy hosts lost 107 leases in two simulated hours. Heartbeats now go every 125 ms on such paths, and they lose none. So our reason for five seconds, above, was too tight.
 - With a round trip of over 3 s no copy was ever acknowledged, so a shard was never handed back.
 
-Two sweeps of 200,000 seeds each, half of them with standbys, found eleven failing seeds. Those that are mended are kept as tests.
+Two sweeps of about 200,000 seeds each, half of them with standbys, found eleven failing seeds. Each cause that is mended has a test, and a third sweep at `c7a59ef` found only the three that are left.
 
 | seeds | what happened | outcome |
 | --- | --- | --- |
