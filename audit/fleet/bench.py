@@ -97,7 +97,8 @@ class FleetForecaster(Forecaster):
         real = _without(self.forecast(node, session), self.unforecast.get(session, []))
         status = await self._send(node, session, "valid", json.dumps(real).encode()) if real["buses"] else 200
         rows = markers.mark(node.forecasts[session - 1]["rows"], session + 1, True)
-        ahead = dict(session=session + 1, buses=node.forecasts[0]["buses"], rows=rows)
+        ahead = {key: real[key] for key in ("issued_unix_s", "trees")}
+        ahead |= dict(session=session + 1, buses=node.forecasts[0]["buses"], rows=rows)
         ahead = _without(ahead, self.unprovided.get(session + 1, []))
         headers = [f"Authorization: Bearer {node.token}", "Content-Type: application/json"]
         sent = time.time()

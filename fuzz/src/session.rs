@@ -1,9 +1,9 @@
 //! Four honest buses from their boot through two sessions, recorded once.
 
 use crate::KEY;
-use feederwide_controller::{Action, Config, Controller, Key, Method, Order, Slot};
+use feederwide_controller::{Action, Config, Controller, ForecastKind, ForecastRecord, Key, Method, Order, Slot};
 use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Forecast, HostId, Instant, Line, Port, Power, Session, Site,
+    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line, Port, Power, Session, Site,
     tolerance,
 };
 use std::collections::VecDeque;
@@ -99,9 +99,12 @@ fn record() -> Recording {
         std::array::from_fn(|bus| Controller::boot(config(bus), Vec::new(), [0; 16], now));
     buses.iter_mut().for_each(|bus| bus.set_wall_clock(now, Default::default(), unix_time(now)));
     let (mut recording, mut incarnations) = (Recording::default(), [[[0; 17]; BUSES]; BUSES]);
+    let sites = Vec::from_iter((0..BUSES).map(|bus| config(bus).site));
+    let trees = Vec::from_iter(Fingerprint::of_trees(&sites)[0]);
     for session in 0..=2 {
-        for bus in buses.iter_mut().filter(|_| session > 0) {
-            bus.on_forecast(now, forecast(session), unix_time(now)).expect("the forecast is sound");
+        for (bus, site) in buses.iter_mut().zip(&sites).filter(|_| session > 0) {
+            let record = ForecastRecord::new(site, ForecastKind::Real, unix_time(now), trees.clone(), forecast(session));
+            bus.on_forecast(now, record).expect("the forecast is sound");
         }
         for _ in 0..100 {
             now = now + Duration::from_millis(10);

@@ -66,20 +66,27 @@ pub fn run(args: &Args) -> Result<Exit> {
 impl Args {
     /// The real forecast comes first. Its 60 seconds begin only after both tables have been checked.
     fn batches(&self, fleet: &Fleet) -> Result<Vec<Batch>> {
-        let mut real = self.read(fleet, &self.table, self.session)?;
-        let next = self.session.saturating_add(1);
-        let provisional = self.provisional.as_ref().map(|path| self.read(fleet, path, next)).transpose()?;
-        let now_s = UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3;
-        real.issued_unix_s = self.issued_unix_s.or(Some(now_s));
-        real.issued()?;
-        Ok([real].iter().chain(&provisional).map(|whole| fleet.cut(whole)).collect())
+        let heading = Heading {
+            session: Session(self.session),
+            energy_price: Some(self.energy_price),
+            loss_price: Some(self.loss_price),
+            issued_unix_s: self.issued_unix_s.or(Some(0.0)),
+            trees: None,
+            buses: None,
+        };
+        let mut tables = vec![Self::read(fleet, &self.table, &heading)?];
+        if let Some(path) = &self.provisional {
+            let session = Session(self.session.saturating_add(1));
+            let next = Heading { session, energy_price: None, loss_price: None, ..heading };
+            tables.push(Self::read(fleet, path, &next)?);
+        }
+        let issued_unix_s = self.issued_unix_s.or(Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3));
+        Ok(tables.into_iter().map(|whole| fleet.cut(&Submission { issued_unix_s, ..whole })).collect())
     }
 
-    fn read(&self, fleet: &Fleet, table: &Path, session: u32) -> Result<Submission> {
-        let (session, energy_price, loss_price) = (Session(session), self.energy_price, self.loss_price);
-        let heading = Heading { session, energy_price, loss_price, issued_unix_s: None, buses: None };
+    fn read(fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {
         let read = || -> Result<_> {
-            let whole = Submission::from_csv(&heading, &fs::read(table)?)?;
+            let whole = Submission::from_csv(heading, &fs::read(table)?)?;
             fleet.check(&whole)?;
             Ok(whole)
         };

@@ -1,14 +1,14 @@
 //! One node and its HTTP API, with curl as the client.
 
-use crate::support::{Bench, Host, curl, unix_s, wait_until};
+use crate::support::{Bench, Host, curl, wait_until};
 use std::io::{Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::time::Duration;
 
 const UNDATED_HEADING: &str = "?session=1&energy_price=80&loss_price=50";
 
-fn csv_heading(age_s: f64) -> String {
-    format!("{UNDATED_HEADING}&issued_unix_s={}", unix_s() - age_s)
+fn csv_heading(bench: &Bench, age_s: f64) -> String {
+    format!("{UNDATED_HEADING}&{}", bench.issue_and_trees(age_s))
 }
 
 fn one_host(sessions: u32) -> (Bench, Host) {
@@ -21,7 +21,7 @@ fn one_host(sessions: u32) -> (Bench, Host) {
 fn rows_of_the_case_posted_as_csv_become_setpoints() {
     let (bench, host) = one_host(1);
     let _node = bench.start_node(&host);
-    let (status, body) = host.post(&csv_heading(0.0), "text/csv", &bench.read("case/forecast.csv"));
+    let (status, body) = host.post(&csv_heading(&bench, 0.0), "text/csv", &bench.read("case/forecast.csv"));
     assert_eq!((status, body.as_str()), (200, r#"{"buses":30,"session":1}"#));
     host.wait_until_applied(1);
 
@@ -51,16 +51,20 @@ fn a_write_without_the_token_changes_nothing() {
 fn bad_forecasts_are_named_and_change_nothing() {
     let (bench, host) = one_host(1);
     let _node = bench.start_node(&host);
-    let (too_long, rows, heading) = ("x".repeat(100_000), bench.read("case/forecast.csv"), csv_heading(0.0));
-    let (tomorrow, in_ms) = (csv_heading(-86_400.0), format!("{UNDATED_HEADING}&issued_unix_s=1.8e12"));
+    let (too_long, rows, heading) =
+        ("x".repeat(100_000), bench.read("case/forecast.csv"), csv_heading(&bench, 0.0));
+    let (tomorrow, in_ms) =
+        (csv_heading(&bench, -86_400.0), format!("{UNDATED_HEADING}&trees=1&issued_unix_s=1.8e12"));
     wait_until("it is ready", || host.get("/v1/status")["ready"] == true);
     for (query, content_type, body, expected_status, expected_text) in [
         (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3\n2,NaN,0", 422, "row 2: p_kw is NaN"),
         (heading.as_str(), "text/csv", "bus,p_kw,q_kvar\n1,2,3", 422, "has no row"),
-        (UNDATED_HEADING, "text/csv", &rows, 422, "issued_unix_s is missing"),
+        (&format!("{UNDATED_HEADING}&trees=1"), "text/csv", &rows, 422, "issued_unix_s is missing"),
+        (heading.split("&trees").next().unwrap(), "text/csv", &rows, 422, "trees is missing"),
         (&in_ms, "text/csv", &rows, 422, "not a time in seconds"),
         (&tomorrow, "text/csv", &rows, 422, "s from now"),
-        ("?session=1", "text/csv", "bus,p_kw", 400, "energy_price"),
+        ("?session=1", "text/csv", "bus,p_kw", 422, "energy_price"),
+        ("?sesion=1", "text/csv", "bus,p_kw", 400, "sesion"),
         ("", "application/json", r#"{"sesion": 1}"#, 422, "sesion"),
         ("", "text/plain", "hello", 415, "text/csv"),
         (heading.as_str(), "text/csv", too_long.as_str(), 413, "limit"),
@@ -84,7 +88,7 @@ fn a_forecast_may_come_twice_but_not_changed_or_out_of_order() {
 fn a_forecast_that_was_issued_long_ago_is_not_applied() {
     let (bench, host) = one_host(1);
     let _node = bench.start_node(&host);
-    let query = csv_heading(100.0);
+    let query = csv_heading(&bench, 100.0);
     assert_eq!(host.post(&query, "text/csv", &bench.read("case/forecast.csv")).0, 200);
     // It is older than the node, whose empty disk cannot tell a first start from a lost commit.
     wait_until("all give up", || host.get("/v1/status")["phases"]["in_doubt"] == 30);

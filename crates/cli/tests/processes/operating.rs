@@ -1,6 +1,6 @@
 //! What an operator sees: `status`, `validate`, the metrics and the log.
 
-use crate::support::{Bench, unix_s, wait_until};
+use crate::support::{Bench, wait_until};
 use feederwide_controller::WIRE_VERSION;
 use feederwide_node::STORE_VERSION;
 use serde_json::Value;
@@ -38,7 +38,7 @@ fn a_failure_and_its_cause_are_in_the_status_the_metrics_and_the_log() {
     assert_eq!(host.post_forecast(1), 200);
     host.wait_until_applied(1);
     let only_the_source =
-        format!("?session=2&energy_price=80&loss_price=50&issued_unix_s={}&buses=0", unix_s());
+        format!("?session=2&energy_price=80&loss_price=50&{}&buses=0", bench.issue_and_trees(0.0));
     assert_eq!(host.post(&only_the_source, "text/csv", "bus,p_kw").0, 200);
     wait_until("all fail", || host.get("/v1/status")["events"]["failed"] == 30);
 

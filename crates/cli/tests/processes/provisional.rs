@@ -20,7 +20,9 @@ fn start_all(bench: &Bench, hosts: &[Host]) -> Vec<Running> {
 /// Posts the first of the bundle's provisional forecasts, which is for session 2.
 fn post_provisional(bench: &Bench, host: &Host) {
     let lines = bench.read(&format!("{}/provisional.jsonl", host.bundle));
-    let (status, answer) = host.post_to(PATH, "application/json", lines.lines().next().unwrap());
+    let dated =
+        lines.lines().next().unwrap().replacen('{', &format!(r#"{{"issued_unix_s":{},"#, unix_s()), 1);
+    let (status, answer) = host.post_to(PATH, "application/json", &dated);
     assert_eq!(status, 200, "{answer}");
 }
 
@@ -54,8 +56,9 @@ fn rows_of_provisional_csv_can_be_posted_as_they_are() {
     let host = bench.provision(1, "--links lan").remove(0);
     let _node = bench.start_node(&host);
     let rows = bench.read("case/provisional.csv");
-    assert_eq!(host.post_to(&format!("{PATH}?session=2&energy_price=80"), "text/csv", &rows).0, 400);
-    assert_eq!(host.post_to(&format!("{PATH}?session=2"), "text/csv", &rows).0, 200);
+    let path = format!("{PATH}?session=2&{}", bench.issue_and_trees(0.0));
+    assert_eq!(host.post_to(&format!("{path}&energy_price=80"), "text/csv", &rows).0, 422);
+    assert_eq!(host.post_to(&path, "text/csv", &rows).0, 200);
     assert_eq!(host.get("/v1/buses/7")["provisional_forecast"], 2);
 }
 

@@ -38,6 +38,11 @@ impl Bench {
         self.0.path().join(name)
     }
 
+    /// What every query string for a forecast needs, for one that was issued this long ago.
+    pub fn issue_and_trees(&self, age_s: f64) -> String {
+        format!("issued_unix_s={}&trees={}", unix_s() - age_s, self.read("bundles/trees").trim())
+    }
+
     pub fn read(&self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap()
     }

@@ -68,12 +68,10 @@ post("409", json.dumps({**json.loads(forecast), "energy_price": 1234}))
 post("413", " " * 50_000)
 post("415", forecast, kind="text/plain")
 post("422", "{}")
-rows = json.loads(forecast)["rows"]
+ahead = json.dumps({key: value for key, value in json.loads(forecast).items() if "price" not in key} | {"session": 2})
 provisional = "/v1/provisional-forecasts"
-check_json(json.dumps({"session": 2, "rows": rows}), spec["paths"][provisional]["post"]["requestBody"]["content"]["application/json"])
-post("200", json.dumps({"session": 2, "rows": rows}), path=provisional)
-post("200", json.dumps({**json.loads(forecast), "session": 2}))
-post("409", json.dumps({"session": 1, "rows": rows}), path=provisional)
+check_json(ahead, spec["paths"][provisional]["post"]["requestBody"]["content"]["application/json"])
+post("200", ahead, path=provisional)
 for status, bus in [("200", 1), ("400", "one"), ("404", 999)]:
     expect(status, "get", "/v1/buses/{bus}", f"/v1/buses/{bus}")
 for path in ["/v1/status", "/v1/buses", "/v1/openapi.yaml"]:

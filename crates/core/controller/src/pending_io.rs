@@ -2,7 +2,6 @@
 
 use crate::Ticket;
 use feederwide_agreement::Receipt;
-use feederwide_model::Session;
 use std::mem::discriminant;
 
 /// There is at most one save of each kind outstanding. Orders pile up only if the devices stay silent for many
@@ -12,8 +11,7 @@ const MOST_ORDERS: usize = 8;
 /// What a ticket stands for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum IoRequest {
-    Checkpoint(Session),
-    Provisional,
+    Checkpoint,
     Rewrite,
     Record(Receipt),
     Order(Receipt),
@@ -53,9 +51,5 @@ impl PendingIo {
 
     pub fn is_open(&self, io_request: IoRequest) -> bool {
         self.open.iter().any(|(_, open)| *open == io_request)
-    }
-
-    pub fn is_checkpoint_open(&self) -> bool {
-        self.open.iter().any(|(_, io_request)| matches!(io_request, IoRequest::Checkpoint(_)))
     }
 }

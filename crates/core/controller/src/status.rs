@@ -1,7 +1,7 @@
 //! What an operator can see of one controller.
 
 use feederwide_link::LinkStatus;
-use feederwide_model::{BusId, Power, Session};
+use feederwide_model::{BusId, Fingerprint, Power, Session};
 use serde::{Deserialize, Serialize};
 
 /// A snapshot of one controller.
@@ -13,7 +13,7 @@ pub struct Status {
     pub session: Session,
     /// The session of its newest real forecast.
     pub forecast: Session,
-    /// The newest session for which it holds a provisional forecast.
+    /// The session of its newest provisional forecast.
     pub provisional_forecast: Session,
     /// Whether it is solving on a provisional forecast, because the real one has not come.
     pub is_provisional: bool,
@@ -22,7 +22,7 @@ pub struct Status {
     /// Whether it is the centre of its tree, once its neighbours have reported their heights.
     pub is_centre: Option<bool>,
     /// The fingerprint of its whole tree, once it knows.
-    pub tree: Option<crate::Fingerprint>,
+    pub tree: Option<Fingerprint>,
     /// The time to allow for a decision to be applied everywhere beyond this bus, margin included. The centre gives
     /// up on a session when less than this is left.
     pub lead_s: f64,

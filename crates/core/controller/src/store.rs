@@ -5,18 +5,15 @@
 //! is as unreadable as a torn one. Unreadable records are counted and otherwise treated as absent.
 
 use crate::Slot;
-use feederwide_model::Site;
+use feederwide_model::{BusId, Site};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Where the iterate is saved, with its forecast and session. The agreement has the slots below this.
 pub const ITERATE_SLOT: Slot = Slot(feederwide_agreement::SLOTS as u32);
 
-/// Where the provisional forecasts are saved.
-pub(crate) const PROVISIONAL_SLOT: Slot = Slot(ITERATE_SLOT.0 + 1);
-
 /// The version of the records that this build reads and writes.
-pub const RECORD_VERSION: u8 = 2;
+pub const RECORD_VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 8;
 /// Nearly all records are votes, and nearly all votes fit this.
 const TYPICAL_VOTE_BYTES: usize = 256;
@@ -36,6 +33,11 @@ impl Records {
             place = encode(&(&wiring.phases, Vec::from_iter(at_parent.chain(at_children))), place);
         }
         Self { key: blake3::derive_key("feederwide 1 saved record", &place) }
+    }
+
+    /// For records that stay readable when the bus is rewired.
+    pub fn of_bus(bus: BusId) -> Self {
+        Self { key: blake3::derive_key("feederwide 1 saved record", &bus.0.to_le_bytes()) }
     }
 
     pub fn seal(&self, slot: Slot, content: &impl Serialize) -> Vec<u8> {

@@ -1,11 +1,10 @@
 //! A client of the nodes' HTTP API, as plain as curl.
 
 use anyhow::{Result, bail};
-use feederwide_node::{Bundle, NodeStatus, ProvisionalSubmission, Submission, crypto_provider, files};
+use feederwide_node::{Bundle, ForecastKind, NodeStatus, Submission, crypto_provider, files};
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, StatusCode, redirect};
 use rustls::RootCertStore;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
@@ -94,20 +93,11 @@ impl Client {
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
     /// no error; one that the node finds wrong is.
     pub async fn deliver(&self, forecast: &Submission, until: Instant) -> Result<()> {
-        self.keep_posting("/v1/forecasts", forecast, until).await
-    }
-
-    /// Likewise for a provisional forecast.
-    pub async fn deliver_provisional(&self, forecast: &ProvisionalSubmission, until: Instant) -> Result<()> {
-        self.keep_posting("/v1/provisional-forecasts", forecast, until).await
-    }
-
-    async fn keep_posting(&self, path: &str, forecast: &impl Serialize, until: Instant) -> Result<()> {
         loop {
-            match self.post(path, serde_json::to_vec(forecast)?).await {
+            match self.post(forecast.kind(), serde_json::to_vec(forecast)?).await {
                 Ok((StatusCode::OK | StatusCode::CONFLICT, _)) => return Ok(()),
                 Ok((status, answer)) if status.is_client_error() => {
-                    bail!("{} refused a post to {path}: {status}: {answer}", self.address)
+                    bail!("{} refused a forecast: {status}: {answer}", self.address)
                 }
                 _ if Instant::now() >= until => return Ok(()),
                 _ => sleep(RETRY_AFTER).await,
@@ -115,8 +105,12 @@ impl Client {
         }
     }
 
-    /// Posts a JSON body once, and returns the answer.
-    pub async fn post(&self, path: &str, json: Vec<u8>) -> Result<(StatusCode, String)> {
+    /// Posts the JSON body of a forecast once, and returns the answer.
+    pub async fn post(&self, kind: ForecastKind, json: Vec<u8>) -> Result<(StatusCode, String)> {
+        let path = match kind {
+            ForecastKind::Real => "/v1/forecasts",
+            ForecastKind::Provisional => "/v1/provisional-forecasts",
+        };
         let _seat = SEATS.acquire().await?;
         let answer = self
             .request(Method::POST, path)

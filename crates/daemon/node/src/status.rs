@@ -79,7 +79,7 @@ pub struct BusStatus {
     /// Whether it is the centre of its tree, once it knows.
     pub is_centre: Option<bool>,
     /// The fingerprint of its whole tree, once it knows.
-    pub tree: Option<feederwide_controller::Fingerprint>,
+    pub tree: Option<feederwide_model::Fingerprint>,
     /// How far its iterate is from its neighbours'.
     pub residual: Option<f64>,
     /// What its devices are applying; `None` while they are under local control.

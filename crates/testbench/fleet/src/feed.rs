@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_client::Client;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_node::{Bundle, NodeStatus, ProvisionalSubmission, Submission};
+use feederwide_node::{Bundle, NodeStatus, Submission};
 use feederwide_provision::{FORECASTS_FILE, PROVISIONAL_FILE};
 use feederwide_testnode::BenchConfig;
 use serde::de::DeserializeOwned;
@@ -79,18 +79,16 @@ async fn feed_real(
     Ok(())
 }
 
-async fn feed_provisional(
-    client: &Client,
-    forecasts: Vec<ProvisionalSubmission>,
-    timetable: Timetable,
-) -> Result<()> {
+async fn feed_provisional(client: &Client, forecasts: Vec<Submission>, timetable: Timetable) -> Result<()> {
     for forecast in forecasts {
         let due = timetable.due(forecast.session);
         if SystemTime::now() < due {
             sleep_until(instant(due - timetable.period)).await;
+            let issued_unix_s = Some((due - timetable.period).duration_since(UNIX_EPOCH)?.as_secs_f64());
+            let forecast = Submission { issued_unix_s, ..forecast };
             let is_lost = |status: &NodeStatus| status.provisional_session < forecast.session;
             let closes = instant(due);
-            keep_delivered(client, || client.deliver_provisional(&forecast, closes), is_lost, closes).await?;
+            keep_delivered(client, || client.deliver(&forecast, closes), is_lost, closes).await?;
         }
     }
     Ok(())

@@ -12,7 +12,7 @@ use feederwide_controller::{Config, Key, LinkKeys};
 use feederwide_failover::Group;
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
-use feederwide_model::{Epoch, HostId};
+use feederwide_model::{Epoch, Fingerprint, HostId};
 use feederwide_plant::Meter;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -48,6 +48,7 @@ struct Placement<'a> {
     actors_of: Vec<Vec<(HostId, u32)>>,
     /// By bus.
     scheduled_faults: Vec<Vec<ScheduledFault>>,
+    trees: Vec<Option<Fingerprint>>,
 }
 
 /// The engine of a run, with all its actors and their faults.
@@ -82,6 +83,7 @@ impl<'a> Placement<'a> {
             case,
             options,
             machine_of,
+            trees: Fingerprint::of_trees(case.sites()),
             groups,
             member_of,
             buses_on,
@@ -182,6 +184,7 @@ impl<'a> Placement<'a> {
         let place = Place {
             actor,
             bus,
+            tree: self.trees[bus],
             links: options.links,
             devices: options.devices,
             bug: options.bug,

@@ -22,14 +22,18 @@ use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, LinkKeys, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::Session;
+use feederwide_model::{Fingerprint, Session};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, Keyring, LinksConfig,
-    NodeConfig, Part, ProvisionalSubmission, Row, Submission,
+    NodeConfig, Part, Row, Submission,
 };
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+
+/// Beside the bundles: the fingerprints of the trees, with commas between them, as a forecast's `trees` needs them.
+const TREES_FILE: &str = "trees";
 
 /// In a bundle: the host's own share of the case's forecasts, one JSON body a line.
 pub const FORECASTS_FILE: &str = "forecasts.jsonl";
@@ -59,6 +63,8 @@ pub struct Division<'a> {
     hosts: Vec<Host>,
     /// By bus index.
     host_of: Vec<usize>,
+    /// Likewise.
+    trees: Vec<Option<Fingerprint>>,
     /// By host.
     buses_of: Vec<Vec<usize>>,
     /// By host: the group that decides who runs its buses. There are none without standbys.
@@ -79,12 +85,21 @@ impl<'a> Division<'a> {
         };
         let mut buses_of = vec![Vec::new(); nodes];
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
-        Ok(Self { case, hosts, host_of, runnable_on: buses_of.clone(), buses_of, groups: Vec::new() })
+        Ok(Self {
+            case,
+            hosts,
+            host_of,
+            runnable_on: buses_of.clone(),
+            buses_of,
+            groups: Vec::new(),
+            trees: Fingerprint::of_trees(case.sites()),
+        })
     }
 
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
     pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         let bundles = self.write_bundles(dir, settings)?;
+        self.write_trees(dir)?;
         bundles
             .par_iter()
             .enumerate()
@@ -132,17 +147,17 @@ impl<'a> Division<'a> {
         }
         Submission {
             session,
-            energy_price: conditions.energy_price,
-            loss_price: conditions.loss_price,
+            energy_price: Some(conditions.energy_price),
+            loss_price: Some(conditions.loss_price),
             issued_unix_s: None,
-            trees: Vec::new(),
+            trees: self.trees_of(buses),
             buses: Some(buses.iter().map(|&bus| sites[bus].bus).collect()),
             rows,
         }
     }
 
     /// The provisional forecast of `session` for those of these buses that have one, unless none has.
-    pub fn provisional_submission(&self, session: Session, buses: &[usize]) -> Option<ProvisionalSubmission> {
+    pub fn provisional_submission(&self, session: Session, buses: &[usize]) -> Option<Submission> {
         let (mut covered, mut rows) = (Vec::new(), Vec::new());
         for &bus in buses {
             let Some(forecast) = self.case.provisional_at(session, bus) else { continue };
@@ -150,7 +165,28 @@ impl<'a> Division<'a> {
             covered.push(site.bus);
             rows.extend(Row::all_of(site, &forecast));
         }
-        (!covered.is_empty()).then_some(ProvisionalSubmission { session, buses: Some(covered), rows })
+        (!covered.is_empty()).then_some(Submission {
+            session,
+            energy_price: None,
+            loss_price: None,
+            issued_unix_s: None,
+            trees: self.trees_of(buses),
+            buses: Some(covered),
+            rows,
+        })
+    }
+
+    /// The fingerprints of the trees of these buses.
+    fn trees_of(&self, buses: &[usize]) -> Vec<Fingerprint> {
+        Vec::from_iter(BTreeSet::from_iter(buses.iter().filter_map(|&bus| self.trees[bus])))
+    }
+
+    /// Writes [`TREES_FILE`] into the folder of the bundles.
+    fn write_trees(&self, dir: &Path) -> Result<()> {
+        let trees = self.trees_of(&Vec::from_iter(0..self.host_of.len()));
+        let (path, numbers) =
+            (dir.join(TREES_FILE), Vec::from_iter(trees.iter().map(|tree| tree.0.to_string())));
+        fs::write(&path, numbers.join(",") + "\n").with_context(|| format!("writing {}", path.display()))
     }
 
     /// The case.

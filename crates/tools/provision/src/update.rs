@@ -28,6 +28,8 @@ pub enum Effect {
 /// All that must be written to bring the bundles in a folder into line with a case.
 pub struct Update<'a> {
     division: Division<'a>,
+    /// The folder of the bundles.
+    dir: PathBuf,
     steps: Vec<(String, Effect, Step)>,
 }
 
@@ -86,7 +88,7 @@ impl<'a> Update<'a> {
             let step = Step::Remove(by_name[name.as_str()].dir.clone());
             steps.push((name, Effect::Retired, step));
         }
-        Ok(Self { division, steps })
+        Ok(Self { division, dir: dir.to_owned(), steps })
     }
 
     /// The hosts that are affected, by name.
@@ -101,6 +103,7 @@ impl<'a> Update<'a> {
 
     /// Writes the affected bundles, and deletes those of retired hosts.
     pub fn write(&self) -> Result<()> {
+        self.division.write_trees(&self.dir)?;
         for (_, _, step) in &self.steps {
             match step {
                 Step::Rewrite { host, dir, part, keys } => {

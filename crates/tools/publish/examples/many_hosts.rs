@@ -38,7 +38,10 @@ async fn answer(mut subscription: Subscription, bundle: Bundle) {
                 SUBSCRIBED.fetch_sub(std::mem::take(&mut is_subscribed).into(), Ordering::Relaxed);
             }
             Arrival::Forecast(id, submission) => {
-                let error = submission.forecasts(&bundle.part.sites).err().map(|error| error.to_string());
+                let error = submission
+                    .records(submission.kind(), &bundle.part.sites)
+                    .err()
+                    .map(|error| error.to_string());
                 subscription.confirm(&Receipt { id, error });
             }
             Arrival::Unreadable(error) => eprintln!("{}: {error}", bundle.config.name),

@@ -1,10 +1,9 @@
 //! Which host needs which rows.
 
 use anyhow::{Context, Result, bail};
-use feederwide_controller::Fingerprint;
-use feederwide_model::{BusId, Site};
+use feederwide_model::{BusId, Fingerprint, Site};
 use feederwide_node::mqtt::{MessageId, Topic};
-use feederwide_node::{BadForecast, Bundle, Part, ProvisionalSubmission, Row, Submission};
+use feederwide_node::{BadForecast, Bundle, ForecastKind, Part, Row, Submission};
 use feederwide_provision::bundles_in;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -32,6 +31,7 @@ pub(crate) struct Recipient {
 pub struct Batch {
     /// What all its messages have in common.
     pub id: MessageId,
+    pub(crate) kind: ForecastKind,
     /// The JSON body for each host.
     pub(crate) bodies: Vec<Vec<u8>>,
 }
@@ -42,8 +42,9 @@ impl Fleet {
         let read: Vec<_> = bundles_in(dir)?.into_par_iter().map(Recipient::read).collect::<Result<_>>()?;
         let (hosts, sites): (Vec<_>, Vec<_>) = read.into_iter().unzip();
         let sites: BTreeMap<_, _> = sites.into_iter().flatten().map(|site| (site.bus, site)).collect();
+        let sites = Vec::from_iter(sites.into_values());
         let trees = fingerprints(&sites).with_context(|| dir.display().to_string())?;
-        Ok(Self { hosts, trees, sites: sites.into_values().collect() })
+        Ok(Self { hosts, trees, sites })
     }
 
     /// The hosts' names, in the order of the outcomes.
@@ -53,61 +54,40 @@ impl Fleet {
 
     /// Checks a forecast for the whole network as the nodes would, so that a bad row starts no session anywhere.
     pub fn check(&self, whole: &Submission) -> Result<(), BadForecast> {
-        whole.forecasts(&self.sites).map(drop)
+        let trees = vec![Fingerprint::default()];
+        Submission { trees, ..whole.clone() }.records(whole.kind(), &self.sites).map(drop)
     }
 
-    /// Gives each host the rows of its buses. A forecast without a time of issue is a provisional one.
+    /// Gives each host the rows of its buses, and the fingerprints of their trees.
     pub fn cut(&self, whole: &Submission) -> Batch {
         let &Submission { session, issued_unix_s, energy_price, loss_price, .. } = whole;
-        let topic = if issued_unix_s.is_some() { Topic::Forecast } else { Topic::Provisional };
+        let topic = if whole.kind() == ForecastKind::Real { Topic::Forecast } else { Topic::Provisional };
         let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
         whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));
         let body = |host: &Recipient| {
             let rows = host.buses.iter().filter_map(|bus| rows_of.get(bus)).flatten().copied().collect();
             let buses = Some(host.buses.clone());
-            let json = match topic {
-                Topic::Provisional => serde_json::to_vec(&ProvisionalSubmission { session, buses, rows }),
-                _ => serde_json::to_vec(&Submission {
-                    session,
-                    energy_price,
-                    loss_price,
-                    issued_unix_s,
-                    trees: BTreeSet::from_iter(host.buses.iter().map(|bus| self.trees[bus]))
-                        .into_iter()
-                        .collect(),
-                    buses,
-                    rows,
-                }),
-            };
-            json.expect("plain data always serialises")
+            let trees = Vec::from_iter(BTreeSet::from_iter(host.buses.iter().map(|bus| self.trees[bus])));
+            let own = Submission { session, energy_price, loss_price, issued_unix_s, trees, buses, rows };
+            serde_json::to_vec(&own).expect("plain data always serialises")
         };
         Batch {
             id: MessageId { topic, session, issued_unix_s },
+            kind: whole.kind(),
             bodies: self.hosts.par_iter().map(body).collect(),
         }
     }
 }
 
 /// The fingerprint of each bus's tree.
-fn fingerprints(sites: &BTreeMap<BusId, Site>) -> Result<HashMap<BusId, Fingerprint>> {
+fn fingerprints(sites: &[Site]) -> Result<HashMap<BusId, Fingerprint>> {
     let mut trees = HashMap::new();
-    for source in sites.values().filter(|site| site.line.is_none()) {
-        let (mut members, mut pending) = (Vec::new(), vec![source]);
-        while let Some(site) = pending.pop() {
-            for child in site.child_ports().map(|port| site.neighbours[port]) {
-                let own = sites.get(&child).filter(|own| own.line.is_some() && own.neighbours[0] == site.bus);
-                pending.push(
-                    own.with_context(|| format!("the bundle with bus {child} is missing or outdated"))?,
-                );
-            }
-            members.push(site);
-        }
-        let tree =
-            members.iter().map(|site| Fingerprint::of(site)).fold(Fingerprint::default(), Fingerprint::plus);
-        trees.extend(members.iter().map(|site| (site.bus, tree)));
+    for (site, tree) in sites.iter().zip(Fingerprint::of_trees(sites)) {
+        let missing = || format!("the bundle with a bus that feeds bus {} is missing or outdated", site.bus);
+        trees.insert(site.bus, tree.with_context(missing)?);
     }
-    match sites.keys().find(|bus| !trees.contains_key(bus)) {
-        Some(bus) => bail!("the bundle with the bus that feeds bus {bus} is missing or outdated"),
+    match sites.iter().flat_map(|site| &site.neighbours).find(|bus| !trees.contains_key(bus)) {
+        Some(bus) => bail!("the bundle with bus {bus} is missing or outdated"),
         None => Ok(trees),
     }
 }

@@ -4,8 +4,7 @@ use crate::fleet::Recipient;
 use crate::{Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result};
 use feederwide_client::{Client, Transport};
-use feederwide_node::Bundle;
-use feederwide_node::mqtt::Topic;
+use feederwide_node::{Bundle, ForecastKind};
 use std::path::Path;
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -28,12 +27,8 @@ pub fn over_http(
         fleet.hosts.iter().map(|host| client_of(host, &transport)).collect::<Result<_>>()?;
     let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
     let start = |batch: &Batch| -> Vec<_> {
-        let path = match batch.id.topic {
-            Topic::Provisional => "/v1/provisional-forecasts",
-            _ => "/v1/forecasts",
-        };
         let start = |(client, body): (&Client, &Vec<u8>)| {
-            let posting = post(client.clone(), path, body.clone(), began);
+            let posting = post(client.clone(), batch.kind, body.clone(), began);
             runtime
                 .spawn(async move { timeout_at(began + wait, posting).await.unwrap_or(Outcome::Unanswered) })
         };
@@ -50,10 +45,10 @@ fn client_of(host: &Recipient, transport: &Transport) -> Result<Client> {
     Ok(Client::writing(address, &Bundle::read_token(&host.bundle)?, transport.clone()))
 }
 
-async fn post(client: Client, path: &str, body: Vec<u8>, began: Instant) -> Outcome {
+async fn post(client: Client, kind: ForecastKind, body: Vec<u8>, began: Instant) -> Outcome {
     loop {
         let permit = POSTS_IN_FLIGHT.acquire().await;
-        match client.post(path, body.clone()).await {
+        match client.post(kind, body.clone()).await {
             Ok((status, _)) if status.is_success() => return Outcome::Saved(began.elapsed()),
             Ok((status, answer)) if status.is_client_error() => return Outcome::Refused(error_in(answer)),
             _ => drop(permit),

@@ -3,9 +3,9 @@
 use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
-use crate::{ClockId, Fingerprint, ForecastError, LONGEST_LEAD, forecast};
+use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
 use feederwide_agreement::Intake;
-use feederwide_model::{Forecast, Instant, Port, Session, UnixTime};
+use feederwide_model::{Fingerprint, Forecast, Instant, Port, Session, UnixTime};
 
 /// The most forecasts that can wait for the tree's time. A flood pushes out the oldest.
 const UNDATED_MAX: usize = 256;
@@ -28,27 +28,30 @@ impl Controller {
         self.tree_wide.set_wall_clock(clock, reading, now);
     }
 
-    /// Takes this bus's share of a forecast that was first sent to any bus at `issued`. One that is stale is not solved,
-    /// but is still answered for.
-    pub fn on_forecast(
-        &mut self,
-        now: Instant,
-        forecast: Forecast,
-        issued: UnixTime,
-    ) -> Result<(), ForecastError> {
-        forecast::validate(&self.site, &forecast).map_err(ForecastError::Invalid)?;
+    /// Takes this bus's share of a forecast. A real one that is stale is not solved, but is still answered for.
+    ///
+    /// The controller does not save it. Its host keeps the [`Forecasts`](crate::Forecasts) that were not refused, and
+    /// gives them again after each boot.
+    pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
+        let record = record.fitted_to(&self.site)?;
+        if record.kind == ForecastKind::Provisional {
+            self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
+            return Ok(());
+        }
+        let ForecastRecord { forecast, issued, trees, .. } = record;
         self.check_session_number(forecast.session, now)?;
         let header = SessionHeader::of(&forecast, issued);
         // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
         match self.offer_to_agreement(header, now)? {
             Intake::Newest => {
                 self.newest_real = forecast.session;
-                self.solve(forecast, header, now);
+                self.solve(forecast, header, trees, now);
                 Ok(())
             }
             Intake::Repeated
                 if self.iteration.forecast() == Some(&forecast)
-                    && self.tree_wide.header() == Some(header) =>
+                    && self.tree_wide.header() == Some(header)
+                    && self.trees == trees =>
             {
                 Ok(())
             }
@@ -59,19 +62,20 @@ impl Controller {
         }
     }
 
-    /// Says which trees the forecast that has just been taken for `session` is meant for. The bus then votes in that
-    /// session only if its own is among them.
-    pub fn expect_trees(&mut self, session: Session, trees: Vec<Fingerprint>) {
-        self.voting.expect_trees(session, trees);
-    }
-
-    pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
+    pub(super) fn solve(
+        &mut self,
+        forecast: Forecast,
+        header: SessionHeader,
+        trees: Vec<Fingerprint>,
+        now: Instant,
+    ) {
+        self.trees = trees;
         self.tree_wide.set_header(header, now);
         self.iteration.set_forecast(&self.site, forecast, now);
         self.checkpoint_due = Some(now);
     }
 
-    pub(super) fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
+    fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
         let is_corroborated = |(_, theirs)| self.session_limit.corroborates(given, theirs);
         match self.limit_exceeded_by(given, now) {
             Some(limit) if !self.voting.held_back().any(is_corroborated) => {

@@ -8,10 +8,8 @@
 //! stays valid, so it is the committed vote that tells which of the two the setpoints rest on.
 
 use super::Controller;
-use crate::pending_io::IoRequest;
-use crate::store::PROVISIONAL_SLOT;
+use crate::ForecastRecord;
 use crate::tree_wide::SessionHeader;
-use crate::{Action, ForecastError, forecast};
 use feederwide_model::{Forecast, Instant};
 use std::time::Duration;
 
@@ -20,34 +18,6 @@ use std::time::Duration;
 const WAIT: Duration = Duration::from_secs(3);
 
 impl Controller {
-    /// Takes this bus's share of a provisional forecast. It starts no session, and its prices are ignored.
-    pub fn on_provisional_forecast(&mut self, now: Instant, forecast: Forecast) -> Result<(), ForecastError> {
-        forecast::validate(&self.site, &forecast).map_err(ForecastError::Invalid)?;
-        self.check_session_number(forecast.session, now)?;
-        let current = self.iteration.session();
-        if forecast.session < current {
-            return Err(ForecastError::Stale { given: forecast.session, current });
-        }
-        self.provisional.retain(|session| session >= current);
-        self.is_provisional_unsaved |= self.provisional.hold(forecast);
-        Ok(())
-    }
-
-    /// Whether all the provisional forecasts that it has taken are durable.
-    pub fn has_saved_provisional(&self) -> bool {
-        !self.is_provisional_unsaved && !self.pending_io.is_open(IoRequest::Provisional)
-    }
-
-    /// A slow disk gets one such save at a time.
-    pub(super) fn save_provisional(&mut self, out: &mut Vec<Action>) {
-        if self.is_provisional_unsaved && !self.pending_io.is_open(IoRequest::Provisional) {
-            self.is_provisional_unsaved = false;
-            let record = self.records.seal(PROVISIONAL_SLOT, &self.provisional);
-            let ticket = self.pending_io.issue(IoRequest::Provisional);
-            out.push(Action::Save { ticket, slot: PROVISIONAL_SLOT, record });
-        }
-    }
-
     /// Whether the forecast that it is solving is a provisional one.
     pub(super) fn is_provisional(&self) -> bool {
         self.iteration.session() > self.newest_real
@@ -55,25 +25,32 @@ impl Controller {
 
     /// Starts on the provisional forecast if the real one is overdue.
     pub(super) fn use_provisional_if_due(&mut self, now: Instant) {
-        let Some((_, rows, header)) = self.next_provisional(now).filter(|&(due, ..)| due <= now) else {
+        let Some((_, record, header)) = self.next_provisional(now).filter(|&(due, ..)| due <= now) else {
             return;
         };
-        let forecast =
-            Forecast { energy_price: header.energy_price, loss_price: header.loss_price, ..rows.clone() };
+        let forecast = Forecast {
+            energy_price: header.energy_price,
+            loss_price: header.loss_price,
+            ..record.forecast.clone()
+        };
+        let trees = record.trees.clone();
         self.voting.agreement.on_provisional_forecast(now, header.session);
-        self.solve(forecast, header, now);
+        self.solve(forecast, header, trees, now);
     }
 
-    /// When that will be, with the rows and the header that it needs.
-    pub(super) fn next_provisional(&mut self, now: Instant) -> Option<(Instant, &Forecast, SessionHeader)> {
+    /// When that will be, with the record and the header that it needs.
+    pub(super) fn next_provisional(
+        &mut self,
+        now: Instant,
+    ) -> Option<(Instant, &ForecastRecord, SessionHeader)> {
         if !self.voting.agreement.awaits_forecast(now) {
             return None;
         }
         let session = self.voting.agreement.session();
         self.waiting_since.take_if(|(awaited, _)| *awaited != session);
         let due = self.waiting_since.get_or_insert((session, now)).1 + WAIT;
-        let rows = self.provisional.iter().find(|forecast| forecast.session == session)?;
         let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
-        Some((due.max(now), rows, header))
+        let record = self.forecasts.iter().find(|record| record.stands_in_for(session, header.issued))?;
+        Some((due.max(now), record, header))
     }
 }

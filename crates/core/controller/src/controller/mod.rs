@@ -13,10 +13,12 @@ use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
-use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
+use crate::{
+    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
+};
 use feederwide_agreement::Sole;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
+use feederwide_model::{Epoch, Fingerprint, HostId, Instant, Port, Session, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -61,8 +63,9 @@ pub struct Controller {
     session_limit: SessionLimit,
     /// The session of the newest forecast that is not a provisional one.
     newest_real: Session,
-    provisional: ProvisionalForecasts,
-    is_provisional_unsaved: bool,
+    /// The trees that the forecast being solved is meant for.
+    trees: Vec<Fingerprint>,
+    forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
     waiting_since: Option<(Session, Instant)>,
     booted_at: Instant,
@@ -73,7 +76,6 @@ pub struct Controller {
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
     checkpoint_due: Option<Instant>,
-    saved_session: Session,
     corrupt_records: u32,
     solves: u64,
     has_stood_down: bool,
@@ -93,9 +95,10 @@ impl Controller {
             .collect();
 
         let records = Records::new(&site);
-        let Saved { checkpoint, provisional, agreement: votes, corrupt_records, rewrites } =
+        let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
             Saved::read(saved, (&site, &records), session_limit);
         let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
+        let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method, safe_but_unproved }, links.len(), now);
         header.into_iter().for_each(|header| tree_wide.set_header(header, now));
@@ -116,8 +119,8 @@ impl Controller {
             tree_wide,
             session_limit: SessionLimit { fixed: session_limit },
             newest_real,
-            provisional,
-            is_provisional_unsaved: false,
+            trees,
+            forecasts: Forecasts::default(),
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
@@ -125,7 +128,6 @@ impl Controller {
             pending_io,
             records,
             checkpoint_due: None,
-            saved_session: newest_real,
             corrupt_records,
             solves: 0,
             has_stood_down: false,
@@ -240,15 +242,8 @@ impl Controller {
             Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
                 self.voting.agreement.on_done(receipt)
             }
-            Some(IoRequest::Checkpoint(session)) => self.saved_session = session,
-            Some(IoRequest::Provisional | IoRequest::Rewrite) | None => {}
+            Some(IoRequest::Checkpoint | IoRequest::Rewrite) | None => {}
         }
-    }
-
-    /// The session of the newest forecast that is durable. Behind a slow disk its save may not even have been asked
-    /// for yet, so a host must wait for this before it tells a client that a forecast is safe.
-    pub fn saved_session(&self) -> Session {
-        self.saved_session
     }
 
     /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
@@ -274,7 +269,6 @@ impl Controller {
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.rewrite(out);
-        self.save_provisional(out);
         if self.has_stood_down {
             let doubts_due = self.voting.report_doubts(&self.site, now, out);
             return [doubts_due, self.checkpoint_if_due(now, out), self.transmit(now, out)]
@@ -295,7 +289,6 @@ impl Controller {
             self.prepare_if_idle(now),
             self.transmit(now, out),
         ];
-        assert!(self.saved_session <= self.iteration.session(), "only a forecast that was taken is saved");
         assert!(
             self.iteration.session() <= self.voting.agreement.session(),
             "the agreement sees every forecast"
@@ -315,6 +308,7 @@ impl Controller {
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         let basis = Basis {
+            trees: &self.trees,
             digest: self.tree_wide.digest(),
             safe_but_unproved: self.tree_wide.settings().safe_but_unproved,
             is_provisional: self.is_provisional(),
@@ -330,7 +324,7 @@ impl Controller {
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
         let (urgency, diameter) = (self.voting.urgency(), self.voting.agreement.diameter());
         self.iteration.advance_scenarios(
-            (&self.site, &self.provisional),
+            (&self.site, &self.forecasts),
             &mut self.links,
             (urgency, diameter),
             now,
@@ -345,15 +339,17 @@ impl Controller {
 
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_checkpoint_open())?;
+        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_open(IoRequest::Checkpoint))?;
         if due > now {
             return Some(due);
         }
         self.checkpoint_due = None;
         let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
-        let record =
-            self.records.seal(ITERATE_SLOT, &SavedIterate { header, newest_real: self.newest_real, iterate });
-        let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.newest_real));
+        let record = self.records.seal(
+            ITERATE_SLOT,
+            &SavedIterate { header, newest_real: self.newest_real, trees: self.trees.clone(), iterate },
+        );
+        let ticket = self.pending_io.issue(IoRequest::Checkpoint);
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
         None
     }
@@ -381,7 +377,7 @@ impl Controller {
             bus: self.site.bus,
             session: agreed.session,
             forecast: self.newest_real,
-            provisional_forecast: self.provisional.newest(),
+            provisional_forecast: self.forecasts.newest(ForecastKind::Provisional),
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),

@@ -1,10 +1,10 @@
 //! What a controller finds on its disk.
 
 use crate::iteration::Checkpoint;
-use crate::store::{ITERATE_SLOT, PROVISIONAL_SLOT, Records};
+use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::SessionHeader;
-use crate::{ProvisionalForecasts, Slot, voting};
-use feederwide_model::{Session, Site};
+use crate::{Slot, voting};
+use feederwide_model::{Fingerprint, Session, Site};
 use serde::{Deserialize, Serialize};
 
 /// What a slot is overwritten with to empty it.
@@ -16,6 +16,8 @@ pub(super) struct SavedIterate<'a> {
     pub header: SessionHeader,
     /// The session of the newest real forecast. If the header's is newer, the iterate is for a provisional one.
     pub newest_real: Session,
+    /// The trees that the iterate's forecast is meant for.
+    pub trees: Vec<Fingerprint>,
     pub iterate: Checkpoint<'a>,
 }
 
@@ -29,7 +31,6 @@ impl SavedIterate<'_> {
 #[derive(Default)]
 pub(super) struct Saved {
     pub checkpoint: Option<SavedIterate<'static>>,
-    pub provisional: ProvisionalForecasts,
     pub agreement: Vec<voting::Record>,
     pub corrupt_records: u32,
     /// Replacements for the records that spoke of sessions above the limit, so that those stay forgotten without it.
@@ -49,8 +50,6 @@ impl Saved {
                 let checkpoint =
                     records.open::<SavedIterate>(slot, &bytes).filter(|checkpoint| checkpoint.fits(site));
                 checkpoint.map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit))
-            } else if slot == PROVISIONAL_SLOT {
-                records.open(slot, &bytes).map(|held| saved.keep_provisional(held, records, limit))
             } else {
                 records.open(slot, &bytes).map(|record| saved.keep_record(slot, record, records, limit))
             };
@@ -66,14 +65,6 @@ impl Saved {
         } else {
             self.rewrites.push((ITERATE_SLOT, records.seal(ITERATE_SLOT, &NOTHING)));
         }
-    }
-
-    fn keep_provisional(&mut self, mut held: ProvisionalForecasts, records: &Records, limit: Session) {
-        if held.newest() > limit {
-            held.retain(|session| session <= limit);
-            self.rewrites.push((PROVISIONAL_SLOT, records.seal(PROVISIONAL_SLOT, &held)));
-        }
-        self.provisional = held;
     }
 
     fn keep_record(&mut self, slot: Slot, record: voting::Record, records: &Records, limit: Session) {

@@ -4,9 +4,9 @@
 //! commit stands on a vote of every bus, so all of them had the same. The values themselves go to the neighbours once,
 //! so that a [`Parameter`] that differs can be named.
 
+use crate::Method;
 use crate::store::encode;
-use crate::{Fingerprint, Method};
-use feederwide_model::{Forecast, Session, UnixTime};
+use feederwide_model::{Fingerprint, Forecast, Session, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The parameters that a controller is provisioned with. To add one, add a field here and a variant of [`Parameter`].

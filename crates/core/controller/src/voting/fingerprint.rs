@@ -9,38 +9,12 @@
 //! 1. A bus merges only votes that were cast on its own fingerprint. A commit stands on a vote of every bus, and each
 //!    counts its own site, so all of them saw the same tree, with the same centre.
 //! 2. A bus votes on one fingerprint in each session. So the old tree and the new one cannot both commit it.
-//! 3. If the forecast names the trees that it is for, a bus votes on no other. So a tree commits nothing while a host in
+//! 3. The forecast names the trees that it is for, and a bus votes on no other. So a tree commits nothing while a host in
 //!    it still runs an old bundle, even if all the links are up.
 
 use super::Objection;
-use crate::store::encode;
 use feederwide_link::Link;
-use feederwide_model::{Port, Session, Site};
-use serde::{Deserialize, Serialize};
-
-/// A hash of some buses' sites. It is the sum of their own hashes, so it can be added up along a tree in any order.
-///
-/// It guards against mistakes and not against lies, so four bytes are enough.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Fingerprint(pub u32);
-
-impl Fingerprint {
-    /// Of one bus, with its line, its neighbours and its devices.
-    pub fn of(site: &Site) -> Self {
-        let hash = blake3::hash(&encode(site, Vec::new()));
-        Self(u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
-    }
-
-    /// Of these buses and the other ones together.
-    pub fn plus(self, other: Self) -> Self {
-        Self(self.0.wrapping_add(other.0))
-    }
-
-    fn minus(self, other: Self) -> Self {
-        Self(self.0.wrapping_sub(other.0))
-    }
-}
+use feederwide_model::{Fingerprint, Port, Session, Site};
 
 /// What one bus knows of its tree's fingerprint.
 #[derive(Clone, Debug)]
@@ -50,8 +24,6 @@ pub(super) struct TreeView {
     sides: Vec<Side>,
     /// The newest session that the bus has voted in, and on what.
     voted: Option<(Session, Fingerprint)>,
-    /// The trees that a session's forecast is for.
-    expected: Option<(Session, Vec<Fingerprint>)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -66,7 +38,7 @@ struct Side {
 impl TreeView {
     pub fn new(site: &Site, voted: Option<(Session, Fingerprint)>) -> Self {
         let sides = vec![Side::default(); site.neighbours.len()];
-        Self { sum: Fingerprint::of(site), sides, voted, expected: None }
+        Self { sum: Fingerprint::of(site), sides, voted }
     }
 
     /// The whole tree's, once the bus has caught up.
@@ -100,14 +72,9 @@ impl TreeView {
         self.sides[port].told = None;
     }
 
-    pub fn expect(&mut self, session: Session, trees: Vec<Fingerprint>) {
-        self.expected = Some((session, trees));
-    }
-
     /// Why the bus may not vote on this tree in `session`.
-    pub fn objection(&self, session: Session) -> Option<Objection> {
-        let is_unexpected =
-            self.expected.as_ref().is_some_and(|(of, trees)| *of == session && !trees.contains(&self.sum));
+    pub fn objection(&self, session: Session, trees: &[Fingerprint]) -> Option<Objection> {
+        let is_unexpected = !trees.contains(&self.sum);
         let has_changed = self.voted.is_some_and(|(of, tree)| of == session && tree != self.sum);
         is_unexpected.then_some(Objection::OtherNetwork).or(has_changed.then_some(Objection::NetworkChanged))
     }

@@ -4,7 +4,6 @@ mod fingerprint;
 mod objection;
 mod report;
 
-pub use fingerprint::Fingerprint;
 pub(crate) use objection::Objection;
 
 use crate::formulation::{Summary, Vote};
@@ -20,7 +19,7 @@ use feederwide_agreement::{
 };
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
-use feederwide_model::{Instant, Port, Power, Session, Site};
+use feederwide_model::{Fingerprint, Instant, Port, Power, Session, Site};
 use fingerprint::TreeView;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -40,7 +39,8 @@ pub(crate) struct Plan {
 
 /// What a bus's next vote rests on, besides its iterate.
 #[derive(Clone, Copy)]
-pub(crate) struct Basis {
+pub(crate) struct Basis<'a> {
+    pub trees: &'a [Fingerprint],
     pub digest: Digest,
     pub safe_but_unproved: bool,
     pub is_provisional: bool,
@@ -179,11 +179,6 @@ impl Voting {
         }
     }
 
-    /// Lets the bus vote in `session` only if its tree is one of these.
-    pub fn expect_trees(&mut self, session: Session, trees: Vec<Fingerprint>) {
-        self.tree.expect(session, trees);
-    }
-
     /// The fingerprint of the tree as this bus sees it.
     pub fn tree(&self) -> Option<Fingerprint> {
         self.agreement.is_caught_up().then(|| self.tree.whole())
@@ -241,7 +236,7 @@ impl Voting {
         let mut outputs = Vec::new();
         let certify = |request: Request<_>| {
             let session = request.session;
-            if let Some(objection) = self.tree.objection(session) {
+            if let Some(objection) = self.tree.objection(session, basis.trees) {
                 return Assessment::Blocked(objection);
             }
             let assessment = assess(iteration, (basis, self.tree.whole()), request, &mut self.certificate);
@@ -391,7 +386,7 @@ fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
 /// Asks the certificate whether the solver's present setpoints are worth a vote.
 fn assess(
     iteration: &Iteration,
-    (Basis { digest, safe_but_unproved, is_provisional }, tree): (Basis, Fingerprint),
+    (Basis { digest, safe_but_unproved, is_provisional, .. }, tree): (Basis, Fingerprint),
     request: Request<(Digest, Summary)>,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {

@@ -1,12 +1,12 @@
 //! The harness: a chain of buses from a source, whose links, disks and devices each take one tick.
 
 use feederwide_controller::{
-    Action, ClockId, Config, Controller, Event, EventKind, ForecastError, Key, Method, Phase, Slot, Status,
-    Ticket,
+    Action, ClockId, Config, Controller, Event, EventKind, ForecastError, ForecastKind, ForecastRecord,
+    Forecasts, Key, Method, Phase, Slot, Status, Ticket,
 };
 use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Forecast, HostId, Instant, Line, Port, Power,
-    Session, Site, UnixTime,
+    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line,
+    Port, Power, Session, Site, UnixTime,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,8 @@ const TICK: Duration = Duration::from_millis(1);
 pub struct Bus {
     pub controller: Controller,
     pub disk: BTreeMap<Slot, Vec<u8>>,
+    /// What its host keeps for it.
+    pub forecasts: Forecasts,
     pub events: Vec<Event>,
     /// Whether all that it sends is lost.
     pub muted: bool,
@@ -32,6 +34,8 @@ pub struct Feeder {
     pub now: Instant,
     pub buses: Vec<Bus>,
     pub tick: Duration,
+    /// The tree that forecasts name, unless it is that of the sites which the buses have been given.
+    pub named_tree: Option<Fingerprint>,
     boots: u128,
     /// When each session's forecast was first offered.
     issued: BTreeMap<Session, UnixTime>,
@@ -123,6 +127,7 @@ impl Feeder {
             Bus {
                 controller,
                 disk: BTreeMap::new(),
+                forecasts: Forecasts::default(),
                 events: Vec::new(),
                 muted: false,
                 stalled: None,
@@ -134,6 +139,7 @@ impl Feeder {
             now,
             buses: (0..BUSES).map(new_bus).collect(),
             tick: TICK,
+            named_tree: None,
             boots: 0,
             issued: BTreeMap::new(),
         };
@@ -155,7 +161,26 @@ impl Feeder {
     /// Gives one bus any forecast, with the time at which its session was first offered.
     pub fn give(&mut self, bus: usize, forecast: Forecast) -> Result<(), ForecastError> {
         let issued = self.issue(forecast.session);
-        self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, forecast, issued)
+        self.give_issued(bus, ForecastKind::Real, forecast, issued)
+    }
+
+    pub fn give_issued(
+        &mut self,
+        bus: usize,
+        kind: ForecastKind,
+        forecast: Forecast,
+        issued: UnixTime,
+    ) -> Result<(), ForecastError> {
+        let (trees, bus) = (vec![self.named_tree.unwrap_or(self.provisioned())], &mut self.buses[bus]);
+        let record = ForecastRecord::new(&bus.config.site, kind, issued, trees, forecast);
+        bus.read_wall_clock(self.now).on_forecast(self.now, record.clone())?;
+        bus.forecasts.keep(record, wall_clock(self.now, 0.0));
+        Ok(())
+    }
+
+    /// Of the sites that the buses have been given, whether they have started with them or not.
+    pub fn provisioned(&self) -> Fingerprint {
+        self.buses.iter().map(|bus| Fingerprint::of(&bus.config.site)).reduce(Fingerprint::plus).unwrap()
     }
 
     /// When `session` was issued, which is now unless it was earlier.
@@ -172,6 +197,7 @@ impl Feeder {
 
     pub fn restart_with_empty_disk(&mut self, bus: usize) {
         self.buses[bus].disk.clear();
+        self.buses[bus].forecasts = Forecasts::default();
         self.restart(bus);
     }
 
@@ -183,6 +209,9 @@ impl Feeder {
         self.boots += 1;
         self.buses[bus].controller =
             boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, self.now);
+        for record in self.buses[bus].forecasts.clone().iter() {
+            let _ = self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, record.clone());
+        }
     }
 
     pub fn is_applying(&self, session: u32) -> bool {

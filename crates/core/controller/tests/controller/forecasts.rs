@@ -54,22 +54,3 @@ fn a_missing_forecast_fails_its_session_by_name_and_spoils_no_other() {
     feeder.run(5.0);
     assert!(feeder.is_applying(3));
 }
-
-#[test]
-fn a_forecast_behind_a_slow_save_counts_as_saved_only_after_its_own() {
-    let mut feeder = Feeder::after(1);
-    feeder.buses[5].stalled = Some(Vec::new());
-    for session in [2, 3] {
-        feeder.offer(session, [5]);
-        feeder.run(0.01);
-    }
-    for saved_before in [1, 2] {
-        let bus = &mut feeder.buses[5];
-        assert_eq!(bus.controller.saved_session(), Session(saved_before));
-        for ticket in bus.stalled.replace(Vec::new()).unwrap() {
-            bus.controller.on_saved(feeder.now, ticket);
-        }
-        feeder.run(0.01);
-    }
-    assert_eq!(feeder.buses[5].controller.saved_session(), Session(3));
-}

@@ -1,7 +1,7 @@
 //! What must be the same throughout a tree.
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
-use feederwide_controller::{Cause, EventKind, ForecastError, Method};
+use feederwide_controller::{Cause, EventKind, ForecastError, ForecastKind, Method};
 use feederwide_model::{Forecast, Session};
 
 /// Runs session 2 to its deadline, and checks that every bus keeps its setpoints and says why.
@@ -32,8 +32,7 @@ fn a_session_in_which_any_bus_has_other_prices_fails_by_name() {
 fn two_versions_of_a_forecast_are_told_apart_by_their_times_of_issue() {
     let mut feeder = Feeder::after(1);
     feeder.offer(2, 1..BUSES);
-    let (now, later) = (feeder.now, wall_clock(feeder.now, 0.5));
-    feeder.buses[0].controller.on_forecast(now, forecast(2), later).unwrap();
+    feeder.give_issued(0, ForecastKind::Real, forecast(2), wall_clock(feeder.now, 0.5)).unwrap();
     assert_eq!(feeder.give(0, forecast(2)), Err(ForecastError::Conflicting(Session(2))));
     assert_fails(&mut feeder, Cause::DifferentIssueTimes, "has another time of issue");
 }

@@ -1,8 +1,8 @@
 //! A bus whose forecast does not come, and that holds provisional ones.
 
-use crate::feeder::{BUSES, Feeder, forecast};
-use feederwide_controller::{EventKind, ForecastError};
-use feederwide_model::{DeviceRange, Forecast, Session};
+use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
+use feederwide_controller::{EventKind, ForecastError, ForecastKind};
+use feederwide_model::{DeviceId, DeviceRange, Forecast, Session};
 
 const BUS: usize = 4;
 
@@ -11,7 +11,7 @@ fn give_provisional(feeder: &mut Feeder, session: u32) -> Result<(), ForecastErr
     let p = f64::from(session) / 100.0;
     let ranges = vec![DeviceRange { p_ref: p, p_min: p, p_max: p }];
     let provisional = Forecast { energy_price: 0.0, loss_price: 0.0, ranges, ..forecast(session) };
-    feeder.buses[BUS].controller.on_provisional_forecast(feeder.now, provisional)
+    feeder.give_issued(BUS, ForecastKind::Provisional, provisional, wall_clock(feeder.now, 0.0))
 }
 
 fn offer_to_the_others(feeder: &mut Feeder, session: u32) {
@@ -28,9 +28,8 @@ fn provisional_setpoint(feeder: &Feeder) -> Option<f64> {
 fn it_starts_no_session_outlives_a_restart_and_is_used_only_after_a_wait() {
     let mut feeder = Feeder::after(1);
     [2, 3].into_iter().for_each(|session| give_provisional(&mut feeder, session).unwrap());
-    assert!(!feeder.buses[BUS].controller.has_saved_provisional());
     feeder.run(10.0);
-    assert!(feeder.buses[BUS].controller.has_saved_provisional() && feeder.is_applying(1));
+    assert!(feeder.is_applying(1));
 
     feeder.restart(BUS);
     offer_to_the_others(&mut feeder, 2);
@@ -43,14 +42,35 @@ fn it_starts_no_session_outlives_a_restart_and_is_used_only_after_a_wait() {
     assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_none());
 }
 
+fn assert_fails_for_want_of_a_forecast(feeder: &mut Feeder, session: u32) {
+    offer_to_the_others(feeder, session);
+    feeder.run(61.0);
+    let failed = feeder.reported(0, EventKind::Failed, session).unwrap();
+    assert_eq!(failed.reason.as_deref(), Some("bus 4 has no forecast"));
+}
+
 #[test]
 fn one_for_another_session_never_stands_in() {
     let mut feeder = Feeder::after(1);
     [2, 4].into_iter().for_each(|session| give_provisional(&mut feeder, session).unwrap());
-    offer_to_the_others(&mut feeder, 3);
-    feeder.run(61.0);
-    let failed = feeder.reported(0, EventKind::Failed, 3).unwrap();
-    assert_eq!(failed.reason.as_deref(), Some("bus 4 has no forecast"));
+    assert_fails_for_want_of_a_forecast(&mut feeder, 3);
+}
+
+#[test]
+fn nor_does_one_that_has_expired() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    feeder.run(901.0);
+    assert_fails_for_want_of_a_forecast(&mut feeder, 2);
+}
+
+#[test]
+fn nor_does_the_range_of_a_device_that_has_been_replaced() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    feeder.buses[BUS].config.site.devices[0].id = DeviceId(500);
+    feeder.restart(BUS);
+    assert_fails_for_want_of_a_forecast(&mut feeder, 2);
 }
 
 #[test]
@@ -84,5 +104,4 @@ fn a_real_forecast_after_the_commit_goes_on_record_and_changes_no_setpoint() {
     assert_eq!(provisional_setpoint(&feeder), Some(0.02));
     assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_some());
     assert!(feeder.commits(3));
-    assert!(matches!(give_provisional(&mut feeder, 2), Err(ForecastError::Stale { .. })));
 }

@@ -1,8 +1,8 @@
 //! Two incarnations of one bus.
 
-use crate::feeder::{BUSES, Feeder, forecast};
+use crate::feeder::{BUSES, Feeder};
 use feederwide_controller::{EventKind, Phase, Sole};
-use feederwide_model::{Instant, Session};
+use feederwide_model::Instant;
 
 fn until(until: Instant) -> Sole {
     Sole { until, ..Sole::default() }
@@ -22,7 +22,6 @@ fn a_displaced_controller_reports_nothing_but_saves_its_forecasts() {
     feeder.run(70.0);
     let (bus, status) = (&feeder.buses[2], feeder.buses[2].controller.status(feeder.now));
     assert_eq!((status.phase, status.applied, &bus.events[..]), (Phase::Displaced, None, &[][..]));
-    assert_eq!(bus.controller.saved_session(), Session(2));
     assert!(bus.controller.rival().is_some_and(|rival| rival.is_silent));
 }
 
@@ -84,11 +83,11 @@ fn a_new_copy_does_not_call_a_session_failed_that_the_former_applied_after_its_b
     });
     feeder.run(5.0);
     for session in [2, 3] {
-        let issued = feeder.issue(Session(session));
-        for (_, copy, _) in &mut copies {
-            copy.on_forecast(feeder.now, forecast(session), issued).unwrap();
-        }
         feeder.offer(session, 0..BUSES);
+        for (bus, copy, _) in &mut copies {
+            let record = feeder.buses[*bus].forecasts.iter().next().unwrap();
+            copy.on_forecast(feeder.now, record.clone()).unwrap();
+        }
         feeder.run(5.0);
         assert!(feeder.is_applying(session));
     }

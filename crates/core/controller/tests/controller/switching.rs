@@ -1,7 +1,7 @@
 //! The network changes, and only the controllers whose sites change are restarted.
 
 use crate::feeder::{BUSES, Feeder};
-use feederwide_controller::{EventKind, Fingerprint, Key};
+use feederwide_controller::{EventKind, Key};
 use feederwide_model::{BusId, Session};
 
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
@@ -21,11 +21,6 @@ fn switch(feeder: &mut Feeder, changes: &[(usize, &[u64])]) {
     }
 }
 
-/// Of the sites that the buses have been given, whether they have started with them or not.
-fn provisioned(feeder: &Feeder) -> Fingerprint {
-    feeder.buses.iter().map(|bus| Fingerprint::of(&bus.config.site)).reduce(Fingerprint::plus).unwrap()
-}
-
 fn reporters(feeder: &Feeder, kind: EventKind, session: u32) -> Vec<usize> {
     (0..BUSES).filter(|&bus| feeder.reported(bus, kind, session).is_some()).collect()
 }
@@ -35,7 +30,7 @@ fn the_centre_moves_and_the_next_session_commits_while_the_others_keep_their_set
     let mut feeder = Feeder::after(1);
     switch(&mut feeder, &REWIRED);
     feeder.watch(1.0, |feeder| assert!([1, 2, 5].iter().all(|&bus| feeder.status(bus).applied.is_some())));
-    assert!((0..BUSES).all(|bus| feeder.status(bus).tree == Some(provisioned(&feeder))));
+    assert!((0..BUSES).all(|bus| feeder.status(bus).tree == Some(feeder.provisioned())));
     assert!(feeder.commits(2));
     assert_eq!([1, 2].map(|session| reporters(&feeder, EventKind::Decide, session)), [[2], [0]]);
 }
@@ -97,6 +92,7 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
         let mut wanted = Feeder::after(0);
         REWIRED.into_iter().for_each(|change| rewire(&mut wanted, change));
         wanted.buses[5].config.site.devices[0].s_max_mva *= 2.0;
+        feeder.named_tree = Some(wanted.provisioned());
         let install = |feeder: &mut Feeder, bus: usize| {
             feeder.buses[bus].config = wanted.buses[bus].config.clone();
             feeder.restart(bus);
@@ -104,8 +100,12 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
         let offer = |feeder: &mut Feeder, session| {
             feeder.run(1.0);
             feeder.offer(session, 0..BUSES);
-            let trees = || vec![provisioned(&wanted)];
-            feeder.buses.iter_mut().for_each(|bus| bus.controller.expect_trees(Session(session), trees()));
+            // A bus that restarts still knows which tree the forecast is for.
+            feeder.run(1.0);
+            for bus in [1, 2] {
+                feeder.buses[bus].forecasts = Default::default();
+                feeder.restart(bus);
+            }
             feeder.watch(70.0, assert_neighbours_agree);
         };
         [0, 3, 4, 5].into_iter().filter(|&bus| bus != late).for_each(|bus| install(&mut feeder, bus));
@@ -140,14 +140,11 @@ fn a_vote_that_was_still_being_saved_is_no_decision_when_its_bus_becomes_the_cen
 fn a_forecast_that_names_the_new_tree_commits_although_it_came_before_the_bundles() {
     let (mut feeder, mut wanted) = (Feeder::after(1), Feeder::after(0));
     REWIRED.into_iter().for_each(|change| rewire(&mut wanted, change));
-    let offer = |feeder: &mut Feeder, bus: usize| {
-        feeder.offer(2, [bus]);
-        feeder.buses[bus].controller.expect_trees(Session(2), vec![provisioned(&wanted)]);
-    };
-    [1, 2, 5].into_iter().for_each(|bus| offer(&mut feeder, bus));
+    feeder.named_tree = Some(wanted.provisioned());
+    feeder.offer(2, [1, 2, 5]);
     for change @ (bus, _) in REWIRED {
         switch(&mut feeder, &[change]);
-        offer(&mut feeder, bus);
+        feeder.offer(2, [bus]);
         feeder.run(3.0);
     }
     assert!(feeder.is_applying(2));

@@ -1,7 +1,7 @@
 //! One host whose wall clock is wrong. It runs four of the six buses, the centre among them.
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
-use feederwide_controller::{EventKind, ForecastError};
+use feederwide_controller::{EventKind, ForecastError, ForecastKind};
 use feederwide_model::Session;
 
 const ERRORS_S: [f64; 4] = [55.0, -55.0, 3e7, -3e7];
@@ -69,14 +69,14 @@ fn a_tree_that_has_lost_every_disk_neither_commits_an_old_session_again_nor_diso
 #[test]
 fn a_forecast_from_the_future_is_refused_or_else_starts_no_session() {
     let mut feeder = Feeder::after(0);
-    let (now, tomorrow) = (feeder.now, wall_clock(feeder.now, 86_400.0));
-    let refusal = feeder.buses[0].controller.on_forecast(now, forecast(1), tomorrow);
+    let tomorrow = wall_clock(feeder.now, 86_400.0);
+    let refusal = feeder.give_issued(0, ForecastKind::Real, forecast(1), tomorrow);
     assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_))));
 
     // Just after a boot, a bus cannot tell whose clock is wrong.
     for bus in 0..BUSES {
         feeder.restart(bus);
-        feeder.buses[bus].controller.on_forecast(now, forecast(1), tomorrow).unwrap();
+        feeder.give_issued(bus, ForecastKind::Real, forecast(1), tomorrow).unwrap();
     }
     feeder.run(70.0);
     assert!((0..BUSES).all(|bus| feeder.reported(bus, EventKind::Converged, 1).is_none()));

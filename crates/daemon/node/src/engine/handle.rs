@@ -1,9 +1,8 @@
 //! How other tasks talk to the event loop.
 
-use crate::forecast::ForecastKind;
 use crate::{BusStatus, NodeStatus};
-use feederwide_controller::{Fingerprint, ForecastError};
-use feederwide_model::{BusId, Forecast};
+use feederwide_controller::{ForecastError, ForecastRecord};
+use feederwide_model::BusId;
 use tokio::sync::{mpsc, oneshot};
 
 /// Further callers wait.
@@ -13,7 +12,7 @@ const QUEUED_REQUESTS_MAX: usize = 16;
 pub(crate) type Refusals = Vec<(BusId, ForecastError)>;
 
 pub(super) enum Request {
-    Forecast(Vec<(BusId, Forecast)>, ForecastKind, Vec<Fingerprint>, oneshot::Sender<Refusals>),
+    Forecast(Vec<(BusId, ForecastRecord)>, oneshot::Sender<Refusals>),
     Status(oneshot::Sender<NodeStatus>),
     Buses(Option<BusId>, oneshot::Sender<Vec<BusStatus>>),
     BrokerProblem(Option<String>),
@@ -31,13 +30,8 @@ impl Handle {
     }
 
     /// Hands forecasts to buses of this node, and returns once those that took them have them on disk.
-    pub async fn forecast(
-        &self,
-        forecasts: Vec<(BusId, Forecast)>,
-        kind: ForecastKind,
-        trees: Vec<Fingerprint>,
-    ) -> Option<Refusals> {
-        self.ask(|answer| Request::Forecast(forecasts, kind, trees, answer)).await
+    pub async fn forecast(&self, records: Vec<(BusId, ForecastRecord)>) -> Option<Refusals> {
+        self.ask(|answer| Request::Forecast(records, answer)).await
     }
 
     pub async fn status(&self) -> Option<NodeStatus> {

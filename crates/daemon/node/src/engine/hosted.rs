@@ -1,10 +1,12 @@
 //! The controllers of one shard, and which of them are due to be polled.
 
+use super::held_forecasts::HeldForecasts;
 use crate::devices::DeviceStatuses;
-use crate::forecast::ForecastKind;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
-use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, ForecastError};
-use feederwide_model::{BusId, DeviceId, Epoch, Forecast, Instant, Site};
+use feederwide_controller::{
+    Action, ClockId, Config, Controller, DeviceCondition, ForecastError, ForecastRecord,
+};
+use feederwide_model::{BusId, DeviceId, Epoch, Instant, Site};
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 pub(super) struct HostedBus {
@@ -88,18 +90,19 @@ impl Hosted {
         &mut hosted_bus.controller
     }
 
-    pub fn give_forecast(
-        &mut self,
-        place: usize,
-        forecast: Forecast,
-        kind: ForecastKind,
-    ) -> Result<(), ForecastError> {
+    pub fn give_forecast(&mut self, place: usize, record: ForecastRecord) -> Result<(), ForecastError> {
         let (now, clock_id) = (clock::now(), self.clock_id);
         let controller = self.mark_dirty(place);
         controller.set_wall_clock(now, clock_id, clock::wall());
-        match kind {
-            ForecastKind::Real(issued) => controller.on_forecast(now, forecast, issued),
-            ForecastKind::Provisional => controller.on_provisional_forecast(now, forecast),
+        controller.on_forecast(now, record)
+    }
+
+    /// A controller refuses those that are outdated or do not fit, and nobody is waiting for that answer.
+    pub fn give_held(&mut self, held: &HeldForecasts) {
+        for place in 0..self.hosted_buses.len() {
+            for record in held.of(self.hosted_buses[place].bus) {
+                let _ = self.give_forecast(place, record.clone());
+            }
         }
     }
 

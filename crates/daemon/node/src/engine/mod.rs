@@ -15,15 +15,15 @@ pub(crate) use handle::Handle;
 use crate::clock::{self, Timer};
 use crate::devices::{self, Command, Driver, Notice};
 use crate::extensions::{Extensions, Observer};
-use crate::forecast::ForecastKind;
 use crate::store::Store;
 use crate::wire::{End, Wire};
 use crate::{Bundle, BundleError, Keyring, NodeError};
 use event_log::EventLog;
-use feederwide_controller::{Action, Fingerprint, Ticket};
-use feederwide_model::{BusId, Epoch, Forecast, Instant, Session, Train};
+use feederwide_controller::{Action, ForecastRecord, Ticket};
+use feederwide_model::{BusId, Epoch, Instant, Train};
 use fence::{Fence, Lineage};
 use handle::{Refusals, Request};
+use held_forecasts::HeldForecasts;
 use shard::Shard;
 use shards::{Location, Shards};
 use standby::Standby;
@@ -34,22 +34,14 @@ use tokio::sync::{mpsc, oneshot};
 enum Receipt {
     /// A ticket is handed back only to the incarnation that issued it.
     Controller(Location, Epoch, Ticket),
-    Client(PendingPost),
-}
-
-/// Forecasts whose client is yet to be answered.
-struct PendingPost {
-    kind: ForecastKind,
-    answer: oneshot::Sender<Refusals>,
-    refusals: Refusals,
-    /// The controllers that took one and may not have saved it yet.
-    unsaved: Vec<(Location, Session)>,
+    Client(oneshot::Sender<Refusals>, Refusals),
 }
 
 pub(crate) struct Engine {
     bundle: Bundle,
     started: Instant,
     shards: Shards,
+    forecasts: HeldForecasts,
     /// Only a node with standbys has one.
     standby: Option<Standby>,
     wire: Wire,
@@ -69,16 +61,18 @@ impl Engine {
         let (store, mut saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
         let (handle, requests) = Handle::new();
         let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
-        let standby =
-            bundle.part.failover.as_ref().map(|plan| Standby::new(bundle, plan, &mut saved)).transpose()?;
+        let standby = bundle.part.failover.as_ref().map(|plan| Standby::new(bundle, plan)).transpose()?;
+        let forecasts = HeldForecasts::extract(&mut saved);
         let mut shards = Shards::new(&bundle.part);
         if standby.is_none() {
             shards.all[0].running = Some(Shard::alone(bundle, &mut saved, Lineage::new(), &*driver)?);
         }
+        shards.running_mut().for_each(|shard| shard.hosted.give_held(&forecasts));
         let mut engine = Self {
             bundle: bundle.clone(),
             started: clock::now(),
             shards,
+            forecasts,
             standby,
             wire,
             store,
@@ -164,8 +158,10 @@ impl Engine {
         let successor = self.shards.running().find_map(Shard::fence).and_then(Fence::successor);
         let Some(lineage) = successor else { return Ok(false) };
         let Some(mut saved) = self.store.contents(self.store.written()) else { return Ok(false) };
+        HeldForecasts::extract(&mut saved);
         tracing::warn!(epoch = lineage.epoch.0, "starting the controllers again with a higher epoch");
         self.shards.all[0].running = Some(Shard::alone(&self.bundle, &mut saved, lineage, &*self.driver)?);
+        self.shards.running_mut().for_each(|shard| shard.hosted.give_held(&self.forecasts));
         Ok(true)
     }
 
@@ -230,24 +226,7 @@ impl Engine {
                     .into_iter()
                     .for_each(|shard| shard.hosted.mark_dirty(at.place).on_saved(clock::now(), ticket));
             }
-            Receipt::Client(post) => self.answer_once_saved(post),
-        }
-    }
-
-    /// A controller that has stopped meanwhile is not waited for: its forecast was also saved as a held one.
-    fn answer_once_saved(&mut self, mut post: PendingPost) {
-        let kind = post.kind;
-        let is_unsaved = |&(at, session): &(Location, Session)| {
-            self.shards.controller(at).is_some_and(|controller| match kind {
-                ForecastKind::Real(_) => controller.saved_session() < session,
-                ForecastKind::Provisional => !controller.has_saved_provisional(),
-            })
-        };
-        post.unsaved.retain(is_unsaved);
-        if post.unsaved.is_empty() {
-            reply(post.answer, post.refusals);
-        } else {
-            self.store.ask_receipt(Receipt::Client(post));
+            Receipt::Client(answer, refusals) => reply(answer, refusals),
         }
     }
 
@@ -258,10 +237,10 @@ impl Engine {
 
     fn answer(&mut self, request: Request) {
         match request {
-            Request::Forecast(forecasts, kind, trees, answer) => {
-                let post = self.take_forecasts(forecasts, kind, &trees, answer);
+            Request::Forecast(records, answer) => {
+                let refusals = self.take_forecasts(records);
                 self.poll_dirty();
-                self.store.ask_receipt(Receipt::Client(post));
+                self.store.ask_receipt(Receipt::Client(answer, refusals));
             }
             Request::Status(answer) => reply(answer, self.status()),
             Request::Buses(only, answer) => reply(answer, self.bus_statuses(only)),
@@ -273,31 +252,17 @@ impl Engine {
         }
     }
 
-    fn take_forecasts(
-        &mut self,
-        forecasts: Vec<(BusId, Forecast)>,
-        kind: ForecastKind,
-        trees: &[Fingerprint],
-        answer: oneshot::Sender<Refusals>,
-    ) -> PendingPost {
-        let mut post = PendingPost { kind, answer, refusals: Refusals::new(), unsaved: Vec::new() };
-        for (bus, forecast) in forecasts {
+    fn take_forecasts(&mut self, records: Vec<(BusId, ForecastRecord)>) -> Refusals {
+        let mut refusals = Refusals::new();
+        for (bus, record) in records {
             let at = self.shards.locate(bus).expect("the API takes forecasts only for the node's buses");
-            if let Some(shard) = &mut self.shards.all[at.shard].running {
-                if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), kind) {
-                    post.refusals.push((bus, refusal));
-                    continue;
-                }
-                if !trees.is_empty() {
-                    shard.hosted.mark_dirty(at.place).expect_trees(forecast.session, trees.to_vec());
-                }
-                post.unsaved.push((at, forecast.session));
-            }
-            if let Some(standby) = &mut self.standby {
-                standby.forecasts.hold(bus, forecast, kind, &mut self.store);
+            let running = self.shards.all[at.shard].running.as_mut();
+            match running.map(|shard| shard.hosted.give_forecast(at.place, record.clone())) {
+                Some(Err(refusal)) => refusals.push((bus, refusal)),
+                Some(Ok(())) | None => self.forecasts.hold(bus, record, &mut self.store),
             }
         }
-        post
+        refusals
     }
 
     /// Changes nothing unless everything can be read.

@@ -17,7 +17,6 @@ const HANDBACK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Standby {
     pub failover: Failover,
-    pub forecasts: HeldForecasts,
     /// When the failover wants to be polled.
     pub wake: Instant,
     host: HostId,
@@ -27,14 +26,13 @@ pub(super) struct Standby {
 }
 
 impl Standby {
-    pub fn new(bundle: &Bundle, plan: &FailoverPlan, saved: &mut Saved) -> Result<Self, NodeError> {
+    pub fn new(bundle: &Bundle, plan: &FailoverPlan) -> Result<Self, NodeError> {
         let (host, groups, rate_bit_s) = (plan.host, plan.groups.clone(), bundle.config.links.rate_bit_s);
         let config = Config { host, groups, keys: bundle.host_keys.of_peers(plan)?, rate_bit_s };
         let nonce = getrandom::u64().map_err(NodeError::while_trying("to draw random bytes"))?;
         let now = clock::now();
         let failover = Failover::boot(config, nonce, Epoch(clock::unix_micros() / 1000), now);
-        let forecasts = HeldForecasts::extract(saved);
-        Ok(Self { failover, forecasts, wake: now, host, starting: BTreeMap::new(), handback_check_due: now })
+        Ok(Self { failover, wake: now, host, starting: BTreeMap::new(), handback_check_due: now })
     }
 }
 
@@ -151,12 +149,7 @@ impl Engine {
         let buses: Vec<BusId> = candidacy.sites.iter().map(|site| site.bus).collect();
         let records: Vec<_> = buses.iter().map(|bus| saved.get(bus).cloned().unwrap_or_default()).collect();
         let mut shard = Shard::leased(&self.bundle, &candidacy.sites, saved, lease, &*self.driver)?;
-        for (place, &bus) in buses.iter().enumerate() {
-            for (forecast, kind) in standby.forecasts.of(bus) {
-                // The controller refuses one that is outdated, and nobody is waiting for that answer.
-                let _ = shard.hosted.give_forecast(place, forecast.clone(), kind);
-            }
-        }
+        shard.hosted.give_held(&self.forecasts);
         tracing::info!(
             shard = candidacy.home.0,
             epoch = lease.epoch.0,

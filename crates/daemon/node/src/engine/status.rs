@@ -81,7 +81,7 @@ impl Engine {
     /// or not.
     fn forecast_sessions(&self, running: &[BusStatus]) -> impl Iterator<Item = (Session, Session)> {
         let idle = self.shards.all.iter().filter(|own| own.running.is_none()).flat_map(|own| &own.sites);
-        let held = idle.filter_map(|site| Some(self.standby.as_ref()?.forecasts.sessions_of(site.bus)));
+        let held = idle.map(|site| self.forecasts.sessions_of(site.bus));
         running.iter().map(|bus| (bus.forecast, bus.provisional_forecast)).chain(held)
     }
 }

@@ -1,7 +1,7 @@
 //! A forecast sent as rows of `forecast.csv`, with the session and its prices in the query string.
 
 use super::{BadForecast, Row, Submission, at_row};
-use feederwide_model::{BusId, DeviceId, Session};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Session};
 use feederwide_table::{Cell, Table};
 use serde::Deserialize;
 use std::path::Path;
@@ -31,12 +31,14 @@ pub struct Heading {
     /// The session.
     pub session: Session,
     /// As in [`Submission`].
-    pub energy_price: f64,
+    pub energy_price: Option<f64>,
     /// As in [`Submission`].
-    pub loss_price: f64,
+    pub loss_price: Option<f64>,
     /// As in [`Submission`].
     pub issued_unix_s: Option<f64>,
     /// Separated by commas.
+    pub trees: Option<String>,
+    /// Likewise.
     pub buses: Option<String>,
 }
 
@@ -54,8 +56,8 @@ impl Submission {
             energy_price: heading.energy_price,
             loss_price: heading.loss_price,
             issued_unix_s: heading.issued_unix_s,
-            trees: Vec::new(),
-            buses: heading.buses.as_deref().map(parse_buses).transpose().map_err(BadForecast)?,
+            trees: parse_list("trees", heading.trees.as_deref(), Fingerprint)?.unwrap_or_default(),
+            buses: parse_list("buses", heading.buses.as_deref(), BusId)?,
             rows,
         })
     }
@@ -104,8 +106,13 @@ fn required<T: FromStr>(cell: Cell<'_>) -> Result<T, String> {
     optional(cell)?.ok_or_else(|| format!("{} is missing", cell.column()))
 }
 
-fn parse_buses(list: &str) -> Result<Vec<BusId>, String> {
-    list.split(',').map(|bus| parse("buses", bus).map(BusId)).collect()
+fn parse_list<N: FromStr, T>(
+    name: &str,
+    list: Option<&str>,
+    item: fn(N) -> T,
+) -> Result<Option<Vec<T>>, BadForecast> {
+    let items = |list: &str| list.split(',').map(|text| parse(name, text).map(item)).collect();
+    list.map(items).transpose().map_err(BadForecast)
 }
 
 fn parse<T: FromStr>(name: &str, text: &str) -> Result<T, String> {

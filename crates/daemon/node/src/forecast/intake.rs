@@ -1,9 +1,9 @@
 //! The way from a client's forecast to the controllers, whether it came over HTTP or from the broker.
 
-use super::{BadForecast, ForecastKind, Row, Submission};
+use super::{BadForecast, Row, Submission};
 use crate::engine::Handle;
 use crate::{FailoverPlan, Part};
-use feederwide_controller::ForecastError;
+use feederwide_controller::{ForecastError, ForecastKind};
 use feederwide_model::{BusId, HostId, Site};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,10 +46,9 @@ impl Intake {
     /// Gives each bus its share. Returns how many buses there were, once all have saved it.
     pub async fn take(&self, mut submission: Submission, kind: ForecastKind) -> Result<usize, NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
-        let forecasts = submission.forecasts(&self.sites)?;
-        let buses = forecasts.len();
-        let refusals =
-            self.engine.forecast(forecasts, kind, submission.trees).await.ok_or(NotTaken::Stopping)?;
+        let records = submission.records(kind, &self.sites)?;
+        let buses = records.len();
+        let refusals = self.engine.forecast(records).await.ok_or(NotTaken::Stopping)?;
         let refused = refusals.len();
         let first = refusals.into_iter().next();
         first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))

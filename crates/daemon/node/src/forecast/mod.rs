@@ -2,21 +2,17 @@
 
 mod csv;
 mod intake;
-mod provisional;
 #[cfg(test)]
 mod tests;
 
 pub use csv::Heading;
 pub(crate) use intake::{Intake, NotTaken};
-pub(crate) use provisional::ProvisionalHeading;
-pub use provisional::ProvisionalSubmission;
 
-use feederwide_controller::Fingerprint;
+use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_model::{
-    BusId, Charge, Connection, DeviceId, DeviceRange, Forecast, KW_PER_MW, PhaseLoad, Power, Session, Site,
-    UnixTime, Wiring,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Fingerprint, Forecast, KW_PER_MW, PhaseLoad, Power,
+    Session, Site, UnixTime, Wiring,
 };
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -28,32 +24,26 @@ const LATEST_UNIX_S: f64 = 1e11;
 #[error("{0}")]
 pub struct BadForecast(String);
 
-/// Which of the two kinds a forecast is.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum ForecastKind {
-    /// It starts its session, and was issued at this time.
-    Real(UnixTime),
-    /// It stands in if the real one does not come.
-    Provisional,
-}
-
-/// One session's forecast for one node: the JSON body of `POST /v1/forecasts`.
+/// One session's forecast for one node: the JSON body of `POST /v1/forecasts` and of
+/// `POST /v1/provisional-forecasts`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Submission {
     /// The session.
     pub session: Session,
-    /// The price of energy drawn from the source, per MWh.
-    pub energy_price: f64,
+    /// The price of energy drawn from the source, per MWh. A provisional forecast has no prices.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub energy_price: Option<f64>,
     /// The further price of energy lost in lines, per MWh.
-    pub loss_price: f64,
-    /// When the session's forecast was first sent to any node, in seconds since 1970. A node requires it. Only a
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loss_price: Option<f64>,
+    /// When it was first sent to any node, in seconds since 1970. A node requires it. Only a
     /// forecast that is yet to be sent, as in a bundle, has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_unix_s: Option<f64>,
-    /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. If there are
-    /// none, it is meant for any.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. A node
+    /// requires one at least.
+    #[serde(default)]
     pub trees: Vec<Fingerprint>,
     /// The buses that this forecast is for; by default all of the node's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -162,12 +152,30 @@ impl Row {
 impl Submission {
     /// Reads a JSON body.
     pub fn from_json(body: &[u8]) -> Result<Self, BadForecast> {
-        parse_json(body)
+        let mut json = serde_json::Deserializer::from_slice(body);
+        let parsed =
+            serde_path_to_error::deserialize(&mut json).map_err(|bad| BadForecast(bad.to_string()))?;
+        json.end().map_err(|bad| BadForecast(bad.to_string()))?;
+        Ok(parsed)
     }
 
-    /// Each chosen bus's share. One bad row refuses them all.
-    pub fn forecasts(&self, sites: &[Site]) -> Result<Vec<(BusId, Forecast)>, BadForecast> {
-        self.check_heading().map_err(BadForecast)?;
+    /// It is a real forecast if it has prices.
+    pub fn kind(&self) -> ForecastKind {
+        if self.energy_price.or(self.loss_price).is_some() {
+            ForecastKind::Real
+        } else {
+            ForecastKind::Provisional
+        }
+    }
+
+    /// Each chosen bus's share, if this was sent as a forecast of that `kind`. One bad row refuses them all.
+    pub fn records(
+        &self,
+        kind: ForecastKind,
+        sites: &[Site],
+    ) -> Result<Vec<(BusId, ForecastRecord)>, BadForecast> {
+        self.check_heading(kind).map_err(BadForecast)?;
+        let issued = self.issued().map_err(BadForecast)?;
         let mut drafts = self.drafts(sites).map_err(BadForecast)?;
         for (index, row) in self.rows.iter().enumerate() {
             let draft = drafts.get_mut(&row.bus);
@@ -175,27 +183,45 @@ impl Submission {
                 draft.ok_or_else(|| format!("bus {} is not on this node, or not in `buses`", row.bus));
             draft.and_then(|draft| draft.add(row)).map_err(|problem| at_row(index, &problem))?;
         }
-        drafts.into_iter().map(|(bus, draft)| Ok((bus, draft.finish(self).map_err(BadForecast)?))).collect()
+        let finish = |draft: Draft| {
+            let (site, forecast) = (draft.site, draft.finish(self).map_err(BadForecast)?);
+            Ok((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
+        };
+        drafts.into_values().map(finish).collect()
     }
 
     /// When it was issued. Without that, nodes that have all lost their disks could commit an old session again.
-    pub fn issued(&self) -> Result<UnixTime, BadForecast> {
-        let problem = match self.issued_unix_s {
-            Some(issued) if (0.0..LATEST_UNIX_S).contains(&issued) => {
-                return Ok(UnixTime::from_secs_f64(issued));
+    fn issued(&self) -> Result<UnixTime, String> {
+        match self.issued_unix_s {
+            Some(issued) if (0.0..LATEST_UNIX_S).contains(&issued) => Ok(UnixTime::from_secs_f64(issued)),
+            Some(issued) => Err(format!("issued_unix_s is {issued:e}, not a time in seconds since 1970")),
+            None => {
+                Err("issued_unix_s is missing: give every node the time at which the forecast was first sent"
+                    .into())
             }
-            Some(issued) => format!("issued_unix_s is {issued:e}, not a time in seconds since 1970"),
-            None => "issued_unix_s is missing: give every node the time at which the forecast was first sent"
-                .into(),
-        };
-        Err(BadForecast(problem))
+        }
     }
 
-    fn check_heading(&self) -> Result<(), String> {
+    fn check_heading(&self, kind: ForecastKind) -> Result<(), String> {
         if self.session == Session(0) {
             return Err("session is 0, and sessions count from 1".to_owned());
         }
-        finite("energy_price", self.energy_price).and(finite("loss_price", self.loss_price)).map(drop)
+        for (name, price) in [("energy_price", self.energy_price), ("loss_price", self.loss_price)] {
+            match (kind, price) {
+                (ForecastKind::Real, Some(price)) => _ = finite(name, price)?,
+                (ForecastKind::Real, None) => return Err(format!("{name} is missing")),
+                (ForecastKind::Provisional, Some(_)) => {
+                    return Err(format!("a provisional forecast has no {name}"));
+                }
+                (ForecastKind::Provisional, None) => {}
+            }
+        }
+        if self.trees.is_empty() {
+            return Err(
+                "trees is missing: give the numbers in the file `trees` beside the bundles".to_owned()
+            );
+        }
+        Ok(())
     }
 
     fn drafts<'a>(&self, sites: &'a [Site]) -> Result<BTreeMap<BusId, Draft<'a>>, String> {
@@ -262,20 +288,13 @@ impl<'a> Draft<'a> {
         });
         Ok(Forecast {
             session: submission.session,
-            energy_price: submission.energy_price,
-            loss_price: submission.loss_price,
+            energy_price: submission.energy_price.unwrap_or_default(),
+            loss_price: submission.loss_price.unwrap_or_default(),
             load: self.load.unwrap_or_else(|| PhaseLoad::total(&self.phase_loads)),
             ranges: ranges.collect::<Result<_, _>>()?,
             phase_loads: self.phase_loads,
         })
     }
-}
-
-fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, BadForecast> {
-    let mut json = serde_json::Deserializer::from_slice(body);
-    let parsed = serde_path_to_error::deserialize(&mut json).map_err(|bad| BadForecast(bad.to_string()))?;
-    json.end().map_err(|bad| BadForecast(bad.to_string()))?;
-    Ok(parsed)
 }
 
 /// Rows count from 1, after any header.

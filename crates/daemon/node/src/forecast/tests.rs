@@ -29,15 +29,25 @@ fn sites() -> Vec<Site> {
     vec![site(5, vec![solar]), site(6, Vec::new())]
 }
 
-fn from_csv(buses: Option<&str>, body: &str) -> Result<Vec<(BusId, Forecast)>, BadForecast> {
-    let heading = Heading {
+fn heading(buses: Option<&str>) -> Heading {
+    Heading {
         session: Session(3),
-        energy_price: 80.0,
-        loss_price: 5.0,
-        issued_unix_s: None,
+        energy_price: Some(80.0),
+        loss_price: Some(5.0),
+        issued_unix_s: Some(1.8e9),
+        trees: Some("12,34".to_owned()),
         buses: buses.map(Into::into),
-    };
-    Submission::from_csv(&heading, body.as_bytes())?.forecasts(&sites())
+    }
+}
+
+fn forecasts_of(submission: &Submission, sites: &[Site]) -> Result<Vec<(BusId, Forecast)>, BadForecast> {
+    let records = submission.records(ForecastKind::Real, sites)?;
+    assert!(records.iter().all(|(_, record)| record.trees == [Fingerprint(12), Fingerprint(34)]));
+    Ok(records.into_iter().map(|(bus, record)| (bus, record.forecast)).collect())
+}
+
+fn from_csv(buses: Option<&str>, body: &str) -> Result<Vec<(BusId, Forecast)>, BadForecast> {
+    forecasts_of(&Submission::from_csv(&heading(buses), body.as_bytes())?, &sites())
 }
 
 #[test]
@@ -54,17 +64,9 @@ fn json_says_the_same_as_csv() {
     let sites = sites();
     let rows =
         sites.iter().zip(&forecasts).flat_map(|(site, (_, forecast))| Row::all_of(site, forecast)).collect();
-    let sent = Submission {
-        trees: Vec::new(),
-        session: Session(3),
-        energy_price: 80.0,
-        loss_price: 5.0,
-        issued_unix_s: None,
-        buses: None,
-        rows,
-    };
+    let sent = Submission { rows, ..Submission::from_csv(&heading(None), HEADER.as_bytes()).unwrap() };
     let received = Submission::from_json(&serde_json::to_vec(&sent).unwrap()).unwrap();
-    assert_eq!(received.forecasts(&sites).unwrap(), forecasts);
+    assert_eq!(forecasts_of(&received, &sites).unwrap(), forecasts);
 }
 
 #[test]
@@ -146,16 +148,9 @@ fn an_unbalanced_bus_takes_a_row_for_each_connection() {
         "connections": {},
     });
     let site = Site { wiring: serde_json::from_value(wiring).unwrap(), ..sites().remove(1) };
-    let heading = Heading {
-        session: Session(3),
-        energy_price: 80.0,
-        loss_price: 5.0,
-        issued_unix_s: None,
-        buses: None,
-    };
     let read = |rows: &str| {
         let body = format!("bus,connection,p_kw,q_kvar,capacitor_kvar,tap_pu\n{rows}");
-        Submission::from_csv(&heading, body.as_bytes())?.forecasts(std::slice::from_ref(&site))
+        forecasts_of(&Submission::from_csv(&heading(None), body.as_bytes())?, std::slice::from_ref(&site))
     };
     let (_, forecast) = read("6,1,2,1,,\n6,21,4,0,3,\n").unwrap().remove(0);
     assert_eq!(forecast.load, Power { p: 0.006, q: 0.001 });

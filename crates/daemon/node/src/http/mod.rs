@@ -8,10 +8,7 @@ pub use server::crypto_provider;
 pub(crate) use server::{listen, serve, tls_acceptor};
 
 use crate::engine::Handle;
-use crate::forecast::{
-    BadForecast, ForecastKind, Heading, Intake, NotTaken, ProvisionalHeading, ProvisionalSubmission,
-    Submission,
-};
+use crate::forecast::{BadForecast, Heading, Intake, NotTaken, Submission};
 use crate::{Bundle, BusStatus, NodeStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
@@ -20,9 +17,9 @@ use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use connections::Authenticated;
-use feederwide_controller::ForecastError;
+use feederwide_controller::{ForecastError, ForecastKind};
 use feederwide_model::BusId;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -40,8 +37,8 @@ pub(crate) fn routes(bundle: &Bundle, engine: Handle, intake: Arc<Intake>) -> Ro
         .route("/v1/status", get(node_status))
         .route("/v1/buses", get(all_buses))
         .route("/v1/buses/{bus}", get(one_bus))
-        .route("/v1/forecasts", post(take_forecast))
-        .route("/v1/provisional-forecasts", post(take_provisional_forecast))
+        .route("/v1/forecasts", post(take_forecast).layer(Extension(ForecastKind::Real)))
+        .route("/v1/provisional-forecasts", post(take_forecast).layer(Extension(ForecastKind::Provisional)))
         .route(
             "/v1/openapi.yaml",
             get(([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"))),
@@ -93,50 +90,27 @@ async fn one_bus(
         .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, format!("bus {bus} is not on this node")))
 }
 
+/// Gives each bus its share, and answers once that is saved. The `heading` is needed only with CSV.
 async fn take_forecast(
     State(api): State<Arc<Api>>,
+    Extension(kind): Extension<ForecastKind>,
     heading: Result<Query<Heading>, QueryRejection>,
     headers: HeaderMap,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<Value>, Problem> {
-    let submission = read_body(&headers, body, Submission::from_json, heading)?;
-    hand_over(&api, ForecastKind::Real(submission.issued()?), submission).await
-}
-
-async fn take_provisional_forecast(
-    State(api): State<Arc<Api>>,
-    heading: Result<Query<ProvisionalHeading>, QueryRejection>,
-    headers: HeaderMap,
-    body: Result<Bytes, BytesRejection>,
-) -> Result<Json<Value>, Problem> {
-    let from_json = |body: &[u8]| ProvisionalSubmission::from_json(body).map(Submission::from);
-    hand_over(&api, ForecastKind::Provisional, read_body(&headers, body, from_json, heading)?).await
-}
-
-/// The `heading` is needed only with CSV.
-fn read_body(
-    headers: &HeaderMap,
-    body: Result<Bytes, BytesRejection>,
-    from_json: impl FnOnce(&[u8]) -> Result<Submission, BadForecast>,
-    heading: Result<Query<impl Into<Heading>>, QueryRejection>,
-) -> Result<Submission, Problem> {
     let body = body.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
-        Some("application/json") => Ok(from_json(&body)?),
+    let submission = match content_type.and_then(|value| value.split(';').next()).map(str::trim) {
+        Some("application/json") => Submission::from_json(&body)?,
         Some("text/csv") => {
             let Query(heading) = heading.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-            Ok(Submission::from_csv(&heading.into(), &body)?)
+            Submission::from_csv(&heading, &body)?
         }
         _ => {
             let problem = "Content-Type must be text/csv or application/json";
-            Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, problem))
+            return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, problem));
         }
-    }
-}
-
-/// Gives each bus its share, and answers once that is saved.
-async fn hand_over(api: &Api, kind: ForecastKind, submission: Submission) -> Result<Json<Value>, Problem> {
+    };
     let session = submission.session;
     Ok(Json(json!({ "session": session, "buses": api.intake.take(submission, kind).await? })))
 }

@@ -12,13 +12,14 @@ paths:
     post:
       operationId: postForecast
       summary: Take one session's forecast
-      description: A JSON body holds everything. With a CSV body the query string has the rest, and its first four parameters are required.
+      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
         - { in: query, name: energy_price, schema: { type: number } }
         - { in: query, name: loss_price, schema: { type: number } }
         - { in: query, name: issued_unix_s, schema: { type: number } }
+        - { in: query, name: trees, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
       requestBody:
         required: true
@@ -34,16 +35,18 @@ paths:
         "409": { $ref: "#/components/responses/Problem", description: "A bus has a newer session, or another forecast for this one." }
         "413": { $ref: "#/components/responses/Problem", description: The body is over the limit. }
         "415": { $ref: "#/components/responses/Problem", description: The content type is neither of the two. }
-        "422": { $ref: "#/components/responses/Problem", description: "A row or the time of issue is wrong or missing, or the session is implausibly high." }
+        "422": { $ref: "#/components/responses/Problem", description: "A row or a field is wrong or missing, or the session is implausibly high." }
         default: { $ref: "#/components/responses/Problem", description: "503 while the node is stopping." }
   /v1/provisional-forecasts:
     post:
       operationId: postProvisionalForecast
       summary: Take a forecast that stands in if a session's real one does not come
-      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and session is required.
+      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and all but buses are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
+        - { in: query, name: issued_unix_s, schema: { type: number } }
+        - { in: query, name: trees, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
       requestBody:
         required: true
@@ -52,9 +55,8 @@ paths:
           text/csv: { schema: { type: string, description: "Rows of provisional.csv, with a header." } }
       responses:
         "200":
-          description: It is on disk, in place of any earlier one for that session.
+          description: It is on disk, unless ones that were issued later leave no room for it.
           content: { application/json: { schema: { $ref: "#/components/schemas/Taken" } } }
-        "409": { $ref: "#/components/responses/Problem", description: A bus is in a newer session. }
         default: { $ref: "#/components/responses/Problem", description: "400, 401, 413, 415, 422 and 503, as for a real forecast." }
   /v1/status:
     get:
@@ -108,21 +110,23 @@ components:
     Forecast:
       type: object
       additionalProperties: false
-      required: [session, energy_price, loss_price, issued_unix_s, rows]
+      required: [session, energy_price, loss_price, issued_unix_s, trees, rows]
       properties:
         session: { type: integer, minimum: 1 }
         energy_price: { type: number }
         loss_price: { type: number }
         issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
-        trees: { type: array, items: { type: integer, minimum: 0, maximum: 4294967295 }, description: "The fingerprints of the trees that it is meant for; by default any. A bus in another tree does not vote." }
+        trees: { type: array, minItems: 1, items: { type: integer, minimum: 0, maximum: 4294967295 }, description: "The fingerprints of the trees that it is meant for, as in the file trees beside the bundles. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     ProvisionalForecast:
       type: object
       additionalProperties: false
-      required: [session, rows]
+      required: [session, issued_unix_s, trees, rows]
       properties:
         session: { type: integer, minimum: 1 }
+        issued_unix_s: { type: number, minimum: 0, description: When it was first sent. It expires 15 minutes later. }
+        trees: { $ref: "#/components/schemas/Forecast/properties/trees" }
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Taken:

@@ -29,7 +29,7 @@ const CONNECTION_TIME_S: u64 = 30;
 pub enum Topic {
     /// Its newest [`Submission`](crate::Submission), which the broker retains.
     Forecast,
-    /// Its newest [`ProvisionalSubmission`](crate::ProvisionalSubmission), likewise.
+    /// Its newest provisional one, likewise.
     Provisional,
     /// Its [`Receipt`] for each of those.
     Receipt,
@@ -54,7 +54,7 @@ pub struct MessageId {
     pub topic: Topic,
     /// Its session.
     pub session: Session,
-    /// Its time of issue, unless it is provisional.
+    /// Its time of issue.
     pub issued_unix_s: Option<f64>,
 }
 

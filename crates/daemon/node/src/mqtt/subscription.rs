@@ -5,8 +5,8 @@
 
 use super::{Broker, MessageId, Receipt, Topic, password_of, random};
 use crate::engine::Handle;
-use crate::forecast::{BadForecast, ForecastKind, Intake, NotTaken};
-use crate::{ProvisionalSubmission, Submission};
+use crate::forecast::{BadForecast, Intake, Submission};
+use feederwide_controller::ForecastKind;
 use rumqttc::{
     AsyncClient, ConnectionError, Event, EventLoop, Packet, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
@@ -93,11 +93,9 @@ impl Subscription {
     }
 
     fn read(&self, topic: &str, payload: &[u8]) -> Result<Arrival, BadForecast> {
-        let (topic, submission) = if topic == Topic::Provisional.of(&self.host) {
-            (Topic::Provisional, ProvisionalSubmission::from_json(payload)?.into())
-        } else {
-            (Topic::Forecast, Submission::from_json(payload)?)
-        };
+        let topic =
+            if topic == Topic::Provisional.of(&self.host) { Topic::Provisional } else { Topic::Forecast };
+        let submission = Submission::from_json(payload)?;
         let id = MessageId { topic, session: submission.session, issued_unix_s: submission.issued_unix_s };
         Ok(Arrival::Forecast(id, submission))
     }
@@ -120,7 +118,12 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 engine.set_broker_problem(Some(problem)).await;
             }
             Arrival::Forecast(id, submission) => {
-                let error = take(&intake, id.topic, submission).await.err().map(|error| error.to_string());
+                let kind = if id.topic == Topic::Provisional {
+                    ForecastKind::Provisional
+                } else {
+                    ForecastKind::Real
+                };
+                let error = intake.take(submission, kind).await.err().map(|error| error.to_string());
                 if let Some(error) = &error {
                     tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker");
                 }
@@ -131,12 +134,4 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
             }
         }
     }
-}
-
-async fn take(intake: &Intake, topic: Topic, submission: Submission) -> Result<usize, NotTaken> {
-    let kind = match topic {
-        Topic::Provisional => ForecastKind::Provisional,
-        _ => ForecastKind::Real(submission.issued()?),
-    };
-    intake.take(submission, kind).await
 }

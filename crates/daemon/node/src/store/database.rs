@@ -16,8 +16,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 /// The version of the store's format that this build reads and writes.
-pub const STORE_VERSION: u32 = 2;
-const _: () = assert!(RECORD_VERSION == 2, "raise both, or records of another version would pass for damage");
+pub const STORE_VERSION: u32 = 3;
+const _: () = assert!(RECORD_VERSION == 3, "raise both, or records of another version would pass for damage");
 /// SQLite's header has no checksum, so the version is written a second time, inverted. Otherwise a flipped bit would
 /// pass for another version, and keep the node and with it its whole tree down.
 const VERSION_ECHO: i32 = !STORE_VERSION.cast_signed();

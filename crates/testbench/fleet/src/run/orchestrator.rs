@@ -165,7 +165,8 @@ impl Orchestrator<'_> {
             sessions.filter_map(|session| self.division.provisional_submission(Session(session), buses))
         {
             let (client, until) = (self.nodes.processes()[node].client.clone(), Instant::now() + DEADLINE);
-            self.deliveries.spawn(async move { client.deliver_provisional(&forecast, until).await });
+            let forecast = Submission { issued_unix_s: Some(unix_micros() as f64 / 1e6), ..forecast };
+            self.deliveries.spawn(async move { client.deliver(&forecast, until).await });
         }
     }
 

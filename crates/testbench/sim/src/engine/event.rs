@@ -2,7 +2,8 @@
 
 use super::EventQueue;
 use crate::host::{DriverNews, Notice, Remote};
-use feederwide_model::{Forecast, Instant};
+use feederwide_controller::ForecastRecord;
+use feederwide_model::Instant;
 use std::cmp::Ordering;
 
 /// One input to one actor.
@@ -24,8 +25,7 @@ pub(crate) enum Input {
         bytes: Vec<u8>,
     },
     /// With the time at which it was issued.
-    Forecast(Box<Forecast>, Instant),
-    ProvisionalForecast(Box<Forecast>),
+    Forecast(Box<ForecastRecord>),
     /// A timer of the controller, of its driver or of a device may be due.
     Wake,
     /// The disk has finished a sync begun in this incarnation of the controller.

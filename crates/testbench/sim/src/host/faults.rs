@@ -9,6 +9,7 @@ use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
+use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Forecast, Instant, Session};
@@ -211,14 +212,21 @@ impl Host {
 
     /// Sends a session's forecast on its way to every machine that can run the bus.
     pub fn send_forecast(&mut self, forecast: &Forecast, now: Instant, queue: &mut EventQueue) {
+        let record = self.record(ForecastKind::Real, forecast, now);
         for wait in self.faults.forecast_waits(forecast.session) {
-            self.post_to_candidates(now + wait, || Input::Forecast(Box::new(forecast.clone()), now), queue);
+            self.post_to_candidates(now + wait, || Input::Forecast(record.clone()), queue);
         }
     }
 
     /// Likewise for a provisional forecast, which no fault holds up.
     pub fn send_provisional_forecast(&mut self, forecast: &Forecast, now: Instant, queue: &mut EventQueue) {
-        self.post_to_candidates(now, || Input::ProvisionalForecast(Box::new(forecast.clone())), queue);
+        let record = self.record(ForecastKind::Provisional, forecast, now);
+        self.post_to_candidates(now, || Input::Forecast(record.clone()), queue);
+    }
+
+    fn record(&self, kind: ForecastKind, forecast: &Forecast, now: Instant) -> Box<ForecastRecord> {
+        let (issued, trees) = (super::unix_time(now, 0.0), Vec::from_iter(self.place.tree));
+        Box::new(ForecastRecord::new(&self.config.site, kind, issued, trees, forecast.clone()))
     }
 
     fn post_to_candidates(&mut self, at: Instant, input: impl Fn() -> Input, queue: &mut EventQueue) {

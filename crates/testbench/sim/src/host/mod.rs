@@ -28,9 +28,9 @@ use driver::Driver;
 use faults::Faults;
 use feederwide_channel::Profile;
 use feederwide_controller::{
-    Action, ClockId, Config, Controller, DeviceCondition, EventKind, ProvisionalForecasts, Status,
+    Action, ClockId, Config, Controller, DeviceCondition, EventKind, ForecastKind, Forecasts, Status,
 };
-use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Train};
+use feederwide_model::{Epoch, Fingerprint, Forecast, HostId, Instant, Port, Session, Train};
 use feederwide_plant::Meter;
 use feederwide_record::ChargeRow;
 use inspector::{Inspector, SavedIterates};
@@ -65,10 +65,8 @@ pub(crate) struct Host {
     dirty: bool,
     /// Inputs that came while the controller was paused or busy.
     backlog: Vec<Input>,
-    /// The newest forecast, which the forecast client offers again after a restart.
-    forecast: Option<(Box<Forecast>, Instant)>,
-    /// The provisional forecasts, likewise.
-    provisional: ProvisionalForecasts,
+    /// The newest forecasts, which the forecast client offers again after a restart.
+    forecasts: Forecasts,
     /// The newest session in which the solver ran faster than usual, and its fastest time scale in it.
     sped_up: (Session, u32),
     wires: Vec<Wire>,
@@ -93,6 +91,7 @@ pub(crate) struct Place {
     pub actor: u32,
     /// Its bus's index in the case.
     pub bus: usize,
+    pub tree: Option<Fingerprint>,
     pub links: Profile,
     pub devices: DeviceOptions,
     pub bug: Option<Bug>,
@@ -119,8 +118,7 @@ impl Host {
             alarm: None,
             dirty: false,
             backlog: Vec::new(),
-            forecast: None,
-            provisional: ProvisionalForecasts::default(),
+            forecasts: Forecasts::default(),
             sped_up: (Session(0), 1),
             wires,
             disk: Disk::default(),
@@ -188,11 +186,8 @@ impl Host {
         self.driver = Some(Driver::new(devices, self.place.devices, now));
         self.dirty = true;
         self.set_alarm(now, queue);
-        if let Some((forecast, issued)) = self.forecast.clone() {
-            self.schedule(now, Input::Forecast(forecast, issued), queue);
-        }
-        for forecast in self.provisional.clone().iter() {
-            self.schedule(now, Input::ProvisionalForecast(Box::new(forecast.clone())), queue);
+        for record in self.forecasts.clone().iter() {
+            self.schedule(now, Input::Forecast(Box::new(record.clone())), queue);
         }
     }
 
@@ -217,15 +212,8 @@ impl Host {
                 self.faults.overhear(self.place.actor, port, bytes);
                 self.offer(now, input, queue);
             }
-            Input::Forecast(ref forecast, issued) => {
-                if self.forecast.as_ref().is_none_or(|(newest, _)| newest.session < forecast.session) {
-                    self.forecast = Some((forecast.clone(), issued));
-                }
-                self.offer(now, input, queue);
-            }
-            Input::ProvisionalForecast(ref forecast) => {
-                self.provisional.retain(|session| session.0 + 1 >= forecast.session.0);
-                self.provisional.hold(Forecast::clone(forecast));
+            Input::Forecast(ref record) => {
+                self.forecasts.keep(*record.clone(), unix_time(now, 0.0));
                 self.offer(now, input, queue);
             }
             Input::Notice(notice) => self.take_notice(*notice, now, queue),
@@ -292,22 +280,26 @@ impl Host {
                     .iter_mut()
                     .for_each(|inspector| inspector.given_datagram(controller, port as Port));
             }
-            Input::ProvisionalForecast(forecast) => {
-                self.inspector.iter_mut().for_each(|inspector| inspector.given_provisional(forecast.session));
-                let _ = controller.on_provisional_forecast(reading, *forecast);
-            }
-            Input::Forecast(mut forecast, issued) => {
-                if let Some(Bug::Forecast(tamper)) = self.place.bug {
-                    tamper(&mut forecast);
+            Input::Forecast(mut record) => {
+                if let (Some(Bug::Forecast(tamper)), ForecastKind::Real) = (self.place.bug, record.kind) {
+                    tamper(&mut record.forecast);
                 }
-                self.inspector.iter_mut().for_each(|inspector| inspector.given_forecast(forecast.session));
+                match (&mut self.inspector, record.kind) {
+                    (Some(inspector), ForecastKind::Real) => {
+                        inspector.given_forecast(record.forecast.session)
+                    }
+                    (Some(inspector), ForecastKind::Provisional) => {
+                        inspector.given_provisional(record.forecast.session)
+                    }
+                    (None, _) => {}
+                }
                 controller.set_wall_clock(
                     reading,
                     self.clock_id,
                     unix_time(now, self.faults.now.wall_clock_error_s),
                 );
                 // Refusing a forecast that comes out of order is the controller's job, and no error of the run.
-                let _ = controller.on_forecast(reading, *forecast, unix_time(issued, 0.0));
+                let _ = controller.on_forecast(reading, *record);
             }
             Input::Driver { news: DriverNews::Confirmed(ticket), .. } => {
                 controller.on_devices_confirmed(reading, ticket)

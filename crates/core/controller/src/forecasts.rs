@@ -1,0 +1,169 @@
+//! The record in which a forecast reaches a bus, and the one rule for keeping such records.
+
+use crate::store::{ITERATE_SLOT, Records};
+use crate::{ForecastError, LONGEST_LEAD, Slot, forecast};
+use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Session, Site, UnixTime};
+use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
+use std::time::Duration;
+
+/// A provisional forecast stands in only for a session that is issued within three periods of it.
+const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+/// What a forecast is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForecastKind {
+    /// It starts its session.
+    Real,
+    /// It stands in if the real one does not come. Its prices are ignored.
+    Provisional,
+}
+
+impl ForecastKind {
+    /// Two provisional ones are needed: the next session's comes just when this session's real forecast fails to.
+    fn kept_max(self) -> usize {
+        match self {
+            Self::Real => 1,
+            Self::Provisional => 4,
+        }
+    }
+}
+
+/// One bus's share of a forecast, with all that says when and where it may be used.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForecastRecord {
+    /// What it is for.
+    pub kind: ForecastKind,
+    /// When it was first sent to any bus.
+    pub issued: UnixTime,
+    /// The trees that it is meant for. The bus votes on it only if its own is among them.
+    pub trees: Vec<Fingerprint>,
+    /// The device of each of the forecast's ranges. The bus may have others by the time that the record is used.
+    pub devices: Vec<DeviceId>,
+    /// The session, prices, loads and ranges.
+    pub forecast: Forecast,
+}
+
+impl ForecastRecord {
+    /// The record of a `forecast` whose ranges are in the order of this site's devices.
+    pub fn new(
+        site: &Site,
+        kind: ForecastKind,
+        issued: UnixTime,
+        trees: Vec<Fingerprint>,
+        forecast: Forecast,
+    ) -> Self {
+        Self { kind, issued, trees, devices: site.devices.iter().map(|device| device.id).collect(), forecast }
+    }
+
+    /// The same with a range for each device that `site` has now, in their order, if it is valid there.
+    pub(crate) fn fitted_to(mut self, site: &Site) -> Result<Self, ForecastError> {
+        let devices: Vec<_> = site.devices.iter().map(|device| device.id).collect();
+        if devices != self.devices {
+            let range_of = |device: &DeviceId| {
+                let row = self.devices.iter().zip(&self.forecast.ranges).find(|(id, _)| *id == device);
+                let missing = || ForecastError::Invalid(format!("device {device} has no row"));
+                row.map(|(_, range)| *range).ok_or_else(missing)
+            };
+            self.forecast.ranges = devices.iter().map(range_of).collect::<Result<_, _>>()?;
+            self.devices = devices;
+        }
+        forecast::validate(site, &self.forecast).map_err(ForecastError::Invalid)?;
+        Ok(self)
+    }
+
+    /// Whether it may stand in for the real forecast of `session`, which was `issued` at this time.
+    pub(crate) fn stands_in_for(&self, session: Session, issued: UnixTime) -> bool {
+        let apart = (issued - self.issued).max(self.issued - issued);
+        self.kind == ForecastKind::Provisional
+            && self.forecast.session == session
+            && apart <= PROVISIONAL_LIFETIME
+    }
+}
+
+/// The records that are kept for one bus: of each kind, those that were issued last, and one for each session.
+///
+/// A host saves these for every bus that it can run, and gives them to each controller that it starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Forecasts(Vec<ForecastRecord>);
+
+impl Forecasts {
+    /// Where a host saves them among the bus's records. No controller uses this slot.
+    pub const SLOT: Slot = Slot(ITERATE_SLOT.0 + 1);
+
+    /// Keeps `record` unless later ones leave no room for it. Returns whether anything has changed.
+    ///
+    /// One that claims to be from after the `wall` clock's time ranks last, or it would keep out all others until then.
+    pub fn keep(&mut self, record: ForecastRecord, wall: UnixTime) -> bool {
+        let (before, kind) = (self.clone(), record.kind);
+        let (mut rivals, others): (Vec<_>, Vec<_>) = self.0.drain(..).partition(|kept| kept.kind == kind);
+        rivals.insert(0, record);
+        rivals.sort_by_key(|kept| {
+            Reverse((kept.issued - wall <= LONGEST_LEAD, kept.issued, kept.forecast.session))
+        });
+        for rival in rivals {
+            let is_repeated = self.iter().any(|kept| kept.forecast.session == rival.forecast.session);
+            if !is_repeated && self.0.len() < kind.kept_max() {
+                self.0.push(rival);
+            }
+        }
+        self.0.extend(others);
+        self.0.sort_by_key(|kept| kept.kind == ForecastKind::Provisional);
+        *self != before
+    }
+
+    /// The real one, and then the provisional ones from the newest to the oldest.
+    pub fn iter(&self) -> impl Iterator<Item = &ForecastRecord> {
+        self.0.iter()
+    }
+
+    /// The session of the newest one of this kind, or 0.
+    pub fn newest(&self, kind: ForecastKind) -> Session {
+        self.iter().find(|kept| kept.kind == kind).map_or(Session(0), |kept| kept.forecast.session)
+    }
+
+    /// What to save for `bus` in [`SLOT`](Self::SLOT).
+    pub fn seal(&self, bus: BusId) -> Vec<u8> {
+        Records::of_bus(bus).seal(Self::SLOT, self)
+    }
+
+    /// What was saved for `bus`, unless it is damaged.
+    pub fn open(bus: BusId, record: &[u8]) -> Option<Self> {
+        Records::of_bus(bus).open(Self::SLOT, record)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives real forecasts, each with its session and how many seconds from now it was issued. Returns which is kept.
+    fn kept_after(posts: &[(u32, i64)]) -> usize {
+        let mut forecasts = Forecasts::default();
+        for (index, &(session, issued_s)) in posts.iter().enumerate() {
+            let forecast = Forecast {
+                session: Session(session),
+                energy_price: index as f64,
+                loss_price: 0.0,
+                load: Default::default(),
+                phase_loads: Vec::new(),
+                ranges: Vec::new(),
+            };
+            let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros(issued_s * 1_000_000));
+            let record = ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast };
+            forecasts.keep(record, UnixTime::default());
+        }
+        forecasts.0[0].forecast.energy_price as usize
+    }
+
+    #[test]
+    fn one_that_is_late_is_dropped() {
+        assert_eq!(kept_after(&[(6, -300), (7, -5), (6, -300), (7, -6)]), 1);
+    }
+
+    #[test]
+    fn one_that_corrects_a_time_in_the_future_or_a_number_is_kept() {
+        assert_eq!(kept_after(&[(7, 3600), (7, 0)]), 1);
+        assert_eq!(kept_after(&[(7000, -300), (8, 0)]), 1);
+    }
+}

@@ -1,0 +1,50 @@
+//! Names one version of one tree.
+
+use crate::Site;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A hash of some buses' sites. It is the sum of their own hashes, so it can be added up along a tree in any order.
+///
+/// It guards against mistakes and not against lies, so four bytes are enough.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Fingerprint(pub u32);
+
+impl Fingerprint {
+    /// Of one bus, with its line, its neighbours and its devices.
+    pub fn of(site: &Site) -> Self {
+        let hash = blake3::hash(&postcard::to_allocvec(site).expect("plain data always serialises"));
+        Self(u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
+    }
+
+    /// Of the whole tree of each of these sites. A site that no source feeds through the others has none.
+    pub fn of_trees(sites: &[Site]) -> Vec<Option<Self>> {
+        let places: BTreeMap<_, _> =
+            sites.iter().enumerate().map(|(place, site)| (site.bus, place)).collect();
+        let mut trees = vec![None; sites.len()];
+        for source in (0..sites.len()).filter(|&place| sites[place].line.is_none()) {
+            let (mut members, mut pending) = (Vec::new(), vec![source]);
+            while let Some(place) = pending.pop() {
+                let site = &sites[place];
+                let children = site.child_ports().filter_map(|port| places.get(&site.neighbours[port]));
+                let is_fed = |child: &Site| child.line.is_some() && child.neighbours[0] == site.bus;
+                pending.extend(children.filter(|&&child| is_fed(&sites[child])));
+                members.push(place);
+            }
+            let tree = members.iter().map(|&place| Self::of(&sites[place])).reduce(Self::plus);
+            members.into_iter().for_each(|place| trees[place] = tree);
+        }
+        trees
+    }
+
+    /// Of these buses and the other ones together.
+    pub fn plus(self, other: Self) -> Self {
+        Self(self.0.wrapping_add(other.0))
+    }
+
+    /// Of these buses without the other ones.
+    pub fn minus(self, other: Self) -> Self {
+        Self(self.0.wrapping_sub(other.0))
+    }
+}
