@@ -17,8 +17,6 @@ const TICK: Duration = Duration::from_millis(1);
 pub struct Bus {
     pub controller: Controller,
     pub disk: BTreeMap<Slot, Vec<u8>>,
-    /// What its host keeps for it.
-    pub forecasts: Forecasts,
     pub events: Vec<Event>,
     /// Whether all that it sends is lost.
     pub muted: bool,
@@ -34,8 +32,8 @@ pub struct Feeder {
     pub now: Instant,
     pub buses: Vec<Bus>,
     pub tick: Duration,
-    /// The tree that forecasts name, unless it is that of the sites which the buses have been given.
-    pub named_tree: Option<Fingerprint>,
+    /// The trees that forecasts name, if not that of the sites which the buses have been given.
+    pub named_trees: Option<Vec<Fingerprint>>,
     boots: u128,
     /// When each session's forecast was first offered.
     issued: BTreeMap<Session, UnixTime>,
@@ -102,7 +100,8 @@ pub fn boot(bus: usize, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Inst
 
 fn boot_with(config: &Config, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
     let config = Config { epoch: Epoch(entropy as u64), ..config.clone() };
-    Controller::boot(config, disk.clone().into_iter().collect(), entropy.to_le_bytes(), now)
+    let saved = disk.clone().into_iter().filter(|(slot, _)| *slot != Forecasts::SLOT).collect();
+    Controller::boot(config, saved, entropy.to_le_bytes(), now)
 }
 
 /// What a wall clock that is `ahead_s` wrong shows.
@@ -111,6 +110,14 @@ pub fn wall_clock(now: Instant, ahead_s: f64) -> UnixTime {
 }
 
 impl Bus {
+    /// What its host keeps for it.
+    pub fn forecasts(&self) -> Forecasts {
+        self.disk
+            .get(&Forecasts::SLOT)
+            .and_then(|record| Forecasts::open(self.config.site.bus, record))
+            .unwrap_or_default()
+    }
+
     fn read_wall_clock(&mut self, now: Instant) -> &mut Controller {
         let (host, ahead_s) = &self.clock;
         self.controller.set_wall_clock(now, ClockId::of_host(host), wall_clock(now, *ahead_s));
@@ -127,7 +134,6 @@ impl Feeder {
             Bus {
                 controller,
                 disk: BTreeMap::new(),
-                forecasts: Forecasts::default(),
                 events: Vec::new(),
                 muted: false,
                 stalled: None,
@@ -139,7 +145,7 @@ impl Feeder {
             now,
             buses: (0..BUSES).map(new_bus).collect(),
             tick: TICK,
-            named_tree: None,
+            named_trees: None,
             boots: 0,
             issued: BTreeMap::new(),
         };
@@ -171,10 +177,13 @@ impl Feeder {
         forecast: Forecast,
         issued: UnixTime,
     ) -> Result<(), ForecastError> {
-        let (trees, bus) = (vec![self.named_tree.unwrap_or(self.provisioned())], &mut self.buses[bus]);
+        let (trees, bus) =
+            (self.named_trees.clone().unwrap_or(vec![self.provisioned()]), &mut self.buses[bus]);
         let record = ForecastRecord::new(&bus.config.site, kind, issued, trees, forecast);
         bus.read_wall_clock(self.now).on_forecast(self.now, record.clone())?;
-        bus.forecasts.keep(record, wall_clock(self.now, 0.0));
+        let mut kept = bus.forecasts();
+        kept.keep(record, wall_clock(self.now, 0.0));
+        bus.disk.insert(Forecasts::SLOT, kept.seal(bus.config.site.bus));
         Ok(())
     }
 
@@ -197,7 +206,6 @@ impl Feeder {
 
     pub fn restart_with_empty_disk(&mut self, bus: usize) {
         self.buses[bus].disk.clear();
-        self.buses[bus].forecasts = Forecasts::default();
         self.restart(bus);
     }
 
@@ -209,7 +217,7 @@ impl Feeder {
         self.boots += 1;
         self.buses[bus].controller =
             boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, self.now);
-        for record in self.buses[bus].forecasts.clone().iter() {
+        for record in self.buses[bus].forecasts().iter() {
             let _ = self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, record.clone());
         }
     }

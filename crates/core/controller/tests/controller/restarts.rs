@@ -66,7 +66,8 @@ fn a_bus_with_an_old_disk_is_not_heard_until_it_has_the_current_forecast() {
 
 #[test]
 fn a_damaged_or_misplaced_record_is_counted_and_left_out() {
-    let feeder = Feeder::after(1);
+    let mut feeder = Feeder::after(1);
+    feeder.buses[3].disk.remove(&feederwide_controller::Forecasts::SLOT);
     let disk = &feeder.buses[3].disk;
     let status = |bus, disk| boot(bus, &disk, 1, feeder.now).status(feeder.now);
     assert_eq!((status(3, disk.clone()).corrupt_records, status(3, disk.clone()).forecast), (0, Session(1)));

@@ -85,8 +85,8 @@ fn a_new_copy_does_not_call_a_session_failed_that_the_former_applied_after_its_b
     for session in [2, 3] {
         feeder.offer(session, 0..BUSES);
         for (bus, copy, _) in &mut copies {
-            let record = feeder.buses[*bus].forecasts.iter().next().unwrap();
-            copy.on_forecast(feeder.now, record.clone()).unwrap();
+            let record = feeder.buses[*bus].forecasts().iter().next().cloned().unwrap();
+            copy.on_forecast(feeder.now, record).unwrap();
         }
         feeder.run(5.0);
         assert!(feeder.is_applying(session));

@@ -91,7 +91,8 @@ fn a_limit_takes_a_tree_back_from_a_number_that_it_has_committed_and_can_then_be
     let mut feeder = Feeder::after(0);
     assert!(commits(&mut feeder, HUGE));
     restart_with_limit(&mut feeder, [3, 0, 5, 1, 4, 2], Some(1000));
+    feeder.offer(1, 0..BUSES);
     restart_with_limit(&mut feeder, 0..BUSES, None);
-    assert!(feeder.commits(1));
+    assert!(feeder.commits(2));
     assert!((0..BUSES).all(|bus| feeder.status(bus).corrupt_records == 0));
 }

@@ -1,7 +1,7 @@
 //! The network changes, and only the controllers whose sites change are restarted.
 
 use crate::feeder::{BUSES, Feeder};
-use feederwide_controller::{EventKind, Key};
+use feederwide_controller::{EventKind, Forecasts, Key};
 use feederwide_model::{BusId, Session};
 
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
@@ -19,6 +19,15 @@ fn switch(feeder: &mut Feeder, changes: &[(usize, &[u64])]) {
         rewire(feeder, change);
         feeder.restart(change.0);
     }
+}
+
+/// A feeder after one session, whose forecasts name its tree both before and after the `changes`. So it is not they that
+/// keep the two apart.
+fn naming_both(changes: &[(usize, &[u64])]) -> Feeder {
+    let (mut feeder, mut wanted) = (Feeder::after(1), Feeder::after(0));
+    changes.iter().for_each(|&change| rewire(&mut wanted, change));
+    feeder.named_trees = Some(vec![feeder.provisioned(), wanted.provisioned()]);
+    feeder
 }
 
 fn reporters(feeder: &Feeder, kind: EventKind, session: u32) -> Vec<usize> {
@@ -41,7 +50,7 @@ fn a_change_in_the_middle_of_a_session_never_has_it_committed_twice() {
     let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
     for (order, gap_ms) in orders.into_iter().flat_map(|order| [0.0, 3.0, 200.0].map(|gap| (order, gap))) {
         for start_ms in (0..40).chain((40..400).step_by(15)) {
-            let mut feeder = Feeder::after(1);
+            let mut feeder = naming_both(&REWIRED);
             feeder.offer(2, 0..BUSES);
             feeder.run(f64::from(start_ms) / 1e3);
             for step in order {
@@ -73,9 +82,11 @@ fn assert_neighbours_agree(feeder: &Feeder) {
 #[test]
 fn a_session_that_began_on_the_old_network_fails_by_name() {
     let mut feeder = Feeder::after(1);
+    let before = feeder.provisioned();
+    feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
+    feeder.named_trees = Some(vec![before, feeder.provisioned()]);
     feeder.offer(2, 1..BUSES);
     feeder.run(1.0);
-    feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
     feeder.restart(0);
     feeder.offer(2, [0]);
     feeder.run(61.0);
@@ -92,7 +103,7 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
         let mut wanted = Feeder::after(0);
         REWIRED.into_iter().for_each(|change| rewire(&mut wanted, change));
         wanted.buses[5].config.site.devices[0].s_max_mva *= 2.0;
-        feeder.named_tree = Some(wanted.provisioned());
+        feeder.named_trees = Some(vec![wanted.provisioned()]);
         let install = |feeder: &mut Feeder, bus: usize| {
             feeder.buses[bus].config = wanted.buses[bus].config.clone();
             feeder.restart(bus);
@@ -103,7 +114,7 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
             // A bus that restarts still knows which tree the forecast is for.
             feeder.run(1.0);
             for bus in [1, 2] {
-                feeder.buses[bus].forecasts = Default::default();
+                feeder.buses[bus].disk.remove(&Forecasts::SLOT);
                 feeder.restart(bus);
             }
             feeder.watch(70.0, assert_neighbours_agree);
@@ -119,11 +130,12 @@ fn nothing_commits_while_any_bus_keeps_its_old_site() {
 
 #[test]
 fn a_vote_that_was_still_being_saved_is_no_decision_when_its_bus_becomes_the_centre() {
-    let mut feeder = Feeder::after(1);
+    let changes: [(_, &[_]); _] = [(4, &[0]), (0, &[1, 4]), (3, &[2, 5]), (5, &[3])];
+    let mut feeder = naming_both(&changes);
     feeder.buses[1].stalled = Some(Vec::new());
     feeder.offer(2, 0..BUSES);
     feeder.run(1.0);
-    switch(&mut feeder, &[(4, &[0]), (0, &[1, 4]), (3, &[2, 5]), (5, &[3])]);
+    switch(&mut feeder, &changes);
     feeder.run(1.0);
     feeder.offer(2, [0, 3, 4, 5]);
     feeder.run(5.0);
@@ -140,7 +152,7 @@ fn a_vote_that_was_still_being_saved_is_no_decision_when_its_bus_becomes_the_cen
 fn a_forecast_that_names_the_new_tree_commits_although_it_came_before_the_bundles() {
     let (mut feeder, mut wanted) = (Feeder::after(1), Feeder::after(0));
     REWIRED.into_iter().for_each(|change| rewire(&mut wanted, change));
-    feeder.named_tree = Some(wanted.provisioned());
+    feeder.named_trees = Some(vec![wanted.provisioned()]);
     feeder.offer(2, [1, 2, 5]);
     for change @ (bus, _) in REWIRED {
         switch(&mut feeder, &[change]);
