@@ -154,3 +154,19 @@ fn sessions_commit_while_processes_die_freeze_and_go_deaf() {
         restarts.filter(|row| row.kind == Kind::Restart).filter_map(|row| row.reason).collect();
     assert!(["host 2", "host 6"].iter().all(|standby| holders.iter().any(|holder| holder == standby)));
 }
+
+#[test]
+fn a_dead_host_whose_name_no_longer_resolves_keeps_no_other_from_starting() {
+    let bench = Bench::new(1);
+    let hosts = bench.provision(3, "--links lan --failover");
+    for host in &hosts[..2] {
+        // A name with an empty label fails without a question to any name server.
+        let sites = format!("{}/sites.json", host.bundle);
+        bench.write(&sites, &bench.read(&sites).replace(&hosts[2].address, "no..such:7400"));
+        let said = bench.succeed(&format!("validate {}", host.bundle));
+        assert!(said.contains("the peer no..such:7400 does not resolve"), "{said}");
+    }
+    let _nodes = crate::publish::start_all(&bench, &hosts[..2]);
+    hosts[..2].iter().for_each(|host| assert_eq!(host.post_forecast(1), 200));
+    hosts[..2].iter().for_each(|host| host.wait_until_applied(1));
+}

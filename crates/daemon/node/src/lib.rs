@@ -35,4 +35,4 @@ pub use forecast::{BadForecast, Heading, ProvisionalSubmission, Row, Submission}
 pub use http::crypto_provider;
 pub use status::{AppliedSetpoints, BusStatus, NodeStatus, Setpoint};
 pub use store::{STORE_VERSION, StoreCounters, StoreError};
-pub use wire::WireCounters;
+pub use wire::{WireCounters, unresolved_peers};

@@ -19,6 +19,9 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
     for dir in &args.bundles {
         let (bundle, _) = load(dir).map_err(bad_input)?;
         feederwide_node::validate(&bundle).map_err(bad_input)?;
+        for (name, error) in feederwide_node::unresolved_peers(&bundle) {
+            writeln!(io::stdout(), "warning: {}: the peer {name} does not resolve: {error}", dir.display())?;
+        }
         let sites = &bundle.part.sites;
         let devices: usize = sites.iter().map(|site| site.devices.len()).sum();
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;

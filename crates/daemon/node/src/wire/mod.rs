@@ -1,5 +1,6 @@
 //! The node's links: one UDP socket, and a schedule of what is to be sent or delivered when.
 
+mod peer;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -31,7 +32,7 @@ const RECEIVE_BATCH: usize = 256;
 pub struct WireCounters {
     /// Sent over UDP.
     pub sent: u64,
-    /// Refused by the kernel, and so lost.
+    /// Refused by the kernel or for a name that has not resolved, and so lost.
     pub unsent: u64,
     /// Received over UDP.
     pub received: u64,
@@ -106,9 +107,10 @@ impl Wire {
         })
     }
 
-    /// Looks up the neighbours as [`bind`](Self::bind) would.
+    /// Checks the peers' addresses as [`bind`](Self::bind) would.
     pub fn check(bundle: &Bundle) -> Result<(), NodeError> {
-        Routes::new(bundle).map(drop)
+        let own = bundle.config.links.listen;
+        routes::peers_of(bundle).into_iter().try_for_each(|address| peer::literal(address, own).map(drop))
     }
 
     pub fn reload(&mut self) -> Result<(), BundleError> {
@@ -125,7 +127,8 @@ impl Wire {
     ) {
         for index in 0..self.routes.leaving(from).destinations.len() {
             let route = self.routes.leaving(from);
-            let (address, (candidate, destination)) = (Some(route.address), route.destinations[index]);
+            let (address, (candidate, destination)) =
+                (Some(route.address), route.destinations[index].clone());
             if host.zip(candidate).is_none_or(|(host, candidate)| host == candidate) {
                 let is_internal = matches!(destination, Destination::Own(_));
                 self.enqueue(
@@ -141,7 +144,7 @@ impl Wire {
     /// Schedules a train of copies of a datagram about leases.
     pub fn transmit_to_host(&mut self, now: Instant, host: HostId, datagram: Rc<[u8]>, train: Train) {
         let outgoing = Outgoing { address: None, host: Some(host), is_internal: false, train };
-        self.enqueue(now, Destination::Peer(self.routes.address_of(host)), &datagram, outgoing);
+        self.enqueue(now, Destination::Peer(self.routes.peer(host)), &datagram, outgoing);
     }
 
     fn enqueue(&mut self, now: Instant, destination: Destination, datagram: &Rc<[u8]>, outgoing: Outgoing) {
@@ -149,7 +152,7 @@ impl Wire {
             self.scheduled += 1;
             self.schedule.insert(
                 (time, self.scheduled),
-                Departure { destination, datagram: Rc::clone(datagram), copies },
+                Departure { destination: destination.clone(), datagram: Rc::clone(datagram), copies },
             );
         };
         self.scheduler.schedule(now, outgoing, &mut schedule);
@@ -168,7 +171,10 @@ impl Wire {
                     self.counters.internal += u64::from(end.is_some());
                     deliver(end, &datagram);
                 }
-                Destination::Peer(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
+                Destination::Peer(peer) => match peer.address() {
+                    Some(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
+                    None => self.counters.unsent += u64::from(copies),
+                },
             }
         }
     }
@@ -227,6 +233,12 @@ impl Wire {
     pub fn counters(&self) -> WireCounters {
         self.counters
     }
+}
+
+/// Each peer whose name does not resolve at present, and why. This waits for the name servers.
+pub fn unresolved_peers(bundle: &Bundle) -> Vec<(&str, io::Error)> {
+    let failure = |name| Some((name, peer::look_up(name, bundle.config.links.listen).err()?));
+    routes::peers_of(bundle).into_iter().filter_map(failure).collect()
 }
 
 fn open_socket(address: SocketAddr) -> io::Result<AsyncFd<UdpSocket>> {

@@ -1,11 +1,10 @@
 //! Where each link leads.
 
+use super::peer::Peer;
 use crate::{Bundle, NodeError};
 use feederwide_controller::{Address, addressee};
 use feederwide_model::{BusId, HostId, Port};
-use std::collections::HashMap;
-use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::collections::{BTreeSet, HashMap};
 
 /// One end of a link, at one of the node's controllers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,11 +14,11 @@ pub(crate) struct End {
     pub port: Port,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Destination {
     /// This node: one of its links, or else its leases.
     Own(Option<End>),
-    Peer(SocketAddr),
+    Peer(Peer),
 }
 
 pub(super) struct Route {
@@ -33,11 +32,10 @@ pub(super) struct Routes {
     outgoing: Vec<Vec<Route>>,
     incoming: HashMap<Address, End>,
     /// With standbys, the other hosts.
-    hosts: HashMap<HostId, SocketAddr>,
+    hosts: HashMap<HostId, Peer>,
 }
 
 impl Routes {
-    /// Host names are looked up here, once.
     pub fn new(bundle: &Bundle) -> Result<Self, NodeError> {
         let (sites, plan, own) =
             (&bundle.part.sites, bundle.part.failover.as_ref(), bundle.config.links.listen);
@@ -47,30 +45,31 @@ impl Routes {
                 incoming.insert(Address { to: site.bus, from }, End { controller, port });
             }
         }
-        let addresses = plan.into_iter().flat_map(|plan| &plan.addresses);
-        let hosts: HashMap<_, _> = addresses
-            .map(|(&host, address)| Ok((host, look_up(address, own)?)))
+        let peers: HashMap<_, _> = (peers_of(bundle).into_iter())
+            .map(|address| Ok((address, Peer::at(address, own)?)))
             .collect::<Result<_, NodeError>>()?;
+        let peer_at = |address: &str| peers[address].clone();
+        let addresses = plan.into_iter().flat_map(|plan| &plan.addresses);
+        let hosts: HashMap<_, _> = addresses.map(|(&host, address)| (host, peer_at(address))).collect();
         let shard_of = plan.map(|plan| plan.shard_of()).unwrap_or_default();
         let route = |from: BusId, to: BusId| {
             let here = incoming.get(&Address { to, from }).map(|&end| Destination::Own(Some(end)));
             let destinations = match (plan.filter(|_| shard_of.get(&to) != shard_of.get(&from)), here) {
                 (None, Some(here)) => vec![(None, here)],
-                (None, None) => vec![(None, Destination::Peer(look_up(&bundle.part.peers[&to], own)?))],
-                (Some(plan), _) => {
-                    let place_of =
-                        |host| hosts.get(&host).map(|&address| Destination::Peer(address)).or(here);
+                (None, None) => vec![(None, Destination::Peer(peer_at(&bundle.part.peers[&to])))],
+                (Some(plan), here) => {
+                    let place_of = |host| hosts.get(&host).cloned().map(Destination::Peer).or(here.clone());
                     plan.candidates[&to]
                         .iter()
                         .filter_map(|&host| Some((Some(host), place_of(host)?)))
                         .collect()
                 }
             };
-            Ok(Route { destinations, address: Address { to, from } })
+            Route { destinations, address: Address { to, from } }
         };
         let outgoing =
             sites.iter().map(|site| site.neighbours.iter().map(|&to| route(site.bus, to)).collect());
-        Ok(Self { outgoing: outgoing.collect::<Result<_, NodeError>>()?, incoming, hosts })
+        Ok(Self { outgoing: outgoing.collect(), incoming, hosts })
     }
 
     pub fn leaving(&self, end: End) -> &Route {
@@ -81,9 +80,9 @@ impl Routes {
         self.hosts.contains_key(&host)
     }
 
-    /// The address of another member of one of this host's groups.
-    pub fn address_of(&self, host: HostId) -> SocketAddr {
-        self.hosts[&host]
+    /// Another member of one of this host's groups.
+    pub fn peer(&self, host: HostId) -> Peer {
+        self.hosts[&host].clone()
     }
 
     /// The end that a datagram claims to be for.
@@ -92,10 +91,8 @@ impl Routes {
     }
 }
 
-/// The first address of `host_and_port` that a socket bound to `own` can send to.
-fn look_up(host_and_port: &str, own: SocketAddr) -> Result<SocketAddr, NodeError> {
-    let usable = |address: &SocketAddr| address.is_ipv4() == own.is_ipv4();
-    let none = || io::Error::other(format!("it has no address that {own} can reach"));
-    let found = host_and_port.to_socket_addrs().and_then(|mut all| all.find(usable).ok_or_else(none));
-    found.map_err(NodeError::while_trying(format!("to look up the peer {host_and_port}")))
+/// The `host:port` of every other host that the node sends to.
+pub(super) fn peers_of(bundle: &Bundle) -> BTreeSet<&str> {
+    let hosts = bundle.part.failover.iter().flat_map(|plan| plan.addresses.values());
+    hosts.chain(bundle.part.peers.values()).map(String::as_str).collect()
 }
