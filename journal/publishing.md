@@ -50,3 +50,8 @@ broker's first start, and 73 s after a SIGKILL and restart, with the broker's th
 A `publish` that was started at that moment got only 2 messages through in its 40 s, and exited with 3. So at this size a restart can cost one
 session. In a fleet of three it costs none, which `a_broker_that_restarts_mid_session_does_not_even_cost_that_session` shows. A broker with
 more threads, or a TLS proxy in front of this one, should shorten that minute. Neither was tried.
+
+## A dead host that is covered
+`publish` waited 40 s for such a host and exited with 1, in every session until the repair. It would be simplest to excuse a host once one of its standbys has the
+forecast, which the bundles alone can tell. But a host that runs and merely cannot be reached by the publisher keeps its buses, and its session then fails for want of the forecast.
+So a standby must say that it *runs* the buses: in its status over HTTP, and in its receipt through a broker. It is asked again every second, because the takeover may come while `publish` waits.

@@ -41,7 +41,7 @@ pub struct Args {
     /// To publish a session again: the time of issue that was printed the first time. The default is now.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
-    /// How long to keep trying hosts that have not answered.
+    /// How long to keep trying hosts that have not answered, and for which no standby stands in.
     #[arg(long, value_name = "SECONDS", default_value_t = 40)]
     wait_s: u16,
 }
@@ -59,7 +59,9 @@ pub fn run(args: &Args) -> Result<Exit> {
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         io::stdout().write_all(describe(&fleet, batch, outcomes).as_bytes())?;
     }
-    let is_complete = outcomes.iter().flatten().all(|outcome| matches!(outcome, Outcome::Saved(_)));
+    // A covered host's standby is one of the hosts, so it too must have saved the forecast.
+    let is_complete =
+        outcomes.iter().flatten().all(|outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Covered(_)));
     Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
 }
 
@@ -88,14 +90,19 @@ impl Args {
 }
 
 fn describe(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> String {
-    let (mut times, mut problems) = (Vec::new(), Vec::new());
-    for (name, outcome) in fleet.names().zip(outcomes) {
+    let (mut times, mut problems, mut covered) = (Vec::new(), Vec::new(), Vec::new());
+    let names = Vec::from_iter(fleet.names());
+    for (name, outcome) in names.iter().zip(outcomes) {
         match outcome {
             Outcome::Saved(time) => times.push(time.as_secs_f64()),
             Outcome::Refused(reason) => problems.push(format!("  {name} refused it: {reason}\n")),
+            &Outcome::Covered(standby) => {
+                covered.push(format!("  {name} did not answer, but {} stands in for it\n", names[standby]))
+            }
             Outcome::Unanswered => problems.push(format!("  {name} did not answer\n")),
         }
     }
+    problems.append(&mut covered);
     if problems.len() > NAMED_HOSTS_MAX {
         let others = problems.drain(NAMED_HOSTS_MAX..).count();
         problems.push(format!("  and {others} more\n"));

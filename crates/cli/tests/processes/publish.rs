@@ -165,3 +165,29 @@ fn a_new_token_works_once_the_broker_has_the_new_access_list() {
     bench.succeed(&format!("{} --broker broker", publish(&bench, 1)));
     assert_eq!(problem(), "null");
 }
+
+/// The host dies just before the first `publish`, so the takeover comes while that is waiting.
+fn a_dead_host_that_is_covered_is_no_failure(bench: &Bench, hosts: &[Host], options: &str) {
+    let mut nodes = start_all(bench, hosts);
+    nodes.pop();
+    for session in [1, 2] {
+        let said = bench.succeed(&format!("{}{options}", publish(bench, session)));
+        assert!(said.contains(&format!("{} did not answer, but ", hosts[2].name())), "{said}");
+        hosts[..2].iter().for_each(|host| host.wait_until_applied(session));
+    }
+}
+
+#[test]
+fn over_http_a_dead_host_that_is_covered_is_no_failure() {
+    let bench = Bench::new(2);
+    let hosts = bench.provision(3, "--links lan --failover");
+    a_dead_host_that_is_covered_is_no_failure(&bench, &hosts, "");
+}
+
+#[test]
+fn through_a_broker_a_dead_host_that_is_covered_is_no_failure() {
+    let (bench, broker) = (Bench::new(2), Broker::new());
+    let hosts = bench.provision(3, &format!("--links lan --failover --broker {}", broker.address()));
+    let _broker = broker.start(&bench);
+    a_dead_host_that_is_covered_is_no_failure(&bench, &hosts, " --broker broker");
+}

@@ -4,13 +4,13 @@ use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
 use feederwide_failover::Status as FailoverStatus;
-use feederwide_model::{BusId, DeviceId, Epoch, KW_PER_MW, Power, Session};
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, KW_PER_MW, Power, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::iter::zip;
 
 /// A node at a glance. Its size does not depend on the number of buses.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// The node's name.
     pub name: String,
@@ -59,6 +59,13 @@ pub struct NodeStatus {
     pub datagrams: WireCounters,
     /// Its disk.
     pub store: StoreCounters,
+}
+
+impl NodeStatus {
+    /// The hosts whose buses it runs in their place.
+    pub fn stands_in_for(&self) -> Vec<HostId> {
+        self.failover.iter().flat_map(FailoverStatus::standing_in).map(|shard| shard.home).collect()
+    }
 }
 
 /// One bus in full.
@@ -145,6 +152,11 @@ impl AppliedSetpoints {
 }
 
 impl BusStatus {
+    /// Of a controller whose `devices` are simulated, so that no driver reports on them.
+    pub fn simulated(status: Status, devices: &[DeviceId]) -> Self {
+        Self::new(status, devices, &DeviceStatuses::default())
+    }
+
     pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: &DeviceStatuses) -> Self {
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,

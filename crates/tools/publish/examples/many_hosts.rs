@@ -39,7 +39,7 @@ async fn answer(mut subscription: Subscription, bundle: Bundle) {
             }
             Arrival::Forecast(id, submission) => {
                 let error = submission.forecasts(&bundle.part.sites).err().map(|error| error.to_string());
-                subscription.confirm(&Receipt { id, error });
+                subscription.confirm(&Receipt { id, error, stands_in_for: Vec::new() });
             }
             Arrival::Unreadable(error) => eprintln!("{}: {error}", bundle.config.name),
         }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use feederwide_controller::Fingerprint;
-use feederwide_model::{BusId, Site};
+use feederwide_model::{BusId, HostId, Site};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, Bundle, Part, ProvisionalSubmission, Row, Submission};
 use feederwide_provision::bundles_in;
@@ -17,6 +17,8 @@ pub struct Fleet {
     sites: Vec<Site>,
     /// The fingerprint of each bus's tree.
     trees: HashMap<BusId, Fingerprint>,
+    /// With standbys, each host's place in `hosts`.
+    places: HashMap<HostId, usize>,
 }
 
 pub(crate) struct Recipient {
@@ -26,6 +28,9 @@ pub(crate) struct Recipient {
     pub address: Option<String>,
     /// Its own buses, and those that it stands by for.
     buses: Vec<BusId>,
+    /// With standbys, its own number.
+    pub number: Option<HostId>,
+    standbys: Vec<HostId>,
 }
 
 /// One forecast, cut up.
@@ -40,10 +45,20 @@ impl Fleet {
     /// Reads all the bundles in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
         let read: Vec<_> = bundles_in(dir)?.into_par_iter().map(Recipient::read).collect::<Result<_>>()?;
-        let (hosts, sites): (Vec<_>, Vec<_>) = read.into_iter().unzip();
+        let (hosts, sites): (Vec<Recipient>, Vec<_>) = read.into_iter().unzip();
         let sites: BTreeMap<_, _> = sites.into_iter().flatten().map(|site| (site.bus, site)).collect();
         let trees = fingerprints(&sites).with_context(|| dir.display().to_string())?;
-        Ok(Self { hosts, trees, sites: sites.into_values().collect() })
+        let places = hosts.iter().zip(0..).filter_map(|(host, place)| Some((host.number?, place))).collect();
+        Ok(Self { hosts, trees, places, sites: sites.into_values().collect() })
+    }
+
+    pub(crate) fn place_of(&self, host: HostId) -> Option<usize> {
+        self.places.get(&host).copied()
+    }
+
+    /// The places of the hosts that can stand in for the one at `place`.
+    pub(crate) fn standbys_of(&self, place: usize) -> impl Iterator<Item = usize> {
+        self.hosts[place].standbys.iter().filter_map(|&standby| self.place_of(standby))
     }
 
     /// The hosts' names, in the order of the outcomes.
@@ -115,7 +130,12 @@ fn fingerprints(sites: &BTreeMap<BusId, Site>) -> Result<HashMap<BusId, Fingerpr
 impl Recipient {
     fn read(bundle: PathBuf) -> Result<(Self, Vec<Site>)> {
         let name = Bundle::read_name(&bundle)?;
-        let Part { sites, address, .. } = Part::read(&bundle)?;
-        Ok((Self { name, bundle, address, buses: sites.iter().map(|site| site.bus).collect() }, sites))
+        let Part { sites, address, failover, .. } = Part::read(&bundle)?;
+        let number = failover.as_ref().map(|plan| plan.host);
+        let own_group =
+            failover.iter().flat_map(|plan| &plan.groups).filter(|group| Some(group.home) == number);
+        let standbys = own_group.flat_map(|group| group.candidates().skip(1)).collect();
+        let buses = sites.iter().map(|site| site.bus).collect();
+        Ok((Self { name, bundle, address, buses, number, standbys }, sites))
     }
 }

@@ -1,14 +1,16 @@
 //! Delivery without a broker: a post to each host, with that host's token.
 
 use crate::fleet::Recipient;
-use crate::{Batch, Fleet, Outcome, Outcomes};
+use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result};
 use feederwide_client::{Client, Transport};
+use feederwide_model::HostId;
 use feederwide_node::Bundle;
 use feederwide_node::mqtt::Topic;
 use std::path::Path;
 use std::time::Duration;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// Within the usual limit of 1,024 open files.
@@ -16,7 +18,7 @@ static POSTS_IN_FLIGHT: Semaphore = Semaphore::const_new(512);
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-/// Posts to every host until it answers, but at most for `wait`. With a PEM file to trust, it speaks HTTPS.
+/// Posts to every host until it answers or is covered, but at most for `wait`. With a PEM file to trust, it speaks HTTPS.
 pub fn over_http(
     trusted: Option<&Path>,
     fleet: &Fleet,
@@ -32,15 +34,22 @@ pub fn over_http(
             Topic::Provisional => "/v1/provisional-forecasts",
             _ => "/v1/forecasts",
         };
-        let start = |(client, body): (&Client, &Vec<u8>)| {
-            let posting = post(client.clone(), path, body.clone(), began);
-            runtime
-                .spawn(async move { timeout_at(began + wait, posting).await.unwrap_or(Outcome::Unanswered) })
+        let start = |(place, body): (usize, &Vec<u8>)| {
+            let mut race = JoinSet::new();
+            race.spawn_on(post(clients[place].clone(), path, body.clone(), began), runtime.handle());
+            for standby in fleet.standbys_of(place) {
+                let home = fleet.hosts[place].number.expect("it has standbys");
+                race.spawn_on(await_takeover(clients[standby].clone(), standby, home), runtime.handle());
+            }
+            runtime.spawn(async move {
+                let first = timeout_at(began + wait, race.join_next()).await.ok().flatten();
+                first.unwrap_or(Ok(Outcome::Unanswered))
+            })
         };
-        clients.iter().zip(&batch.bodies).map(start).collect()
+        batch.bodies.iter().enumerate().map(start).collect()
     };
     let started: Vec<_> = batches.iter().map(start).collect();
-    let finish = |posts: Vec<_>| posts.into_iter().map(|post| Ok(runtime.block_on(post)?)).collect();
+    let finish = |posts: Vec<_>| posts.into_iter().map(|post| Ok(runtime.block_on(post)??)).collect();
     started.into_iter().map(finish).collect()
 }
 
@@ -59,6 +68,17 @@ async fn post(client: Client, path: &str, body: Vec<u8>, began: Instant) -> Outc
             _ => drop(permit),
         }
         sleep(RETRY_AFTER).await;
+    }
+}
+
+/// Ends once the standby at `place` says that it runs the buses of `home`.
+async fn await_takeover(standby: Client, place: usize, home: HostId) -> Outcome {
+    loop {
+        sleep(ASK_STANDBYS_EVERY).await;
+        let _permit = POSTS_IN_FLIGHT.acquire().await;
+        if standby.status().await.is_ok_and(|node| node.stands_in_for().contains(&home)) {
+            return Outcome::Covered(place);
+        }
     }
 }
 

@@ -13,6 +13,10 @@ pub use mqtt::through_broker;
 
 use std::time::Duration;
 
+/// While a host does not answer, its standbys are asked this often whether they run its buses. The first pause leaves
+/// a host that is up the time to answer for itself.
+const ASK_STANDBYS_EVERY: Duration = Duration::from_secs(1);
+
 /// What became of one message.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
@@ -20,6 +24,8 @@ pub enum Outcome {
     Saved(Duration),
     /// The host refused it, for this reason.
     Refused(String),
+    /// The host did not answer, and need not: the standby at this place among the hosts runs its buses.
+    Covered(usize),
     /// The host did not answer in time.
     Unanswered,
 }

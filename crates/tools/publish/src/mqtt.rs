@@ -1,12 +1,13 @@
 //! Delivery through a broker: one connection, one retained message for each host, and a receipt from each.
 
-use crate::{Batch, Fleet, Outcome, Outcomes};
+use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, bail};
 use feederwide_node::mqtt::{Broker, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
-use rumqttc::{AsyncClient, ConnectionError, Event, Packet, Publish, QoS};
-use std::collections::HashMap;
+use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, QoS};
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -37,6 +38,8 @@ struct Delivery<'a> {
     unanswered: usize,
     /// How many messages the broker has not confirmed on the latest connection.
     unconfirmed: usize,
+    /// While there is a connection, when to ask the standbys of the hosts that have not answered.
+    ask_standbys_at: Option<Instant>,
 }
 
 impl<'a> Delivery<'a> {
@@ -50,6 +53,7 @@ impl<'a> Delivery<'a> {
             outcomes: vec![vec![Outcome::Unanswered; fleet.hosts.len()]; batches.len()],
             unanswered: messages,
             unconfirmed: messages,
+            ask_standbys_at: None,
         }
     }
 
@@ -57,7 +61,7 @@ impl<'a> Delivery<'a> {
         let (client, mut events) = broker.client(PUBLISHER, password, self.unanswered + 1, MESSAGE_BYTES_MAX);
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
         while self.unanswered > 0 && Instant::now() < until {
-            let Ok(event) = timeout_at(until, events.poll()).await else { break };
+            let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => self.publish(&client)?,
                 Ok(Event::Incoming(Packet::PubAck(_))) => {
@@ -67,7 +71,7 @@ impl<'a> Delivery<'a> {
                 Ok(_) => {}
                 Err(error @ ConnectionError::ConnectionRefused(_)) => bail!("{error}"),
                 Err(error) => {
-                    problem = error.to_string();
+                    (problem, self.ask_standbys_at) = (error.to_string(), None);
                     sleep(RETRY_AFTER).await;
                 }
             }
@@ -78,6 +82,36 @@ impl<'a> Delivery<'a> {
         Ok(self.outcomes)
     }
 
+    /// Asks the standbys meanwhile, whenever that is due. A poll must not be abandoned halfway for that.
+    async fn next_event(
+        &mut self,
+        client: &AsyncClient,
+        events: &mut EventLoop,
+    ) -> Result<Event, ConnectionError> {
+        let mut polled = pin!(events.poll());
+        while let Some(due) = self.ask_standbys_at {
+            match timeout_at(due, &mut polled).await {
+                Ok(event) => return event,
+                Err(_) => self.ask_standbys(client),
+            }
+        }
+        polled.await
+    }
+
+    /// A standby that is sent its message again answers with a new receipt, which says whom it stands in for by now.
+    fn ask_standbys(&mut self, client: &AsyncClient) {
+        for (batch, outcomes) in self.batches.iter().zip(&self.outcomes) {
+            let silent = (0..outcomes.len()).filter(|&host| outcomes[host] == Outcome::Unanswered);
+            let standbys = BTreeSet::from_iter(silent.flat_map(|host| self.fleet.standbys_of(host)));
+            for standby in standbys.into_iter().filter(|&it| matches!(outcomes[it], Outcome::Saved(_))) {
+                let topic = batch.id.topic.of(&self.fleet.hosts[standby].name);
+                // One that finds the queue full is asked the next time.
+                let _ = client.try_publish(topic, QoS::AtMostOnce, false, batch.bodies[standby].clone());
+            }
+        }
+        self.ask_standbys_at = Some(Instant::now() + ASK_STANDBYS_EVERY);
+    }
+
     fn publish(&mut self, client: &AsyncClient) -> Result<()> {
         client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?;
         for batch in self.batches {
@@ -86,18 +120,29 @@ impl<'a> Delivery<'a> {
             }
         }
         self.unconfirmed = self.batches.len() * self.fleet.hosts.len();
+        self.ask_standbys_at = Some(Instant::now() + ASK_STANDBYS_EVERY);
         Ok(())
     }
 
-    /// Only the first receipt for each of these messages counts.
     fn note(&mut self, message: &Publish) -> Option<()> {
         let host = *self.places.get(Topic::host_in(&message.topic)?)?;
-        let Receipt { id, error } = serde_json::from_slice(&message.payload).ok()?;
-        let outcome = &mut self.outcomes[self.batches.iter().position(|batch| batch.id == id)?][host];
-        if *outcome == Outcome::Unanswered {
-            *outcome = error.map_or(Outcome::Saved(self.began.elapsed()), Outcome::Refused);
-            self.unanswered -= 1;
+        let Receipt { id, error, stands_in_for } = serde_json::from_slice(&message.payload).ok()?;
+        let (batch, elapsed) = (self.batches.iter().position(|batch| batch.id == id)?, self.began.elapsed());
+        self.settle(batch, host, error.map_or(Outcome::Saved(elapsed), Outcome::Refused));
+        let fleet = self.fleet;
+        for home in stands_in_for.into_iter().filter_map(|home| fleet.place_of(home)) {
+            if elapsed >= ASK_STANDBYS_EVERY && fleet.standbys_of(home).any(|standby| standby == host) {
+                self.settle(batch, home, Outcome::Covered(host));
+            }
         }
         Some(())
+    }
+
+    /// Only the first outcome of each message counts.
+    fn settle(&mut self, batch: usize, host: usize, outcome: Outcome) {
+        if self.outcomes[batch][host] == Outcome::Unanswered {
+            self.outcomes[batch][host] = outcome;
+            self.unanswered -= 1;
+        }
     }
 }

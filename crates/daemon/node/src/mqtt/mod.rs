@@ -6,7 +6,7 @@ pub(crate) use subscription::take_forecasts;
 pub use subscription::{Arrival, Subscription};
 
 use crate::{BundleError, Endpoint, crypto_provider, files};
-use feederwide_model::Session;
+use feederwide_model::{HostId, Session};
 use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -66,6 +66,9 @@ pub struct Receipt {
     pub id: MessageId,
     /// Why it was refused. Without this, it is on the node's disk.
     pub error: Option<String>,
+    /// The hosts whose buses this one runs in their place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stands_in_for: Vec<HostId>,
 }
 
 /// A host's password at the broker. It follows from the host's token, which the broker cannot work out from it.

@@ -124,7 +124,9 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 if let Some(error) = &error {
                     tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker");
                 }
-                subscription.confirm(&Receipt { id, error });
+                let stands_in_for =
+                    engine.status().await.map(|node| node.stands_in_for()).unwrap_or_default();
+                subscription.confirm(&Receipt { id, error, stands_in_for });
             }
             Arrival::Unreadable(error) => {
                 tracing::warn!(%error, "the broker sent something that is no forecast")
