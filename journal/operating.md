@@ -23,6 +23,13 @@ Each procedure of the [runbook](../docs/runbook.md) below was carried out on thr
 
 ## Choices
 
+**A name that does not resolve is a host that is down.** It used to stop the node from starting, and so one dead host that had lost its name
+could keep its own standbys down. Skipping such a peer at the start is not enough, since it would stay lost after it returns. So each name is tried on a thread of its own until it
+resolves. `validate` only warns, because the runbook restarts a node only if that passes.
+
+**`NodeDown` compares two counts:** the hosts that are down, and the shards that standbys run. Naming the covered host would be exact, but Prometheus's
+`instance` need not be the name that the fleet knows. The counts can match by chance, if a standby runs the buses of a host that still answers. `ShardStopped` or `SessionsFailing` then pages in its place.
+
 **Metrics are made from the status at each scrape,** so the two cannot disagree and the event loop pays nothing between
 scrapes. A node with one bus and one link has 51 series. Series for each bus would give a test node tens of thousands.
 

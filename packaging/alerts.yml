@@ -3,11 +3,22 @@
 groups:
   - name: feederwide
     rules:
+      # The hosts that are down are covered if standbys run as many shards. Add your label for the tree to `by` and `on`.
       - alert: NodeDown
-        expr: up{job="feederwide"} == 0
+        expr: >
+          up{job="feederwide"} == 0
+          unless on (job) count by (job) (up == 0) <= sum by (job) (feederwide_shards_standing_in)
         for: 2m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} does not answer. Its whole tree fails until it does." }
+        annotations: { summary: "{{ $labels.instance }} does not answer, and not every such host has a standby in its place." }
+
+      - alert: NodeCovered
+        expr: >
+          up{job="feederwide"} == 0
+          and on (job) count by (job) (up == 0) <= sum by (job) (feederwide_shards_standing_in)
+        for: 2m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not answer. A standby runs its buses, so sessions go on." }
 
       - alert: DeviceUnconfirmed
         expr: feederwide_devices{state="unconfirmed"} > 0
