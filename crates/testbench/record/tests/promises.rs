@@ -124,6 +124,38 @@ fn clock_error_excuses_only_so_much() {
     assert_eq!(verdict_with(allowances, overlap(0.15)).breaches[0].promise, Promise::Adjacent);
 }
 
+/// A standby boots into the session in force, and at once learns that a newer one is committed.
+#[test]
+fn clock_error_does_not_reorder_the_steps_of_one_bus() {
+    let takeover = |record: &mut Record| {
+        add(record, 304.0, Kind::Crash, 0);
+        add(record, 310.8, Kind::Restart, 0);
+        let resumed = EventRow { time_s: 310.9, ..last(record, Kind::Apply, 1).clone() };
+        record.events.push(resumed);
+    };
+    for clock_error_s in [0.0, 0.2, 1.0, 5.0] {
+        let verdict = verdict_with(Allowances { clock_error_s, ..with_faults() }, takeover);
+        assert_eq!((verdict.breaches, verdict.longest_changeover_s), (Vec::new(), 1.0));
+    }
+}
+
+/// The neighbours apply session 2 from 312 s on. The bus takes up session 1 again for a moment, which is shorter than
+/// the clocks' error.
+#[test]
+fn a_brief_overlap_is_excused_only_if_the_clocks_could_explain_it() {
+    let breaks_adjacency = |released_s: f64| {
+        let plant = |record: &mut Record| {
+            last(record, Kind::Apply, 2).time_s = 320.0;
+            let resumed = EventRow { time_s: released_s - 0.1, ..last(record, Kind::Apply, 1).clone() };
+            record.events.push(resumed);
+            add(record, released_s, Kind::Release, 2);
+        };
+        let breaches = verdict_with(Allowances { clock_error_s: 1.0, ..with_faults() }, plant).breaches;
+        breaches.iter().any(|breach| breach.promise == Promise::Adjacent)
+    };
+    assert_eq!([312.05, 312.9, 313.05, 318.0].map(breaks_adjacency), [false, false, true, true]);
+}
+
 #[test]
 fn a_commit_must_be_decided_and_applied_by_the_deadline() {
     let commit = [Kind::Decide, Kind::Release, Kind::Apply];

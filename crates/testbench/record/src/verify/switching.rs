@@ -4,34 +4,54 @@ use super::timeline::{Event, History};
 use super::{Breach, Promise};
 use crate::Kind;
 use feederwide_model::Session;
+use std::iter::zip;
 
 /// A device may hear of an order this much before or after its bus recorded giving it.
 const ORDER_SLACK_S: f64 = 1e-3;
 
 /// The first breach of each check, and the longest time for which a bus applied nothing.
 pub fn check(history: &History, clock_error_s: f64) -> (Vec<Breach>, f64) {
-    let mut replay = Replay::new(history);
-    let switched =
-        delay_applications(&history.moves, clock_error_s).iter().try_for_each(|event| replay.step(event));
+    let mut replay = Replay::new(history, clock_error_s);
+    let switched = zip(&history.moves, next_releases_s(history))
+        .try_for_each(|(event, next_release_s)| replay.step(event, next_release_s));
     let unfinished = replay.buses.iter().filter_map(|bus| Some(history.end_s - bus.released_at_s?));
     let longest_changeover_s = unfinished.fold(replay.longest_changeover_s, f64::max);
     (switched.err().into_iter().chain(stray_order(history, clock_error_s)).collect(), longest_changeover_s)
 }
 
-/// Gives each application the benefit of the doubt that it came after its neighbours' releases.
-fn delay_applications(moves: &[Event], clock_error_s: f64) -> Vec<Event> {
-    let mut moves = moves.to_vec();
-    moves
-        .iter_mut()
-        .filter(|event| event.kind == Kind::Apply)
-        .for_each(|event| event.time_s += clock_error_s);
-    moves.sort_by(|a, b| a.time_s.total_cmp(&b.time_s));
-    moves
+/// For each move, when its bus next released; infinite if it never did.
+fn next_releases_s(history: &History) -> Vec<f64> {
+    let mut by_bus = vec![f64::INFINITY; history.tree.buses.len()];
+    let mut by_move = vec![f64::INFINITY; history.moves.len()];
+    for (event, next_s) in zip(&history.moves, &mut by_move).rev() {
+        *next_s = by_bus[event.bus];
+        if event.kind == Kind::Release {
+            by_bus[event.bus] = event.time_s;
+        }
+    }
+    by_move
+}
+
+/// The time for which a bus applied one session, by its own clock.
+#[derive(Clone, Copy)]
+struct Spell {
+    session: Session,
+    applied_s: f64,
+    released_s: f64,
+}
+
+impl Spell {
+    /// Whether they are of different sessions, and no offset between their clocks could put one wholly before the other.
+    /// The doubt is only ever between two buses: the order of one bus's own moves is certain.
+    fn clashes_with(self, other: Self, clock_error_s: f64) -> bool {
+        let may_precede = |first: Self, second: Self| first.released_s < second.applied_s + clock_error_s;
+        self.session != other.session && !may_precede(self, other) && !may_precede(other, self)
+    }
 }
 
 #[derive(Clone, Default)]
 struct BusState {
-    applying: Option<Session>,
+    applying: Option<Spell>,
     newest: Session,
     released_at_s: Option<f64>,
     /// A bus that lost its disk may have to let go of the very session that it was applying.
@@ -40,20 +60,22 @@ struct BusState {
 
 struct Replay<'a> {
     history: &'a History<'a>,
+    clock_error_s: f64,
     buses: Vec<BusState>,
     longest_changeover_s: f64,
 }
 
 impl<'a> Replay<'a> {
-    fn new(history: &'a History) -> Self {
+    fn new(history: &'a History, clock_error_s: f64) -> Self {
         let mut buses = vec![BusState::default(); history.tree.buses.len()];
         for crash in history.outages.iter().filter(|event| event.kind == Kind::Crash) {
             buses[crash.bus].ever_crashes = true;
         }
-        Self { history, buses, longest_changeover_s: 0.0 }
+        Self { history, clock_error_s, buses, longest_changeover_s: 0.0 }
     }
 
-    fn step(&mut self, &Event { time_s, bus, kind, session, .. }: &Event) -> Result<(), Breach> {
+    fn step(&mut self, event: &Event, next_release_s: f64) -> Result<(), Breach> {
+        let &Event { time_s, bus, kind, session, .. } = event;
         let history = self.history;
         let breach = |promise, what: &str| {
             Err(history.breach(
@@ -62,8 +84,11 @@ impl<'a> Replay<'a> {
                 format!("bus {} {what} at {time_s:.3} s", history.bus_id(bus)),
             ))
         };
-        let disagrees = |&other: &usize| self.buses[other].applying.is_some_and(|theirs| theirs != session);
-        let rival = history.neighbours(bus).find(disagrees);
+        // A controller that restarts applies its session again, which begins no new spell.
+        let resumed = self.buses[bus].applying.filter(|own| own.session == session);
+        let spell = resumed.unwrap_or(Spell { session, applied_s: time_s, released_s: next_release_s });
+        let clashes = |theirs: Spell| spell.clashes_with(theirs, self.clock_error_s);
+        let rival = history.neighbours(bus).find(|&other| self.buses[other].applying.is_some_and(clashes));
         let state = &mut self.buses[bus];
         if kind == Kind::Release {
             if session <= state.newest && !state.ever_crashes {
@@ -83,7 +108,7 @@ impl<'a> Replay<'a> {
             let what = format!("applied it while its neighbour {} applied another", history.bus_id(rival));
             return breach(Promise::Adjacent, &what);
         }
-        (state.applying, state.newest) = (Some(session), session);
+        (state.applying, state.newest) = (Some(spell), session);
         let changeover_s = time_s - state.released_at_s.take().unwrap_or(time_s);
         self.longest_changeover_s = self.longest_changeover_s.max(changeover_s);
         Ok(())
