@@ -58,6 +58,7 @@ with this project, and is not in this repository.
 - [HTTP connections](http-connections.md): letting a forecast in while other clients hold every connection.
 - [The runbook, tried out](operating.md): what carrying out its procedures showed.
 - [The live view](live-view.md): showing a running fleet on a map.
+- [The demo, and one verdict](demo.md): a false alarm in the report, and 12,000 buses on two cores.
 - [Switching](switching.md): changing the network while the controllers run.
 - [The Python package](python.md): using the project from a notebook.
 - [Standard words](words.md): the renaming of the project's private terms.

@@ -147,6 +147,26 @@ def test_a_tampered_record_is_called_out_and_cannot_inject_markup(run, feederwid
     expect(page.locator("#story")).to_contain_text(markup)
 
 
+def test_the_page_and_verify_give_one_verdict(feederwide, visit, tmp_path):
+    """On `lan`, news is faster than `field` links allow. The record says which it had, and an option overrides that."""
+    case, record = tmp_path / "case", tmp_path / "record"
+    feederwide("generate", case, "--buses", "30", "--depth", "5", "--sessions", "2")
+    feederwide("sim", case, "--out", record, "--links", "lan")
+
+    def broken(*options):
+        printed = feederwide("verify", case, record, *options, check=False)
+        feederwide("report", case, record, *options)
+        page = visit(record, 1)
+        page.reload()
+        shown = page.locator("#breaches li").all_inner_texts()
+        assert [line.replace("Broken", "BROKEN", 1) for line in shown] == re.findall("BROKEN.*", printed)
+        return len(shown)
+
+    assert [broken(), broken("--min-delay-ms", "50")] == [0, 2]
+    (record / "allowances.json").unlink()
+    assert broken() == 2
+
+
 def test_each_tree_of_a_forest_on_real_processes_can_be_chosen(feederwide, visit, tmp_path):
     case, record = tmp_path / "case", tmp_path / "record"
     feederwide("generate", case, "--buses", "60", "--depth", "6", "--sessions", "1", "--with", "forest")

@@ -186,11 +186,3 @@ def test_devices_out_of_reach_and_provisional_forecasts_are_listed(feederwide, s
     page.goto(url_of(start("run", "case", *options.split())))
     expect(problem(page, "device 3 ")).to_contain_text("left it out", **PATIENTLY)
     expect(page.locator("#problems")).to_contain_text("it had no forecast for session 2", **PATIENTLY)
-
-
-def test_the_demo_survives_the_loss_of_a_process(feederwide, start, page, tmp_path):
-    demo = start("demo", "--out", "demo")
-    page.goto(url_of(demo))
-    expect(page.locator("#problems")).to_contain_text("stands in for it", **PATIENTLY)
-    assert demo.wait() == 0
-    feederwide("verify", tmp_path / "demo/case", tmp_path / "demo/record", "--faults", "--period-s", "25", "--share", "1")

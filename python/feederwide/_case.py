@@ -152,7 +152,7 @@ class Case:
         checked, folder = self._checked(), RecordFolder(out)
         with progress_bar("simulating", progress) as show:
             checked.simulate(folder.path, settings, show, threads)
-        return Record(checked, self.devices.copy(), folder, links, period_s, had_faults=faults is not None)
+        return Record(checked, self.devices.copy(), folder)
 
     def __repr__(self) -> str:
         counts = f"<Case: {len(self.buses)} buses, {len(self.devices)} devices, {len(self.sessions)} sessions>"

@@ -60,22 +60,12 @@ class RecordFolder:
 class Record:
     """The result of `Case.simulate`. Later edits of the case do not affect it."""
 
-    def __init__(
-        self,
-        case: _native.CheckedCase,
-        devices: pd.DataFrame,
-        folder: RecordFolder,
-        links: Links,
-        period_s: float,
-        had_faults: bool,
-    ) -> None:
+    def __init__(self, case: _native.CheckedCase, devices: pd.DataFrame, folder: RecordFolder) -> None:
         self._case, self._devices, self._folder = case, devices, folder
         summary = json.loads((self.folder / "summary.json").read_text(encoding="utf-8"))
         self.sessions = pd.DataFrame(summary["sessions"])
         """One row for each tree and session: its `outcome`, when the last bus applied it (`applied_s`), and the `reason` for a failure."""
         self._breaches_seen = summary["breaches"]
-        withheld = [row["session"] for row in summary["sessions"] if row["outcome"] == "withheld"]
-        self._circumstances = {"links": links, "period_s": period_s, "faults": had_faults, "withheld": withheld}
 
     @property
     def folder(self) -> Path:
@@ -106,7 +96,7 @@ class Record:
         """Checks every promise, with an AC power flow and a central solver that the controllers never saw."""
         require("threads", threads, 1)
         with progress_bar("verifying", progress) as show:
-            verdict = json.loads(self._case.verify(self.folder, self._circumstances, show, threads))
+            verdict = json.loads(self._case.verify(self.folder, show, threads))
         # The simulator also watches disks and links, which the record's files do not show.
         breaches = pd.DataFrame(verdict["breaches"] + self._breaches_seen, columns=["promise", "source", "session", "detail"])
         return Verdict(pd.DataFrame(verdict["sessions"]), breaches)

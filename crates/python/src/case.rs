@@ -31,16 +31,6 @@ struct SimulationSettings {
     safe_but_unproved: bool,
 }
 
-/// The arguments of `Record.verify`.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-struct Circumstances {
-    links: String,
-    period_s: f64,
-    faults: bool,
-    withheld: Vec<u32>,
-}
-
 /// The columns `session`, `device`, `p_kw` and `q_kvar`.
 type SetpointColumns = (Vec<u32>, Vec<u64>, Vec<f64>, Vec<f64>);
 
@@ -90,15 +80,10 @@ impl CheckedCase {
     }
 
     /// The verdict on the record in `folder`, as JSON.
-    fn verify(
-        &self,
-        folder: PathBuf,
-        circumstances: Circumstances,
-        show: &Bound<PyAny>,
-        threads: Option<usize>,
-    ) -> PyResult<String> {
-        let (case, allowances) = (self.0.clone(), circumstances.allowances()?);
+    fn verify(&self, folder: PathBuf, show: &Bound<PyAny>, threads: Option<usize>) -> PyResult<String> {
+        let case = self.0.clone();
         worker::run(show, threads, Interrupt::AtOnce, move |progress| {
+            let allowances = Allowances::read(&folder)?;
             Ok(serde_json::to_string(&verify_with_progress(&case, &folder, &allowances, progress)?)?)
         })
     }
@@ -113,7 +98,7 @@ impl CheckedCase {
     ) -> PyResult<PathBuf> {
         let case = self.0.clone();
         worker::run(show, threads, Interrupt::AtOnce, move |progress| {
-            Ok(report::write(&case, &folder, &title, progress)?)
+            Ok(report::write(&case, &folder, &Allowances::read(&folder)?, &title, progress)?.path)
         })
     }
 }
@@ -139,14 +124,5 @@ impl SimulationSettings {
             safe_but_unproved,
             ..Options::default()
         })
-    }
-}
-
-impl Circumstances {
-    fn allowances(self) -> PyResult<Allowances> {
-        let Self { links, period_s, faults, withheld } = self;
-        let min_delay_s = parse::<feederwide_channel::Profile>("links", &links)?.min_delay().as_secs_f64();
-        let withheld = withheld.into_iter().map(Session).collect();
-        Ok(Allowances { faults, min_delay_s, period_s, withheld, ..Allowances::default() })
     }
 }

@@ -1,37 +1,58 @@
 //! `feederwide demo`
 
+use super::watch::{ANY_PORT, announce, offer};
 use crate::exit::Exit;
 use crate::output::{self, Format};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use feederwide_channel::Profile;
-use feederwide_faults::{ScheduledFault, Script};
+use feederwide_client::Snapshot;
+use feederwide_faults::Script;
 use feederwide_fleet::run::{Options, Run};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::Session;
-use feederwide_record::{Allowances, SessionRow, verify_folder};
+use feederwide_grid::progress::UNWATCHED;
+use feederwide_model::{DeviceTiming, HostId, Session};
+use feederwide_node::{BusStatus, NodeStatus};
+use feederwide_record::{Allowances, Breach, SessionRow, report};
+use feederwide_sim::{Faults, MachineStatus};
+use feederwide_watch::Watch;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::PathBuf;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
-const BUSES: usize = 120;
-const DEPTH: usize = 12;
+const TITLE: &str = "demo";
 const SESSIONS: usize = 3;
+const SEED: u64 = 1;
 
-/// The number of processes, and the time from one forecast to the next.
-const WITHOUT_FAILURE: (usize, Duration) = (4, Duration::from_secs(15));
+/// The simulator is held back to this multiple of real time, so that the live view can be followed.
+const SPEED_MAX: u32 = 2;
 
-/// A takeover adds about ten seconds to its session, which must still end before the next one begins.
-const WITH_FAILURE: (usize, Duration) = (8, Duration::from_secs(25));
+/// The terminal is told how a simulated session stands after every so many virtual seconds.
+const PROGRESS_EVERY_S: u64 = 5;
+
+struct Size {
+    buses: usize,
+    depth: usize,
+    hosts: usize,
+    /// The time from one forecast to the next, within which a session must end, takeover included.
+    period: Duration,
+    /// With fewer cores than this, real processes could miss their deadlines. The simulator just takes longer.
+    cores: usize,
+}
+
+const FULL: Size = Size { buses: 12_000, depth: 300, hosts: 32, period: Duration::from_secs(60), cores: 12 };
+const SMALL: Size = Size { buses: 120, depth: 12, hosts: 8, period: Duration::from_secs(25), cores: 2 };
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write the case and the record into.
     #[arg(long, value_name = "DIR", default_value = "feederwide-demo")]
     out: PathBuf,
-    /// Run without standbys, and kill no process. This is quicker.
+    /// Run 120 buses and not 12,000. That takes about a minute.
     #[arg(long)]
-    no_failure: bool,
+    small: bool,
 }
 
 #[derive(serde::Serialize)]
@@ -45,68 +66,135 @@ struct Row<'a> {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = generate(&Recipe { buses: BUSES, depth: DEPTH, sessions: SESSIONS, ..Recipe::default() })?;
-    let (case_dir, record_dir) = (args.out.join("case"), args.out.join("record"));
+    let size = if args.small { &SMALL } else { &FULL };
+    let &Size { buses, depth, hosts, period, cores: needed } = size;
+    let case = generate(&Recipe { buses, depth, sessions: SESSIONS, ..Recipe::default() })?;
+    let (case_dir, record) = (args.out.join("case"), args.out.join("record"));
     case.write(&case_dir).with_context(|| format!("writing {}", case_dir.display()))?;
-    let has_failure = !args.no_failure;
-    let (processes, period) = if has_failure { WITH_FAILURE } else { WITHOUT_FAILURE };
-    introduce(&case, processes, period)?;
 
+    let (devices, period_s, mut out) = (case.network().devices().len(), period.as_secs(), io::stdout());
+    writeln!(
+        out,
+        "A sunny noon on a network of {buses} buses, {depth} hops deep, with {devices} controllable devices.\n\
+         Each bus has a controller that talks only to its neighbours, over links that lose 2% and take 50 ms to 2 s.\n\
+         The controllers are shared among {hosts} hosts, and get {SESSIONS} forecasts, {period_s} s apart."
+    )?;
+    let cores = thread::available_parallelism()?.get();
+    let seen_while_running = if cores >= needed {
+        writeln!(
+            out,
+            "The hosts are real processes: those need {needed} cores, and this machine has {cores}."
+        )?;
+        on_processes(&case, size, &record)?;
+        Vec::new()
+    } else {
+        writeln!(
+            out,
+            "The hosts are simulated: real processes need {needed} cores, and this machine has {cores}."
+        )?;
+        in_simulator(&case, size, &record)?
+    };
+
+    writeln!(out, "\nThe record, checked against an AC power flow and a central solver:\n")?;
+    let report = report::write(&case, &record, &Allowances::read(&record)?, TITLE, UNWATCHED)?;
+    let rows: Vec<_> = report.verdict.sessions.iter().map(|row| Row::of(&case, row)).collect();
+    output::print(&rows, Format::Table)?;
+    let breaches = [report.verdict.breaches, seen_while_running].concat();
+    breaches.iter().try_for_each(|breach| writeln!(out, "BROKEN: {breach}"))?;
+    writeln!(
+        out,
+        "\n{} promises broken. The case and the record are in {}.",
+        breaches.len(),
+        args.out.display()
+    )?;
+    writeln!(out, "To see the report, open {} in a browser.", report.path.display())?;
+    Ok(if breaches.is_empty() { Exit::Success } else { Exit::CheckFailed })
+}
+
+fn on_processes(case: &Case, size: &Size, record: &Path) -> Result<()> {
     let options = Options {
         program: std::env::current_exe()?,
         links: Profile::Field,
         solver: Default::default(),
         safe_but_unproved: false,
-        period,
-        revert: feederwide_model::DeviceTiming::default().revert,
-        seed: 1,
-        failover: has_failure,
+        period: size.period,
+        revert: DeviceTiming::default().revert,
+        seed: SEED,
+        failover: true,
         keep_nodes: false,
     };
-    let run = Run::new(&case, processes, options)?;
-    let scheduled_faults = if has_failure { plan_failure(&run)? } else { Vec::new() };
-    let watch = super::watch::offer(run.division(), "demo")?;
-    run.perform(&scheduled_faults, &record_dir, &output::progress)?;
-    drop(watch);
-
-    let allowances =
-        Allowances { faults: has_failure, period_s: period.as_secs_f64(), ..Allowances::default() };
-    let (verdict, mut out) = (verify_folder(&case, &record_dir, &allowances)?, io::stdout());
-    writeln!(out, "\nThe record, checked against an AC power flow and a central solver:\n")?;
-    output::print(
-        &verdict.sessions.iter().map(|row| Row::of(&case, row)).collect::<Vec<_>>(),
-        Format::Table,
-    )?;
-    verdict.breaches.iter().try_for_each(|breach| writeln!(out, "BROKEN: {breach}"))?;
-    let broken = verdict.breaches.len();
-    writeln!(out, "\n{broken} promises broken. The case and the record are in {}.", args.out.display())?;
-    super::report::write_page(&case, &record_dir, "demo")?;
-    Ok(if broken == 0 { Exit::Success } else { Exit::CheckFailed })
+    let run = Run::new(case, size.hosts, options)?;
+    let scheduled_faults =
+        plan_failure(case, run.division().host_of())?.scheduled_faults(&run.layout(), SEED)?;
+    let _watch = offer(run.division(), TITLE)?;
+    run.perform(&scheduled_faults, record, &output::progress).map(drop)
 }
 
-/// Chooses a process to kill, says so, and returns that fault. It spares the one that runs the centre of the tree, where
+/// Returns the broken promises that only the simulator can see, and no record shows.
+fn in_simulator(case: &Case, size: &Size, record: &Path) -> Result<Vec<Breach>> {
+    let mut options = feederwide_sim::Options {
+        links: Profile::Field,
+        period: size.period,
+        seed: SEED,
+        machines: Some(size.hosts),
+        failover: true,
+        ..Default::default()
+    };
+    let host_of = options.machine_of(case)?;
+    options.faults = Faults::Scripted(plan_failure(case, &host_of)?);
+    let addresses = vec!["simulated".to_owned(); size.hosts];
+    let watch = announce(Watch::serve(case, addresses, &host_of, TITLE, ANY_PORT)?)?;
+    let (began, mut said) = (Instant::now(), String::new());
+    let mut viewer = |elapsed: Duration, mut machines: BTreeMap<HostId, MachineStatus>| {
+        thread::sleep((elapsed / SPEED_MAX).saturating_sub(began.elapsed()));
+        let progress = elapsed.as_secs().is_multiple_of(PROGRESS_EVERY_S).then(|| progress_of(&machines));
+        if let Some(progress) = progress.filter(|progress| *progress != said) {
+            output::progress(&progress);
+            said = progress;
+        }
+        for host in 0..size.hosts {
+            let machine = machines.remove(&HostId(host as u32)).ok_or_else(|| anyhow!("it is down"));
+            watch.show(host, machine.map(|machine| snapshot_of(case, machine)));
+        }
+    };
+    Ok(feederwide_sim::record_in_view(case, &options, record, UNWATCHED, Some(&mut viewer))?.breaches)
+}
+
+/// Chooses a host to kill, says so, and returns that fault. It spares the one that runs the centre of the tree, where
 /// sessions are decided: losing that one also costs the session in progress (see `journal/failover.md`).
-fn plan_failure(run: &Run) -> Result<Vec<ScheduledFault>> {
-    let (case, host_of) = (run.division().case(), run.division().host_of());
+fn plan_failure(case: &Case, host_of: &[usize]) -> Result<Script> {
     let spared = host_of[case.network().trees()[0].centre];
-    let index = host_of.iter().rposition(|&host| host != spared).context("there is only one process")?;
+    let index = host_of.iter().rposition(|&host| host != spared).context("there is only one host")?;
     let (bus, host) = (case.sites()[index].bus, host_of[index]);
-    let script = format!("[[fault]]\nsession = 2\nafter_s = 0.2\nwho.buses = [{bus}]\ndo.kind = 'kill'");
     writeln!(
         io::stdout(),
-        "In session 2, the process of host {host} is killed for good. A standby takes over its buses.\n"
+        "In session 2, host {host} is killed for good. A standby takes over its buses.\n"
     )?;
-    Ok(script.parse::<Script>()?.scheduled_faults(&run.layout(), 1)?)
+    Ok(format!("[[fault]]\nsession = 2\nafter_s = 0.2\nwho.buses = [{bus}]\ndo.kind = 'kill'").parse()?)
 }
 
-fn introduce(case: &Case, processes: usize, period: Duration) -> io::Result<()> {
-    let (devices, period_s) = (case.network().devices().len(), period.as_secs());
-    writeln!(
-        io::stdout(),
-        "A sunny noon on a network of {BUSES} buses, {DEPTH} hops deep, with {devices} controllable devices.\n\
-         Each bus has a controller that talks only to its neighbours, over links that lose 2% and take 50 ms to 2 s.\n\
-         They run in {processes} processes, and get {SESSIONS} forecasts, {period_s} s apart.\n"
-    )
+/// How many buses are in each phase of the newest session.
+fn progress_of(machines: &BTreeMap<HostId, MachineStatus>) -> String {
+    let buses = || machines.values().flat_map(|machine| &machine.buses);
+    let Some(session) = buses().map(|bus| bus.session).max().filter(|session| session.0 > 0) else {
+        return "the buses are finding the centres of their trees".to_owned();
+    };
+    let mut counts = BTreeMap::<_, usize>::new();
+    for bus in buses().filter(|bus| bus.session == session) {
+        *counts.entry(bus.phase).or_default() += 1;
+    }
+    let parts = counts.into_iter().map(|(phase, count)| format!("{count} {}", <&str>::from(phase)));
+    format!("session {session}: {}", Vec::from_iter(parts).join(", "))
+}
+
+/// As much of a real node's answer as the live view needs.
+fn snapshot_of(case: &Case, MachineStatus { failover, buses }: MachineStatus) -> Snapshot {
+    let describe = |status: feederwide_controller::Status| {
+        let site = &case.sites()[case.network().bus_index(status.bus).expect("it is a bus of the case")];
+        BusStatus::simulated(status, &Vec::from_iter(site.devices.iter().map(|device| device.id)))
+    };
+    let node = NodeStatus { failover: Some(failover), ..NodeStatus::default() };
+    Snapshot { node, buses: buses.into_iter().map(describe).collect() }
 }
 
 impl<'a> Row<'a> {

@@ -30,7 +30,7 @@ use feederwided::commands::{run as node, status, validate};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show a small network agreeing on its setpoints, on real processes.
+    /// Show 12,000 buses agreeing on their setpoints while a host fails, and check the promises.
     Demo(demo::Args),
     /// Write a synthetic case.
     Generate(generate::Args),

@@ -8,7 +8,7 @@ use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_record::{Allowances, Figures, SessionRow, Verdict, verify_folder};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,31 +28,49 @@ pub struct Args {
     /// Leave out the sessions whose relaxation is inexact too.
     #[arg(long)]
     exact_only: bool,
-    /// Nodes or links failed, so an outcome may have reached some buses late.
-    #[arg(long)]
-    faults: bool,
-    /// With --faults: a fault kept these sessions' forecasts from every bus, so they may have no rows.
-    #[arg(long, value_name = "SESSION", num_args = 1.., requires = "faults")]
-    withheld: Vec<u32>,
-    /// The time from one forecast to the next.
-    #[arg(long, default_value_t = 300.0, value_parser = non_negative)]
-    period_s: f64,
-    /// The least delay of a link; 0 for `lan`.
-    #[arg(long, alias = "hop-floor-ms", default_value_t = 50.0, value_parser = non_negative)]
-    min_delay_ms: f64,
-    /// How far the clocks may disagree, in a record merged from several machines.
-    #[arg(long, default_value_t = 0.0, value_parser = non_negative)]
-    clock_error_s: f64,
     /// How to print the result. With `csv`, broken promises and figures go to standard error.
     #[arg(long, value_enum, default_value_t)]
     format: Format,
+    #[command(flatten)]
+    circumstances: Circumstances,
+}
+
+/// What `verify` and `report` can be told beyond the record's own `allowances.json`.
+#[derive(clap::Args)]
+#[command(next_help_heading = "For a record that does not say how it was made, such as one from `merge`")]
+pub struct Circumstances {
+    /// Nodes or links failed, so an outcome may have reached some buses late.
+    #[arg(long)]
+    faults: bool,
+    /// A fault kept these sessions' forecasts from every bus, so they may have no rows.
+    #[arg(long, value_name = "SESSION", num_args = 1.., requires = "faults")]
+    withheld: Vec<u32>,
+    /// The time from one forecast to the next, if it was not 300.
+    #[arg(long, value_parser = non_negative)]
+    period_s: Option<f64>,
+    /// The least delay of a link, if it was not 50; 0 for `lan`.
+    #[arg(long, alias = "hop-floor-ms", value_parser = non_negative)]
+    min_delay_ms: Option<f64>,
+    /// How far the clocks of several machines may disagree.
+    #[arg(long, value_parser = non_negative)]
+    clock_error_s: Option<f64>,
+}
+
+impl Circumstances {
+    pub fn allowances(&self, record: &Path) -> Result<Allowances> {
+        let recorded = Allowances::read(record)?;
+        Ok(Allowances {
+            faults: self.faults || recorded.faults,
+            min_delay_s: self.min_delay_ms.map_or(recorded.min_delay_s, |ms| ms / 1000.0),
+            clock_error_s: self.clock_error_s.unwrap_or(recorded.clock_error_s),
+            period_s: self.period_s.unwrap_or(recorded.period_s),
+            withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),
+        })
+    }
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let &Args { faults, min_delay_ms, clock_error_s, period_s, .. } = args;
-    let withheld = args.withheld.iter().copied().map(Session).collect();
-    let allowances =
-        Allowances { faults, min_delay_s: min_delay_ms / 1000.0, clock_error_s, period_s, withheld };
+    let allowances = args.circumstances.allowances(&args.record)?;
     let verdict = verify_folder(&Case::read(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
     if args.format == Format::Json {

@@ -8,9 +8,12 @@ use feederwide_grid::Case;
 use feederwide_provision::{Division, hosts_in};
 use feederwide_watch::{Options, Watch};
 use std::io::{self, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
+
+/// Any free port of this machine.
+pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 #[derive(clap::Args)]
 #[command(
@@ -46,20 +49,19 @@ pub fn run(args: &Args) -> Result<Exit> {
         every: args.every_s.map(Duration::from_secs),
         query: StatusQuery::new(args.trust.as_deref()).map_err(bad_input)?,
     };
-    let _watch = serve(&division, options)?;
+    let _watch = announce(Watch::start(&division, options)?)?;
     loop {
         std::thread::park();
     }
 }
 
-/// Serves the live view of a fleet that this process runs, on any free port, until the result is dropped.
+/// Serves the live view of a fleet that this process runs, until the result is dropped.
 pub fn offer(division: &Division, title: &str) -> Result<Watch> {
-    let (listen, query) = (([127, 0, 0, 1], 0).into(), StatusQuery::new(None)?);
-    serve(division, Options { title: title.to_owned(), listen, every: None, query })
+    let (title, query) = (title.to_owned(), StatusQuery::new(None)?);
+    announce(Watch::start(division, Options { title, listen: ANY_PORT, every: None, query })?)
 }
 
-fn serve(division: &Division, options: Options) -> Result<Watch> {
-    let watch = Watch::start(division, options)?;
+pub fn announce(watch: Watch) -> Result<Watch> {
     writeln!(io::stdout(), "To watch the fleet, open {} in a browser.", watch.url())?;
     Ok(watch)
 }

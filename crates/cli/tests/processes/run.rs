@@ -111,14 +111,6 @@ fn nodes_keep_batteries_within_what_their_readings_allow() {
 }
 
 #[test]
-fn the_demo_applies_its_sessions_and_points_to_its_report() {
-    let bench = Bench::new(1);
-    let printed = bench.succeed("demo --out demo --no-failure");
-    bench.succeed("verify demo/case demo/record --share 1");
-    assert!(printed.contains("demo/record/report.html") && bench.path("demo/record/report.html").exists());
-}
-
-#[test]
 fn an_unbalanced_feeder_runs_on_real_processes() {
     let bench = Bench::new(1);
     bench.succeed("generate case --buses 30 --depth 5 --sessions 2 --unbalanced");

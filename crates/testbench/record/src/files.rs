@@ -1,5 +1,7 @@
 //! `events.csv`, `setpoints.csv`, `assumed.csv` and `charges.csv`, written and read a row at a time.
 
+use crate::allowances::ALLOWANCES;
+use crate::machines::MACHINES;
 use crate::{AssumedRow, ChargeRow, DeviceRow, EventRow, FallbackRow, Kind, Record, SetpointRow, Sink};
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session};
@@ -33,7 +35,7 @@ impl Files {
     /// Starts a record in a folder, which is made if need be. An earlier record there is replaced.
     pub fn create(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
-        let optional = [ASSUMED, CHARGES, crate::machines::MACHINES].map(|name| folder.join(name));
+        let optional = [ALLOWANCES, ASSUMED, CHARGES, MACHINES].map(|name| folder.join(name));
         optional.iter().filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let (events, setpoints) =
             (start(folder, EVENTS, &EVENT_COLUMNS)?, start(folder, SETPOINTS, &SETPOINT_COLUMNS)?);

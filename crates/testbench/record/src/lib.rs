@@ -7,6 +7,7 @@
 //!
 //! The files are described in `docs/case-format.md`.
 
+mod allowances;
 mod entry;
 mod fallbacks;
 mod files;
@@ -17,12 +18,12 @@ mod rows;
 mod verify;
 mod votes;
 
+pub use allowances::Allowances;
 pub use entry::{Entry, What};
 pub use files::{Files, read_assumed, read_events, read_setpoints};
 pub use machines::write_machines;
 pub use recorder::Recorder;
 pub use rows::{AssumedRow, ChargeRow, DeviceRow, EventRow, FallbackRow, Kind, Record, SetpointRow, Sink};
 pub use verify::{
-    Allowances, Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder,
-    verify_with_progress,
+    Breach, Figures, Promise, SessionRow, Verdict, VerifyError, verify, verify_folder, verify_with_progress,
 };

@@ -25,18 +25,20 @@ mod sweep;
 mod takeovers;
 mod traffic;
 mod trial;
+mod view;
 mod watch;
 mod work;
 
 pub use observer::run;
 pub use options::{Bug, DeviceOptions, Faults, Options};
 pub use outcome::{Outcome, Verdict};
-pub use recording::record;
+pub use recording::{record, record_in_view};
 pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};
 pub use takeovers::Takeover;
 pub use traffic::Traffic;
 pub use trial::{Finding, Trial, shrink, small_failover_scenario, small_scenario, trial};
+pub use view::{MachineStatus, Viewer};
 pub use work::Work;
 
 /// Why a run could not be made.

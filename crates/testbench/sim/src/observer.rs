@@ -14,7 +14,7 @@ use std::io;
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
 pub fn run<S: Sink>(case: &Case, options: &Options, sink: S) -> Result<(S, Summary), Error> {
     let mut observer = Observer::new(case, options, sink)?;
-    let costs = simulate(case, options, |news| match news {
+    let costs = simulate(case, options, None, |news| match news {
         News::Session(..) => Ok(()),
         News::Log(_, log) => Ok(log.into_iter().try_for_each(|entry| observer.see(entry))?),
     })?;

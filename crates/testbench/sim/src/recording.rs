@@ -3,7 +3,7 @@
 use crate::log::{Entry, HostEvent};
 use crate::observer::Observer;
 use crate::simulation::{News, simulate};
-use crate::{Error, Faults, Options, Summary};
+use crate::{Error, Faults, Options, Summary, Viewer};
 use feederwide_controller::Order;
 use feederwide_faults::{list_unforecast, list_unreachable};
 use feederwide_grid::Case;
@@ -23,6 +23,17 @@ const NEWS_IN_FLIGHT: usize = 1;
 ///
 /// `progress` is told the share of the sessions' virtual time that has passed. A cancelled run leaves an incomplete record.
 pub fn record(case: &Case, options: &Options, folder: &Path, progress: Progress) -> Result<Summary, Error> {
+    record_in_view(case, options, folder, progress, None)
+}
+
+/// Does as [`record`] does, and shows the running machines to `viewer`. That does not change the record.
+pub fn record_in_view(
+    case: &Case,
+    options: &Options,
+    folder: &Path,
+    progress: Progress,
+    viewer: Option<Viewer>,
+) -> Result<Summary, Error> {
     let files = Files::create(folder)?;
     if options.faults != Faults::None {
         fs::write(folder.join("faults.toml"), options.script(case)?.to_string())?;
@@ -40,11 +51,12 @@ pub fn record(case: &Case, options: &Options, folder: &Path, progress: Progress)
     let (costs, written) = thread::scope(|scope| {
         let writer = scope.spawn(move || write(case, observer, folder, receiver, progress));
         let hung_up = |_| io::Error::from(io::ErrorKind::BrokenPipe).into();
-        let costs = simulate(case, options, move |news| sender.send(news).map_err(hung_up));
+        let costs = simulate(case, options, viewer, move |news| sender.send(news).map_err(hung_up));
         (costs, writer.join().expect("the writer does not panic"))
     });
     // If the writer failed, the simulation only knows that it hung up.
     let summary = written?.with_costs(costs?);
+    summary.allowances(options).write(folder)?;
     fs::write(folder.join("summary.json"), serde_json::to_string_pretty(&summary).map_err(io::Error::from)?)?;
     Ok(summary)
 }

@@ -3,6 +3,7 @@
 use crate::engine::{Actor, Engine};
 use crate::log::Entry;
 use crate::traffic::Traffic;
+use crate::view::{self, Viewer};
 use crate::{Error, Options, Work, placement};
 use feederwide_controller::Phase;
 use feederwide_grid::Case;
@@ -28,6 +29,7 @@ pub(crate) enum News {
 pub(crate) fn simulate(
     case: &Case,
     options: &Options,
+    mut viewer: Option<Viewer>,
     listener: impl FnMut(News) -> Result<(), Error>,
 ) -> Result<Vec<(Traffic, Work)>, Error> {
     let mut engine = placement::engine(case, options)?;
@@ -38,9 +40,10 @@ pub(crate) fn simulate(
     while count_buses(&mut engine, |phase| phase != Phase::Joining) < case.sites().len()
         && engine.now() - Instant::default() < LONGEST_WAIT
     {
-        engine.run_until(engine.now() + STRETCH);
+        let until = engine.now() + STRETCH;
+        view::run_until(&mut engine, until, &mut viewer);
     }
-    let mut run = Run { origin: engine.now(), engine, listener };
+    let mut run = Run { origin: engine.now(), engine, viewer, listener };
     let costs = case
         .sessions()
         .map(|session| run.session(case, session, options.period))
@@ -55,14 +58,15 @@ pub(crate) fn simulate(
     Ok(costs)
 }
 
-struct Run<Listener> {
+struct Run<'a, Listener> {
     engine: Engine,
     /// The engine's time at the first forecast.
     origin: Instant,
+    viewer: Option<Viewer<'a>>,
     listener: Listener,
 }
 
-impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
+impl<Listener: FnMut(News) -> Result<(), Error>> Run<'_, Listener> {
     fn session(&mut self, case: &Case, session: Session, period: Duration) -> Result<(Traffic, Work), Error> {
         let now = self.engine.now();
         let shown = self.shown(now);
@@ -100,7 +104,7 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
         let end = self.engine.now() + span;
         while self.engine.now() < end {
             let until = end.min(self.engine.now() + STRETCH);
-            let mut log = self.engine.run_until(until);
+            let mut log = view::run_until(&mut self.engine, until, &mut self.viewer);
             log.iter_mut().for_each(|entry| entry.at = self.shown(entry.at));
             let shown = self.shown(until);
             (self.listener)(News::Log(shown, log))?;

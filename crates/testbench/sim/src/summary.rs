@@ -1,9 +1,9 @@
 //! The figures of a whole run.
 
-use crate::{Outcome, Takeover, Traffic, Verdict, Work};
+use crate::{Faults, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_plant::StageTotal;
-use feederwide_record::Breach;
+use feederwide_record::{Allowances, Breach};
 use serde::Serialize;
 
 /// What `summary.json` holds. Like the record, it depends on nothing but the case and the options.
@@ -29,6 +29,18 @@ impl Summary {
     pub(crate) fn with_costs(self, costs: Vec<(Traffic, Work)>) -> Self {
         let (traffic_by_session, work_by_session): (Vec<_>, _) = costs.into_iter().unzip();
         Self { traffic: Traffic::overall(&traffic_by_session), traffic_by_session, work_by_session, ..self }
+    }
+
+    /// What the record of this run is to be judged by.
+    pub(crate) fn allowances(&self, options: &Options) -> Allowances {
+        let withheld = self.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
+        Allowances {
+            faults: options.faults != Faults::None,
+            min_delay_s: options.links.min_delay().as_secs_f64(),
+            clock_error_s: 0.0,
+            period_s: options.period.as_secs_f64(),
+            withheld: withheld.map(|session| session.session).collect(),
+        }
     }
 
     /// How many of [`sessions`](Self::sessions) were applied everywhere in time.

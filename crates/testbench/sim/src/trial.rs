@@ -7,7 +7,7 @@ use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::BusId;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_record::{Allowances, Breach, Promise, Record, verify};
+use feederwide_record::{Breach, Promise, Record, verify};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -52,22 +52,14 @@ impl fmt::Display for Finding {
 /// Runs `case`, and checks every promise and the recovery.
 pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let (record, summary) = run(case, options, Record::default())?;
-    let (faults, min_delay_s) = (options.faults != Faults::None, options.links.min_delay().as_secs_f64());
-    let withheld = summary.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
-    let allowances = Allowances {
-        faults,
-        min_delay_s,
-        period_s: options.period.as_secs_f64(),
-        withheld: withheld.map(|session| session.session).collect(),
-        ..Allowances::default()
-    };
+    let allowances = summary.allowances(options);
     let breaches = summary.breaches.iter().cloned().chain(verify(case, &record, &allowances)?.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     findings.extend(summary.sessions.iter().filter_map(overdue_commit).map(Finding::Broken));
     findings.extend(needless_provisional(case, options, &record)?.map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
     let is_applied = |session: &Outcome| session.outcome == Verdict::Applied;
-    if faults && !summary.sessions[last.clone()].iter().all(is_applied) {
+    if allowances.faults && !summary.sessions[last.clone()].iter().all(is_applied) {
         let (_, calm) = run(case, &Options { faults: Faults::None, ..options.clone() }, Record::default())?;
         let pairs = summary.sessions[last.clone()].iter().zip(&calm.sessions[last]);
         let lost = pairs.filter(|(faulty, calm)| is_applied(calm) && !is_applied(faulty));

@@ -1,14 +1,12 @@
 //! What was provisioned, as opposed to what the nodes say.
 
-use anyhow::Result;
 use feederwide_grid::Network;
-use feederwide_node::Endpoint;
-use feederwide_provision::Division;
 
 /// The network, and the hosts that it was divided among. Hosts are numbered from 0 in the order of their list.
 pub struct Fleet {
     pub network: Network,
-    pub hosts: Vec<Endpoint>,
+    /// By host, its address.
+    pub hosts: Vec<String>,
     /// By bus index, the host that it was provisioned on.
     pub home_of: Vec<usize>,
     /// By host, the indices of the buses that were provisioned on it: its *shard*.
@@ -16,12 +14,11 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn of(division: &Division) -> Result<Self> {
-        Ok(Self {
-            network: division.case().network().clone(),
-            hosts: division.hosts().iter().map(|host| host.address.parse()).collect::<Result<_, _>>()?,
-            home_of: division.host_of().to_vec(),
-            buses_of: division.buses_of().to_vec(),
-        })
+    pub fn new(network: &Network, hosts: Vec<String>, home_of: &[usize]) -> Self {
+        let mut buses_of = vec![Vec::new(); hosts.len()];
+        for (bus, &home) in home_of.iter().enumerate() {
+            buses_of[home].push(bus);
+        }
+        Self { network: network.clone(), hosts, home_of: home_of.to_vec(), buses_of }
     }
 }

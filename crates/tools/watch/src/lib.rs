@@ -14,10 +14,12 @@ mod view;
 
 use anyhow::{Context, Result};
 use axum::body::Bytes;
-use feederwide_client::StatusQuery;
+use feederwide_client::{Snapshot, StatusQuery};
+use feederwide_grid::Case;
 use feederwide_provision::Division;
 use fleet::Fleet;
-use poll::Reading;
+use poll::{Latest, Reading};
+use std::iter::zip;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -46,27 +48,51 @@ pub struct Options {
 /// A running live view. It has threads of its own, and stops when it is dropped.
 pub struct Watch {
     address: SocketAddr,
-    _runtime: Runtime,
+    /// By host.
+    readings: Vec<Latest>,
+    runtime: Runtime,
 }
 
 impl Watch {
-    /// Begins to ask the hosts of `division`, and to serve the page.
+    /// Begins to ask the hosts of `division`, and to serve the page. The first questions are spread over one pause.
     pub fn start(division: &Division, Options { title, listen, every, query }: Options) -> Result<Self> {
-        let fleet = Fleet::of(division)?;
-        let every =
-            every.unwrap_or(Duration::from_secs_f64((fleet.hosts.len() as f64 / HOSTS_A_SECOND).max(1.0)));
+        let addresses: Vec<_> = division.hosts().iter().map(|host| host.address.clone()).collect();
+        let count = addresses.len() as f64;
+        let every = every.unwrap_or(Duration::from_secs_f64((count / HOSTS_A_SECOND).max(1.0)));
+        let watch = Self::serve(division.case(), addresses.clone(), division.host_of(), &title, listen)?;
+        for (host, (address, latest)) in zip(&addresses, &watch.readings).enumerate() {
+            let offset = every.mul_f64(host as f64 / count);
+            watch.runtime.spawn(poll::follow(address.parse()?, query.clone(), latest.clone(), offset, every));
+        }
+        Ok(watch)
+    }
+
+    /// Serves the page and asks nobody, so it has only what [`show`](Self::show) is given. `home_of` is by bus index.
+    pub fn serve(
+        case: &Case,
+        addresses: Vec<String>,
+        home_of: &[usize],
+        title: &str,
+        listen: SocketAddr,
+    ) -> Result<Self> {
+        let fleet = Fleet::new(case.network(), addresses, home_of);
         let listener = TcpListener::bind(listen).with_context(|| format!("listening on {listen}"))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
 
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let _entered = runtime.enter();
-        let readings = poll::start(&fleet.hosts, query, every);
+        let readings: Vec<_> = fleet.hosts.iter().map(|_| Latest::new(Arc::new(Reading::Awaited))).collect();
         let instance = feederwide_node::unix_micros();
-        let views = keep_summarising(fleet, readings, instance);
-        let routes = server::routes(server::page(division.case(), &title, instance), views, address);
+        let views = keep_summarising(fleet, readings.clone(), instance);
+        let routes = server::routes(server::page(case, title, instance), views, address);
         runtime.spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, routes).into_future());
-        Ok(Self { address, _runtime: runtime })
+        Ok(Self { address, readings, runtime })
+    }
+
+    /// Takes what a host says now, or why it says nothing.
+    pub fn show(&self, host: usize, answer: Result<Snapshot>) {
+        poll::note(&self.readings[host], answer, Instant::now());
     }
 
     /// The address of the page.
@@ -76,11 +102,7 @@ impl Watch {
 }
 
 /// Returns a channel that always holds the newest [`View`], as JSON.
-fn keep_summarising(
-    fleet: Fleet,
-    readings: Vec<watch::Receiver<Arc<Reading>>>,
-    instance: u64,
-) -> watch::Receiver<Bytes> {
+fn keep_summarising(fleet: Fleet, readings: Vec<Latest>, instance: u64) -> watch::Receiver<Bytes> {
     let summarise = move || {
         let readings: Vec<_> = readings.iter().map(|reading| Arc::clone(&reading.borrow())).collect();
         let view = View { instance, ..View::of(&fleet, &readings, Instant::now()) };

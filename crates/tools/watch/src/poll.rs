@@ -42,22 +42,19 @@ impl Reading {
     }
 }
 
-/// Returns a channel for each host, which holds its newest reading. The first questions are spread over one pause.
-pub fn start(hosts: &[Endpoint], query: StatusQuery, every: Duration) -> Vec<watch::Receiver<Arc<Reading>>> {
-    let follow = |(index, host): (usize, &Endpoint)| {
-        let (sender, readings) = watch::channel(Arc::new(Reading::Awaited));
-        let (query, host, offset) =
-            (query.clone(), host.clone(), every.mul_f64(index as f64 / hosts.len() as f64));
-        tokio::spawn(async move {
-            sleep(offset).await;
-            loop {
-                let asked = Instant::now();
-                let answer = query.ask_one(&host).await;
-                sender.send_modify(|reading| *reading = Arc::new(reading.followed_by(answer, asked)));
-                sleep(every).await;
-            }
-        });
-        readings
-    };
-    hosts.iter().enumerate().map(follow).collect()
+/// Holds a host's newest reading.
+pub type Latest = watch::Sender<Arc<Reading>>;
+
+pub fn note(latest: &Latest, answer: anyhow::Result<Snapshot>, asked: Instant) {
+    latest.send_modify(|reading| *reading = Arc::new(reading.followed_by(answer, asked)));
+}
+
+/// Asks one host for ever, the first time after `offset`.
+pub async fn follow(host: Endpoint, query: StatusQuery, latest: Latest, offset: Duration, every: Duration) {
+    sleep(offset).await;
+    loop {
+        let asked = Instant::now();
+        note(&latest, query.ask_one(&host).await, asked);
+        sleep(every).await;
+    }
 }

@@ -164,7 +164,7 @@ impl<'a> Answers<'a> {
         let counts = || group.iter().filter_map(|&(member, shard)| Some((member, shard.failures_tolerated?)));
         let own_count = counts().find(|&(member, _)| Some(member) == holder).map(|(_, count)| count);
         HostView {
-            address: self.fleet.hosts[host].to_string(),
+            address: self.fleet.hosts[host].clone(),
             answers: match *self.readings[host] {
                 Reading::Awaited => None,
                 Reading::Answer { .. } => Some(true),

@@ -23,6 +23,7 @@ use feederwide_faults::{Layout, ScheduledFault, list_unforecast, list_unreachabl
 use feederwide_grid::Case;
 use feederwide_plant::StageTotal;
 use feederwide_provision::{Division, Host, Settings};
+use feederwide_record::Allowances;
 use feederwide_testnode::EmulationConfig;
 use feederwide_testnode::logbook::{self, Logbook};
 use meters::Meters;
@@ -144,6 +145,13 @@ impl<'a> Run<'a> {
         }
         let mut summary = performance?;
         summary.excursions = excursions?;
+        let allowances = Allowances {
+            faults: !scheduled_faults.is_empty(),
+            min_delay_s: self.options.links.min_delay().as_secs_f64(),
+            period_s: self.options.period.as_secs_f64(),
+            ..Allowances::default()
+        };
+        allowances.write(out)?;
         if !self.options.keep_nodes {
             fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
         }

@@ -15,7 +15,7 @@ mod history;
 mod takeovers;
 
 use crate::machines::read_machines;
-use crate::{Allowances, SessionRow, VerifyError, verify_with_progress};
+use crate::{Allowances, SessionRow, Verdict, VerifyError, verify_with_progress};
 use excursions::Excursions;
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, Tree};
@@ -41,10 +41,13 @@ const PAGE: Page = Page {
     ],
 };
 
-/// A record does not say what its links and faults were, so the page names only those breaches that nothing
-/// would excuse.
-const LENIENT: Allowances =
-    Allowances { faults: true, min_delay_s: 0.0, clock_error_s: 1.0, period_s: 300.0, withheld: Vec::new() };
+/// A page that has been written.
+pub struct Report {
+    /// Where it is.
+    pub path: PathBuf,
+    /// The verdict that it shows.
+    pub verdict: Verdict,
+}
 
 /// Why there is no page.
 #[derive(Debug, thiserror::Error)]
@@ -57,11 +60,17 @@ pub enum Error {
     Write(PathBuf, #[source] std::io::Error),
 }
 
-/// Writes `report.html` into the folder of a record of `case`, and returns its path.
-pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Result<PathBuf, Error> {
+/// Writes `report.html` into the folder of a record of `case`.
+pub fn write(
+    case: &Case,
+    folder: &Path,
+    allowances: &Allowances,
+    title: &str,
+    progress: Progress,
+) -> Result<Report, Error> {
     // Verifying counts as the first half of the work, and the frames as the second.
     let (first_half, second_half) = (|share| progress(share / 2.0), |share| progress(0.5 + share / 2.0));
-    let verdict = verify_with_progress(case, folder, &LENIENT, &first_half)?;
+    let verdict = verify_with_progress(case, folder, allowances, &first_half)?;
     let history = History::read(case, folder).map_err(VerifyError::Input)?;
     let excursions = Excursions::read(folder).map_err(VerifyError::Input)?;
     let homes = read_machines(folder).map_err(VerifyError::Input)?;
@@ -97,7 +106,7 @@ pub fn write(case: &Case, folder: &Path, title: &str, progress: Progress) -> Res
     };
     let path = folder.join("report.html");
     std::fs::write(&path, PAGE.render(&data)).map_err(|error| Error::Write(path.clone(), error))?;
-    Ok(path)
+    Ok(Report { path, verdict })
 }
 
 /// All that the page's scripts are given.

@@ -12,7 +12,7 @@ mod verdict;
 
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};
 
-use crate::{ChargeRow, DeviceRow, Record, files};
+use crate::{Allowances, ChargeRow, DeviceRow, Record, files};
 use feederwide_central::Stalled;
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress, UNWATCHED};
 use feederwide_grid::{Case, InputError};
@@ -21,28 +21,6 @@ use rayon::prelude::*;
 use std::borrow::Cow;
 use std::path::Path;
 use timeline::Timeline;
-
-/// What the circumstances of a run allow.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Allowances {
-    /// Nodes or links failed, so an outcome may reach some buses late.
-    pub faults: bool,
-    /// The least delay of a link, which no news can have beaten.
-    pub min_delay_s: f64,
-    /// How far the clocks behind the record may disagree.
-    pub clock_error_s: f64,
-    /// The time from one forecast to the next. It dates a forecast that reached every bus late.
-    pub period_s: f64,
-    /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
-    pub withheld: Vec<Session>,
-}
-
-/// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
-impl Default for Allowances {
-    fn default() -> Self {
-        Self { faults: false, min_delay_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
-    }
-}
 
 /// Why a record could not be judged.
 #[derive(Debug, thiserror::Error)]

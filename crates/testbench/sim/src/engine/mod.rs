@@ -15,7 +15,7 @@ pub(crate) use event::{Event, Input, Origin};
 pub(crate) use region::{Actor, EventQueue};
 
 use crate::Work;
-use crate::host::Host;
+use crate::host::{Host, Machine};
 use crate::log::Entry;
 use feederwide_model::Instant;
 use parking_lot::Mutex;
@@ -77,6 +77,11 @@ impl Engine {
     pub fn hosts(&mut self) -> impl Iterator<Item = &Host> {
         let actors = self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors);
         actors.filter_map(|actor| if let Actor::Host(host) = actor { Some(&**host) } else { None })
+    }
+
+    pub fn machines(&mut self) -> impl Iterator<Item = &Machine> {
+        let actors = self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors);
+        actors.filter_map(|actor| if let Actor::Machine(machine) = actor { Some(&**machine) } else { None })
     }
 
     /// All that the hosts have done so far.

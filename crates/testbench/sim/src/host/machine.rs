@@ -7,7 +7,7 @@ use super::{SOCKET_DATAGRAMS, Wire};
 use crate::engine::{EventQueue, Input, Origin};
 use feederwide_channel::Profile;
 use feederwide_controller::Slot;
-use feederwide_failover::{Action, Config, Failover};
+use feederwide_failover::{Action, Config, Failover, Status};
 use feederwide_faults::{Effect, ScheduledFault};
 use feederwide_model::{BusId, Epoch, HostId, Instant, Session, Train};
 use rand::Rng;
@@ -68,6 +68,12 @@ impl Machine {
 
     pub fn wires(&self) -> &[Wire] {
         &self.wires
+    }
+
+    /// What a status client would see, if the machine is running.
+    pub fn status(&self, now: Instant) -> Option<Status> {
+        let failover = self.failover.as_ref().filter(|_| !self.faults.now.paused)?;
+        Some(failover.status(self.clock.read(now)))
     }
 
     /// Starts a process, on a clock that has nothing to do with that of the last.

@@ -139,6 +139,10 @@ impl Host {
         self.place.bus
     }
 
+    pub fn machine(&self) -> HostId {
+        self.config.host
+    }
+
     pub fn wires(&self) -> &[Wire] {
         &self.wires
     }

@@ -2,9 +2,13 @@
 
 use crate::{checked, sunny, verdicts, with_script};
 use feederwide_controller::Action;
+use feederwide_grid::progress::UNWATCHED;
 use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Failed};
-use feederwide_sim::{Bug, Options, Summary, run, small_failover_scenario, sweep, trial};
+use feederwide_sim::{
+    Bug, MachineStatus, Options, Summary, record, record_in_view, run, small_failover_scenario, sweep, trial,
+};
+use std::collections::BTreeMap;
 
 const MACHINES: usize = 20;
 
@@ -123,4 +127,19 @@ fn a_short_sweep_with_standbys_finds_nothing() {
     });
     let totals = totals.unwrap();
     assert!(totals.applied > 600 && totals.takeovers > 200, "{totals:?}");
+}
+
+#[test]
+fn a_viewer_sees_the_takeover_and_does_not_change_the_run() {
+    let (case, folder) = (sunny(100, 20, 3), tempfile::tempdir().unwrap());
+    let options = with_standbys(&kill_for_good([7]));
+    // The numbers of live machines and of running controllers.
+    let mut seen = Vec::new();
+    let mut viewer = |_, machines: BTreeMap<_, MachineStatus>| {
+        seen.push((machines.len(), machines.values().map(|machine| machine.buses.len()).sum::<usize>()));
+    };
+    let viewed = record_in_view(&case, &options, folder.path(), UNWATCHED, Some(&mut viewer)).unwrap();
+    assert_eq!(viewed, record(&case, &options, folder.path(), UNWATCHED).unwrap());
+    seen.dedup();
+    assert!(matches!(seen[..], [.., (20, 100), (19, 90..100), (19, 100)]), "{seen:?}");
 }

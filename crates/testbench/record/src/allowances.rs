@@ -1,0 +1,49 @@
+//! `allowances.json`: how a run was made, as far as that bears on its verdict. Whatever judges a record starts from it.
+
+use feederwide_grid::InputError;
+use feederwide_model::Session;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use std::{fs, io};
+
+pub(crate) const ALLOWANCES: &str = "allowances.json";
+
+/// What the circumstances of a run allow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Allowances {
+    /// Nodes or links failed, so an outcome may reach some buses late.
+    pub faults: bool,
+    /// The least delay of a link, which no news can have beaten.
+    pub min_delay_s: f64,
+    /// How far the clocks behind the record may disagree.
+    pub clock_error_s: f64,
+    /// The time from one forecast to the next. It dates a forecast that reached every bus late.
+    pub period_s: f64,
+    /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
+    pub withheld: Vec<Session>,
+}
+
+/// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
+impl Default for Allowances {
+    fn default() -> Self {
+        Self { faults: false, min_delay_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
+    }
+}
+
+impl Allowances {
+    /// Those of the record in a folder, or the default ones if it lacks the file.
+    pub fn read(folder: &Path) -> Result<Self, InputError> {
+        let path = folder.join(ALLOWANCES);
+        if !path.exists() {
+            return Ok(Self::default());
+        }
+        let json = fs::read(&path).map_err(|error| InputError::in_file(&path, error))?;
+        serde_json::from_slice(&json).map_err(|error| InputError::in_file(&path, error))
+    }
+
+    /// Puts them into the folder of a record.
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        fs::write(folder.join(ALLOWANCES), serde_json::to_string_pretty(self)? + "\n")
+    }
+}
