@@ -1,6 +1,6 @@
 //! `feederwide change`, on running nodes that take their new bundles on SIGHUP.
 
-use crate::publish::{failure, publish, start_all};
+use crate::publish::{publish, start_all};
 use crate::support::{Bench, Host, Running, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
@@ -178,8 +178,9 @@ fn a_standby_runs_the_new_network_for_an_affected_host_that_is_down() {
     }
     let live = [&hosts[..3], &hosts[4..]].concat();
     wait_until_settled(&live);
-    let said = failure(&bench, &format!("{} --wait-s 5", publish(&bench, 2)), 1);
-    assert!(said.contains("7 of 8 hosts"), "{said}");
+    let said = bench.succeed(&format!("{} --wait-s 5", publish(&bench, 2)));
+    let is_covered = said.contains(&format!("{} did not answer, but ", hosts[3].name()));
+    assert!(said.contains("7 of 8 hosts") && is_covered, "{said}");
     live.iter().for_each(|host| host.wait_until_applied(2));
     assert_eq!(buses(&live).len(), 24);
 }
