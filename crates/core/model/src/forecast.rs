@@ -22,6 +22,7 @@ pub struct PhaseLoad {
     /// The switched capacitors that are in service there: what they inject at their nominal voltage.
     pub capacitor_mvar: f64,
     /// On one phase to ground: the position of the regulator that feeds that phase, as a factor on the branch's ratio.
+    /// [`TapSide`](crate::TapSide) says what it does to the impedance.
     pub tap_pu: Option<f64>,
 }
 

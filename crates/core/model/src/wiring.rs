@@ -56,6 +56,39 @@ pub struct Branch {
     pub ratio: DMatrix<f64>,
     /// `Z`.
     pub impedance: DMatrix<Complex>,
+    /// Which winding a session's `tap_pu` moves.
+    #[serde(default, skip_serializing_if = "TapSide::is_primary")]
+    pub tap_side: TapSide,
+}
+
+/// The winding of a transformer that has the tap changer.
+///
+/// A winding keeps its per-unit impedance as it gains turns. So `Z`, which is seen from the secondary, grows with the
+/// square of the secondary's turns, and does not depend on the primary's. With `T` the diagonal matrix of the taps:
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TapSide {
+    /// At the parent: `N` becomes `T N`.
+    #[default]
+    Primary,
+    /// At the bus itself: `N` becomes `T N`, and `Z` becomes `T Z T`.
+    Secondary,
+}
+
+impl TapSide {
+    fn is_primary(&self) -> bool {
+        *self == Self::Primary
+    }
+}
+
+impl Branch {
+    fn move_tap(&mut self, phase: usize, tap_pu: f64) {
+        self.ratio.row_mut(phase).scale_mut(tap_pu);
+        if self.tap_side == TapSide::Secondary {
+            self.impedance.row_mut(phase).scale_mut(tap_pu);
+            self.impedance.column_mut(phase).scale_mut(tap_pu);
+        }
+    }
 }
 
 /// The parent's view of a child's [`Branch`].
@@ -174,7 +207,7 @@ impl Wiring {
                     across.tr_mul(&across) * Complex::new(0.0, part.capacitor_mvar / legs.len() as f64);
             }
             if let Some((branch, tap_pu)) = self.branch.as_mut().zip(part.tap_pu) {
-                branch.ratio.row_mut(legs[0].from).scale_mut(tap_pu);
+                branch.move_tap(legs[0].from, tap_pu);
             }
         }
     }

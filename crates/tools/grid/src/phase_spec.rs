@@ -1,6 +1,6 @@
 //! The phases of an unbalanced bus as a case describes them, and the [`Wiring`] that its controller is told.
 
-use feederwide_model::{Branch, Complex, Connection, DeviceId, Line, Phases, Phasors, Tie, Wiring};
+use feederwide_model::{Branch, Complex, Connection, DeviceId, Line, Phases, Phasors, TapSide, Tie, Wiring};
 use nalgebra::DMatrix;
 use std::collections::BTreeMap;
 
@@ -17,6 +17,8 @@ pub struct PhaseSpec {
     /// `N` row by row, with a column for each of the parent's phases. Empty for a line, on which each phase
     /// continues the parent's of the same digit.
     pub ratio: Vec<f64>,
+    /// Which winding a session's `tap_pu` moves.
+    pub tap_side: TapSide,
     /// `Y`.
     pub shunt: DMatrix<Complex>,
     /// At a source, the angle of each phase. Otherwise empty.
@@ -84,6 +86,7 @@ impl PhaseSpec {
             parent_no_load: parent.no_load.select_rows(&tied),
             ratio: ratio.select_columns(&tied),
             impedance: self.impedance.clone(),
+            tap_side: self.tap_side,
         };
         parent
             .children

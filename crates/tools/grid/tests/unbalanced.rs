@@ -2,7 +2,7 @@
 
 use feederwide_grid::table::Table;
 use feederwide_grid::{Case, Network, PowerFlow};
-use feederwide_model::{BusId, Complex, Connection, PhaseLoad, Power, Session};
+use feederwide_model::{BusId, Complex, Connection, PhaseLoad, Power, Session, TapSide};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -64,14 +64,27 @@ fn faults_in_the_phases_are_named() {
     assert!(refusal("1,0,1,0.1,0.1,,", "").starts_with("connection is empty, but must be a phase"));
 }
 
-/// A tap and a capacitor in the forecast must do just what they would in `buses.csv`.
 #[test]
 fn positions_in_the_forecast_change_the_circuit() {
+    check_positions(TapSide::Primary, 1.0);
+}
+
+#[test]
+fn a_tap_on_the_secondary_scales_the_impedance_too() {
+    check_positions(TapSide::Secondary, 0.95);
+}
+
+/// A tap and a capacitor in the forecast must do just what they would in `buses.csv`.
+fn check_positions(tap_side: TapSide, secondary_turns: f64) {
     let (network, mut conditions) = Case::read(&ieee13()).unwrap().into_parts();
     let mut specs = network.specs();
     let bus =
         specs.iter().rposition(|spec| spec.phases.as_ref().is_some_and(|own| own.ratio.len() == 9)).unwrap();
+    specs[bus].phases.as_mut().unwrap().tap_side = tap_side;
+    let network = Network::new(specs.clone()).unwrap();
     let own = specs[bus].phases.as_mut().unwrap();
+    own.impedance.row_mut(1).scale_mut(secondary_turns);
+    own.impedance.column_mut(1).scale_mut(secondary_turns);
     own.ratio[3..6].iter_mut().for_each(|turns| *turns *= 0.95);
     own.shunt[(1, 1)] += Complex::new(0.0, 0.2);
     let rebuilt = Case::new(Network::new(specs).unwrap(), conditions.clone());

@@ -46,6 +46,7 @@ fn wire(spec: BusSpec, bus: &Bus, connections: &BTreeMap<DeviceId, Connection>) 
         impedance: in_phases([zero, positive, negative].map(|impedance| 3.0 * impedance * referral.powi(2))),
         ratio,
         shunt: in_phases(shunts.map(|consumed| consumed.conj() / (3.0 * referral.powi(2)))),
+        tap_side: Default::default(),
         angles_deg: if feed.is_none() { vec![0.0, -120.0, 120.0] } else { Vec::new() },
         connections: spec.devices.iter().map(|device| (device.id, connection(device.id))).collect(),
     };

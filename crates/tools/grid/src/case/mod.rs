@@ -27,7 +27,7 @@ type Layout<const N: usize> = (&'static str, [&'static str; N]);
 
 const BUSES: Layout<7> = ("buses.csv", ["bus", "parent", "r_pu", "x_pu", "i_max_pu", "v_min_pu", "v_max_pu"]);
 /// The further columns of an unbalanced case: in `buses.csv`, in `devices.csv` and in `forecast.csv`.
-const PHASE_COLUMNS: [&str; 5] = ["phases", "ratio", "g_pu", "b_pu", "angle_deg"];
+const PHASE_COLUMNS: [&str; 6] = ["phases", "ratio", "g_pu", "b_pu", "angle_deg", "tap_side"];
 const CONNECTION: &str = "connection";
 const PHASE_LOAD_COLUMNS: [&str; 3] = [CONNECTION, "capacitor_kvar", "tap_pu"];
 const DEVICES: Layout<11> = (

@@ -3,11 +3,11 @@
 
 use crate::PhaseSpec;
 use crate::table::{Cell, InputError, LARGEST_NUMBER};
-use feederwide_model::{Complex, Connection, Phases};
+use feederwide_model::{Complex, Connection, Phases, TapSide};
 use nalgebra::DMatrix;
 
-/// Reads the cells `phases`, `r_pu`, `x_pu`, `ratio`, `g_pu`, `b_pu` and `angle_deg` of one bus.
-pub fn read_spec([phases, r, x, ratio, g, b, angles]: [Cell; 7]) -> Result<PhaseSpec, InputError> {
+/// Reads the cells `phases`, `r_pu`, `x_pu`, `ratio`, `g_pu`, `b_pu`, `angle_deg` and `tap_side` of one bus.
+pub fn read_spec([phases, r, x, ratio, g, b, angles, tap_side]: [Cell; 8]) -> Result<PhaseSpec, InputError> {
     let phases: Phases = phases.text()?.parse().map_err(|error| phases.error(error))?;
     let complex = |real, imaginary| -> Result<_, InputError> {
         Ok(square(real, &phases)?.zip_map(&square(imaginary, &phases)?, Complex::new))
@@ -15,6 +15,11 @@ pub fn read_spec([phases, r, x, ratio, g, b, angles]: [Cell; 7]) -> Result<Phase
     Ok(PhaseSpec {
         impedance: complex(r, x)?,
         ratio: numbers(ratio)?,
+        tap_side: match tap_side.text()? {
+            "" | "primary" => TapSide::Primary,
+            "secondary" => TapSide::Secondary,
+            _ => return Err(tap_side.error("but must be primary or secondary")),
+        },
         shunt: complex(g, b)?,
         angles_deg: numbers(angles)?,
         connections: Default::default(),
@@ -51,7 +56,7 @@ fn numbers(cell: Cell) -> Result<Vec<f64>, InputError> {
 }
 
 /// The cells of one bus that [`read_spec`] reads, in the same order.
-pub fn cells(spec: &PhaseSpec) -> [String; 7] {
+pub fn cells(spec: &PhaseSpec) -> [String; 8] {
     let list = |numbers: &[f64]| numbers.iter().map(f64::to_string).collect::<Vec<_>>().join(" ");
     let part = |matrix: &DMatrix<Complex>, part: fn(Complex) -> f64| {
         let by_rows = matrix.transpose().map(part);
@@ -65,5 +70,6 @@ pub fn cells(spec: &PhaseSpec) -> [String; 7] {
         part(&spec.shunt, |y| y.re),
         part(&spec.shunt, |y| y.im),
         list(&spec.angles_deg),
+        if spec.tap_side == TapSide::Secondary { "secondary" } else { "" }.to_owned(),
     ]
 }

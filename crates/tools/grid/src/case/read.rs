@@ -70,13 +70,13 @@ fn read_network(folder: &Path) -> Result<(Network, BTreeMap<usize, Charge>), Inp
 fn read_buses(path: &Path) -> Result<Buses, InputError> {
     let mut table = open(path, &BUSES.1, &PHASE_COLUMNS, &PHASE_COLUMNS)?;
     let mut buses = Buses::new();
-    while let Some([bus, parent, r, x, i_max, v_min, v_max, phases, ratio, g, b, angles]) =
+    while let Some([bus, parent, r, x, i_max, v_min, v_max, phases, ratio, g, b, angles, tap_side]) =
         table.next_row()?
     {
         let phases = if phases.is_empty() {
-            expect_blank(&[ratio, g, b, angles], "a bus without phases").map(|()| None)?
+            expect_blank(&[ratio, g, b, angles, tap_side], "a bus without phases").map(|()| None)?
         } else {
-            Some(read_spec([phases, r, x, ratio, g, b, angles])?)
+            Some(read_spec([phases, r, x, ratio, g, b, angles, tap_side])?)
         };
         let spec = BusSpec {
             bus: BusId(bus.integer()?),

@@ -6,7 +6,7 @@
 use super::{Case, Conditions};
 use crate::generate::Sampler;
 use crate::{BusSpec, Network, PhaseSpec};
-use feederwide_model::{Complex, Connection, Line, PhaseLoad, Phases, Power};
+use feederwide_model::{Complex, Connection, Line, PhaseLoad, Phases, Power, TapSide};
 use nalgebra::DMatrix;
 
 /// A subtree may lose phases only if it has less than this share of its tree's buses.
@@ -82,6 +82,7 @@ fn wire(spec: &mut BusSpec, phases: Phases, ratio: Vec<f64>, sampler: &mut Sampl
             own * if row == column { 1.0 } else { coupling }
         }),
         ratio,
+        tap_side: TapSide::Primary,
         shunt: DMatrix::from_diagonal_element(count, count, shunt / count as f64),
         angles_deg: if spec.feed.is_none() { vec![0.0, -120.0, 120.0] } else { Vec::new() },
         connections: spec

@@ -142,8 +142,8 @@ impl Case {
 }
 
 /// What a balanced bus has in the cells of [`phases::cells`].
-fn balanced_cells(line: Option<Line>) -> [String; 7] {
-    let mut cells: [String; 7] = Default::default();
+fn balanced_cells(line: Option<Line>) -> [String; 8] {
+    let mut cells: [String; 8] = Default::default();
     cells[1] = Number(line.map(|line| line.r_pu)).to_string();
     cells[2] = Number(line.map(|line| line.x_pu)).to_string();
     cells
