@@ -12,6 +12,7 @@ See docs/python.md in the repository.
 
 from ._case import Case, Optimum, generate
 from ._errors import InputError, UnsupportedElement
+from ._fidelity import ImportMismatch
 from ._importers import from_opendss, from_pandapower
 from ._native import VERSION as __version__
 from ._record import Record, Report, Verdict
@@ -19,6 +20,7 @@ from .opendss_plant import OpenDssPlant
 
 __all__ = [
     "Case",
+    "ImportMismatch",
     "InputError",
     "OpenDssPlant",
     "Optimum",

@@ -98,6 +98,19 @@ class Case:
             )
         return pd.DataFrame(json.loads(trees))
 
+    def power_flow(self, session: int = 1, setpoints: pd.DataFrame | None = None) -> pd.DataFrame | None:
+        """The exact AC power flow of a session, or None if the voltage collapses.
+
+        There is a row for each phase of each bus: `bus`, `phase`, `v_pu`, `angle_deg`, and `i_pu` for the line that feeds
+        it. A balanced bus has one row, with phase 0 and no angle. Devices inject what they prefer, unless `setpoints`
+        has a row for them: `device`, `p_kw`, `q_kvar`, and optionally `session`.
+        """
+        require("session", session, 1)
+        rows = [] if setpoints is None else setpoints.to_dict("records")
+        told = {int(row["device"]): (row["p_kw"], row["q_kvar"]) for row in rows if row.get("session", session) == session}
+        phasors = self._checked().power_flow(session, told)
+        return None if phasors is None else pd.DataFrame(phasors)
+
     def solve(self, session: int | None = None, *, threads: int | None = None, progress: bool | None = None) -> Optimum:
         """Finds the central optimum of every session, or of one. `threads` and `progress` are as for `simulate`."""
         require("session", session, 1)

@@ -4,12 +4,14 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeAlias, final
 
-__all__ = ["VERSION", "CheckedCase", "generate", "import_network"]
+__all__ = ["CURRENT_TOLERANCE_SHARE", "VERSION", "VOLTAGE_TOLERANCE_PU", "CheckedCase", "generate", "import_network"]
 
 _Show: TypeAlias = Callable[[float], None]
 _Settings: TypeAlias = Mapping[str, object]
 
 VERSION: str
+VOLTAGE_TOLERANCE_PU: float
+CURRENT_TOLERANCE_SHARE: float
 
 @final
 class CheckedCase:
@@ -18,6 +20,7 @@ class CheckedCase:
     def solve(
         self, session: int | None, show: _Show, threads: int | None
     ) -> tuple[str, tuple[list[int], list[int], list[float], list[float]]]: ...
+    def power_flow(self, session: int, setpoints: Mapping[int, tuple[float, float]]) -> list[dict[str, float]] | None: ...
     def simulate(self, folder: Path, settings: _Settings, show: _Show, threads: int | None) -> None: ...
     def verify(self, folder: Path, circumstances: _Settings, show: _Show, threads: int | None) -> str: ...
     def report(self, folder: Path, title: str, show: _Show, threads: int | None) -> Path: ...

@@ -1,6 +1,7 @@
 //! What can be done with a case. In each method, `show` and `threads` are those of [`worker::run`].
 
 use crate::errors::{bad_argument, exception, parse};
+use crate::flow::{self, Phasor};
 use crate::worker::{self, Interrupt};
 use feederwide_bench::outline::outline;
 use feederwide_central::solve_sessions;
@@ -10,6 +11,7 @@ use feederwide_model::Session;
 use feederwide_record::{Allowances, report, verify_with_progress};
 use feederwide_sim::{Faults, Options};
 use pyo3::prelude::*;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -72,6 +74,19 @@ impl CheckedCase {
             let columns = setpoints.iter().map(|row| (row.session.0, row.device.0, row.p_kw, row.q_kvar));
             Ok((serde_json::to_string(&rows)?, columns.collect()))
         })
+    }
+
+    /// The phasors of a session's power flow, with these devices at these kW and kvar. None if the voltage collapses.
+    fn power_flow(
+        &self,
+        py: Python,
+        session: u32,
+        setpoints: BTreeMap<u64, (f64, f64)>,
+    ) -> PyResult<Option<Vec<Phasor>>> {
+        if !self.0.has_session(Session(session)) {
+            return Err(bad_argument("session", format!("the case has no session {session}")));
+        }
+        Ok(py.detach(|| flow::phasors(&self.0, Session(session), &setpoints)))
     }
 
     /// Writes a record into `folder`.

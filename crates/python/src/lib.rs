@@ -6,6 +6,7 @@
 
 mod case;
 mod errors;
+mod flow;
 mod import;
 mod worker;
 
@@ -18,4 +19,8 @@ mod _native {
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    const VOLTAGE_TOLERANCE_PU: f64 = feederwide_model::tolerance::VOLTAGE_PU;
+    #[pymodule_export]
+    const CURRENT_TOLERANCE_SHARE: f64 = feederwide_model::tolerance::CURRENT_SHARE;
 }
