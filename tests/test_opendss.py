@@ -22,6 +22,7 @@ new pvsystem.field bus1=d kv=12.47 kva=2500 pmpp=2400
 new pvsystem.roofs phases=1 bus1=e.2 kv=7.2 kva=500 pmpp=480
 new pvsystem.barn phases=1 bus1=f.1.2 conn=delta kv=0.24 kva=60 pmpp=58
 new storage.depot bus1=c conn=delta kv=12.47 kva=200 kwrated=200 kwhrated=800
+batchedit load..* vmaxpu=1.2
 {more}
 set voltagebases=[69 12.47 0.208]
 calcvoltagebases
@@ -57,7 +58,8 @@ def test_buses_keep_their_coordinates(tmp_path):
         ("new line.tie bus1=a bus2=d linecode=overhead", "closes a loop"),
         ("new isource.injection bus1=b amps=1", "Isource.injection is not supported"),
         ("new vsource.second bus1=d basekv=12.47", "Vsource.second is not supported"),
-        ("new load.floating bus1=b.1.2.3.4 kv=12.47 kw=5", r"bus b has the nodes \[1, 2, 3, 4\]"),
+        ("new load.floating bus1=b.1.2.3.4 kv=12.47 kw=5", r"Load.floating is connected to the nodes \[1, 2, 3, 4\]"),
+        ("new capacitor.floating bus1=b bus2=b.4.4.4 kv=12.47 kvar=50", r"bus b has the nodes \[1, 2, 3, 4\]"),
         ("new transformer.three windings=3 buses=[b x y] kvs=[12.47 12.47 12.47]", "Transformer.three joins the three buses"),
     ],
 )

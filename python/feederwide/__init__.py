@@ -16,7 +16,7 @@ from ._fidelity import ImportMismatch
 from ._importers import from_opendss, from_pandapower
 from ._native import VERSION as __version__
 from ._record import Record, Report, Verdict
-from .opendss_plant import OpenDssPlant
+from .opendss.plant import OpenDssPlant
 
 __all__ = [
     "Case",

@@ -3,13 +3,14 @@
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
+from typing import Any, Literal
 
 import pandas as pd
 
 from . import _native, opendss
 from ._case import Case
 from ._errors import FileError, InputError, require
+from .opendss.comparison import compare as compare_with_opendss
 
 
 def from_pandapower(
@@ -81,19 +82,26 @@ def from_opendss(
     load_scale: float = 1.0,
     v_min_pu: float = 0.95,
     v_max_pu: float = 1.05,
-    ratings: bool = False,
+    ratings: bool | Literal["transformers"] = "transformers",
 ) -> Case:
     """Makes an unbalanced case of one session from an OpenDSS circuit. docs/import.md says what becomes of each element.
 
     The column `name` of `Case.buses` and `Case.devices` has OpenDSS's names. Anything that a case cannot express raises
-    an `UnsupportedElement` that names it.
+    an `UnsupportedElement` that names it. `Case.notes` says what was approximated, and how far the case's power flow is
+    from OpenDSS's. If that is beyond the tolerance, there is an `ImportMismatch` warning.
 
     Args:
         master: The circuit's main file.
-        load_scale: Multiplies every load. Regulators and capacitors are taken where OpenDSS's controls leave them at this load.
-        ratings: Whether each line's normal ampacity is its current limit.
+        load_scale: Multiplies every load, on top of the file's own multipliers. Regulators and capacitors are taken where
+            OpenDSS's controls leave them at this load.
+        ratings: Whether normal ratings are current limits. By default only those of transformers are, since OpenDSS
+            gives 400 A to every line that has none.
     """
     require("load_scale", load_scale, 0)
+    if ratings not in (True, False, "transformers"):
+        raise ValueError(f"ratings is {ratings!r}, but must be True, False or 'transformers'")
     with TemporaryDirectory(prefix="feederwide-") as folder:
-        opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings)
-        return Case.read(folder)
+        imported = opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings)
+        case = Case.read(folder)
+    case.notes = imported.notes + compare_with_opendss(case, imported)
+    return case

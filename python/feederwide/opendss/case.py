@@ -1,0 +1,153 @@
+"""Writing the case of a circuit, with notes on what it approximates."""
+
+import csv
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from .._errors import InputError, UnsupportedElement
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, Circuit, consumption, some
+from .customers import notes_on_devices, read_customers
+from .network import NETWORK_CLASSES, Bus, current_limit, grounded_behind_delta, read_source, read_tree
+
+# Controls act while the circuit is first solved. Meters do nothing.
+HELD_CONTROLS = ("regcontrol", "capcontrol")
+OTHER_CLASSES = ("swtcontrol", "fuse", "recloser", "relay", "monitor", "energymeter", "sensor")
+KNOWN_CLASSES = NETWORK_CLASSES + CUSTOMER_CLASSES + HELD_CONTROLS + DEVICE_CONTROLS + OTHER_CLASSES
+RATED_CLASSES = {True: ("transformer", "line"), "transformers": ("transformer",), False: ()}
+
+
+@dataclass
+class Snapshot:
+    """One of OpenDSS's power flows."""
+
+    voltages: dict[tuple[str, int], complex]
+    injections: dict[str, complex]
+    """The kW and kvar of each device."""
+
+
+@dataclass
+class Imported:
+    """What `import_circuit` found, beside the files that it wrote."""
+
+    tree: list[Bus]
+    notes: list[str]
+    constant_power: Snapshot | None
+    own_models: Snapshot | None
+    """With the file's own load models. None if OpenDSS found no power flow."""
+
+
+def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings):
+    """Writes the circuit of the file `master` as a case into the folder `out`. `feederwide.from_opendss` explains the options."""
+    circuit = Circuit(master, load_scale)
+    for kind, name in circuit.each():
+        if kind not in KNOWN_CLASSES and name.lower() != "vsource.source":
+            raise UnsupportedElement(f"{name} is not supported")
+    customers, source, notes = read_customers(circuit), read_source(circuit.engine), list(notes_on_controls(circuit))
+    circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
+    constant_power = snapshot(circuit)
+    circuit.restore_load_models()
+    own_models = snapshot(circuit)
+
+    tree = read_tree(circuit)
+    numbers = {bus.name: number for number, bus in enumerate(tree, 1)}
+    if unfed := [name for name in circuit.engine.Circuit.AllBusNames() if name not in numbers]:
+        lost = sum(customer.bus not in numbers for customer in customers)
+        notes.append(f"bus {some(unfed)}: not connected to the source, and left out with {lost} loads and devices")
+    customers = [customer for customer in customers if customer.bus in numbers]
+    for customer in customers:
+        if (bus := tree[numbers[customer.bus] - 1]).ungrounded_by and customer.is_grounded:
+            raise grounded_behind_delta(customer.name, bus)
+    if not circuit.has_settled:  # last, since anything that is refused above may be the cause
+        raise InputError(None, None, f"OpenDSS finds no power flow for {master} with load_scale={load_scale:g} and loads of constant power")
+
+    out = Path(out)
+    out.mkdir(parents=True, exist_ok=True)
+    write_buses(out, tree, numbers, source, {"v_min_pu": v_min_pu, "v_max_pu": v_max_pu}, RATED_CLASSES[ratings])
+    write_customers(out, customers, numbers)
+    if places := list(read_coordinates(circuit.engine, numbers)):
+        write(out / "coordinates.csv", "bus x y", places)
+    return Imported(tree, notes + list(notes_on_devices(customers)), constant_power, own_models)
+
+
+def snapshot(circuit):
+    if not (circuit.has_settled and circuit.solve()):
+        return None
+    return Snapshot(circuit.voltages(), {name: -consumption(circuit.engine) for _, name in circuit.each(*DEVICE_CLASSES)})
+
+
+def notes_on_controls(circuit):
+    if circuit.switched_off:
+        yield f"{some(circuit.switched_off)}: open, and left out"
+    if names := [name for _, name in circuit.each(*HELD_CONTROLS)]:
+        yield f"{some(names)}: held in position. Setpoints are proved only while they do not act"
+    if names := [name for _, name in circuit.each(*DEVICE_CONTROLS)]:
+        injected = -sum(consumption(circuit.engine) for _, _ in circuit.each(*DEVICE_CLASSES))
+        yield (
+            f"{some(names)}: left out, and must be off while setpoints are in force. "
+            f"With them on, the devices inject {injected.real:.1f} kW and {injected.imag:.1f} kvar"
+        )
+
+
+def read_coordinates(engine, numbers):
+    """The rows of `coordinates.csv`, for the buses that `BusCoords` or `SetBusXY` has placed."""
+    for name, number in numbers.items():
+        engine.Circuit.SetActiveBus(name)
+        if engine.Bus.Coorddefined():
+            yield {"bus": number, "x": engine.Bus.X(), "y": engine.Bus.Y()}
+
+
+def write_buses(out, tree, numbers, source, band, rated):
+    """Bus 0 is an ideal source, and its line has the source's impedance."""
+    voltages, impedance = source[0] / tree[0].kv, source[1] / tree[0].kv ** 2
+    held, angles = abs(voltages).mean().round(9), np.angle(voltages, deg=True).round(7)
+    rows = [{"bus": 0, "phases": "123", "v_min_pu": held, "v_max_pu": held, "angle_deg": " ".join(map(str, angles + 0.0)), "name": "(ideal source)"}]
+    for bus in tree:
+        shunt = np.round(bus.shunt, 12)
+        row = {"bus": numbers[bus.name], "phases": "".join(map(str, bus.nodes)), "g_pu": cell(shunt.real), "b_pu": cell(shunt.imag)}
+        feed = describe_branch(bus, numbers, rated) if bus.branch else {"parent": 0, "r_pu": cell(impedance.real), "x_pu": cell(impedance.imag)}
+        rows.append(row | feed | band | {"name": bus.name, "ungrounded_by": bus.ungrounded_by})
+    columns = "bus parent phases r_pu x_pu ratio tap_side g_pu b_pu i_max_pu v_min_pu v_max_pu angle_deg name ungrounded_by"
+    write(out / "buses.csv", columns, rows)
+
+
+def describe_branch(bus, numbers, rated):
+    branch = bus.branch
+    is_line = np.allclose(branch.ratio, np.equal.outer(bus.nodes, branch.parent.nodes), rtol=0, atol=1e-9)
+    tapped = {element.tapped_bus for element in branch.elements}
+    return {
+        "parent": numbers[branch.parent.name],
+        "r_pu": cell(branch.impedance.real),
+        "x_pu": cell(branch.impedance.imag),
+        "ratio": "" if is_line else cell(branch.ratio.round(12)),
+        "tap_side": "secondary" if bus.name in tapped else "primary" if branch.parent.name in tapped else "",
+        "i_max_pu": current_limit(bus, rated),
+    }
+
+
+def write_customers(out, customers, numbers):
+    loads, devices = [], []
+    for customer in customers:
+        for connection in customer.connections:
+            row = {"session": 1, "bus": numbers[customer.bus], "connection": connection, "name": customer.name}
+            if customer.device:
+                devices.append(row | customer.device | {"device": len(devices)})
+            else:
+                drawn = customer.drawn / len(customer.connections)  # with the noise of OpenDSS's iteration in its last digits
+                digits = 6 - int(np.floor(np.log10(max(abs(drawn), 1e-3))))
+                loads.append(row | {"p_kw": round(drawn.real, digits) + 0.0, "q_kvar": round(drawn.imag, digits) + 0.0})
+    write(out / "devices.csv", "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq capacity_kwh soc name", devices)
+    write(out / "sessions.csv", "session energy_price loss_price", [{"session": 1, "energy_price": 70, "loss_price": 50}])
+    write(out / "forecast.csv", "session bus device connection p_kw q_kvar p_min_kw p_max_kw", loads + devices)
+
+
+def cell(matrix):
+    return " ".join(f"{number + 0.0:.12g}" for number in np.ravel(matrix)) if np.any(matrix) else ""
+
+
+def write(path, columns, rows):
+    with open(path, "w", newline="") as file:
+        writer = csv.DictWriter(file, columns.split(), extrasaction="ignore", lineterminator="\n")
+        writer.writeheader()
+        writer.writerows(rows)

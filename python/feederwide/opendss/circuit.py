@@ -1,0 +1,102 @@
+"""Bringing a circuit into the state that a case describes, and asking the engine about it."""
+
+from pathlib import Path
+
+import numpy as np
+
+from .._errors import UnsupportedElement
+
+DEVICE_CLASSES = ("pvsystem", "generator", "storage")
+CUSTOMER_CLASSES = ("load", *DEVICE_CLASSES)
+# Below `vminpu` a customer is an impedance. It is not 0, so that one on a dead bus draws nothing instead of dividing by zero.
+CONSTANT_POWER = "model=1 vminpu=0.001 vmaxpu=10"
+DEVICE_CONTROLS = ("invcontrol", "storagecontroller")
+LOAD_MODEL = ("model", "vlowpu", "vminpu", "vmaxpu")
+
+
+class Circuit:
+    """An engine of its own, solved with loads of constant power. Its controls have acted, and are now held."""
+
+    def __init__(self, master, load_scale):
+        from opendssdirect import dss  # an optional dependency
+
+        self.engine = engine = dss.NewContext()
+        engine.Basic.AllowChangeDir(False)
+        engine.Basic.AllowEditor(False)
+        engine.Text.Command(f'redirect "{Path(master).resolve()}"')
+        self.switched_off = [name for _, name in self.each(*CUSTOMER_CLASSES) if is_switched_off(engine)]
+        engine.Text.Commands([f"disable {name}" for name in self.switched_off] + ["set mode=snapshot maxiterations=500 maxcontroliter=200"])
+        self.own_models = [f"set loadmodel={'admittance' if engine.Solution.LoadModel() == 2 else 'powerflow'}"]
+        for _, name in self.each("load"):
+            self.own_models.append(f"edit {name} " + " ".join(f"{key}={engine.Properties.Value(key)}" for key in LOAD_MODEL))
+            if load_scale != 1:  # not by `loadmult`, which is the file's, and which a load may be exempt from
+                engine.Text.Command(f"edit {name} kW={load_scale * number(engine, 'kW') or 1e-12} kvar={load_scale * number(engine, 'kvar')}")
+        engine.Text.Commands([f"batchedit load..* {CONSTANT_POWER} vlowpu=0.001", "set loadmodel=powerflow", "init"])
+        self.has_settled = self.solve()
+        engine.Text.Command("set controlmode=off")
+
+    def each(self, *classes):
+        """Makes each enabled element of these classes, or of any, the active one in turn. Yields its class and full name."""
+        for name in self.engine.Circuit.AllElementNames():
+            kind = name.split(".")[0].lower()
+            if kind in classes or not classes:
+                self.engine.Circuit.SetActiveElement(name)
+                if self.engine.CktElement.Enabled():
+                    yield kind, name
+
+    def solve(self):
+        """Whether there is a power flow. On an ungrounded delta, rounding can keep OpenDSS from the finer tolerances."""
+        for tolerance in (1e-8, 1e-6, 1e-4):
+            self.engine.Solution.Convergence(tolerance)
+            self.engine.Solution.Solve()
+            if self.engine.Solution.Converged() and np.isfinite(self.engine.Circuit.AllBusVolts()).all():
+                return True
+        return False
+
+    def restore_load_models(self):
+        """Lets each load depend on its voltage as the file says."""
+        self.engine.Text.Commands(self.own_models)
+
+    def voltages(self):
+        """The phasor of each bus and node, per unit."""
+        circuit = self.engine.Circuit
+        phasors = np.array(circuit.AllBusMagPu()) * np.exp(1j * np.angle(np.array(circuit.AllBusVolts()).view(complex)))
+        nodes = (name.rsplit(".", 1) for name in circuit.AllNodeNames())
+        return {(bus, int(node)): phasor for (bus, node), phasor in zip(nodes, phasors)}
+
+
+def solved_circuit(master, load_scale):
+    """The engine of a `Circuit`."""
+    return Circuit(master, load_scale).engine
+
+
+def is_switched_off(engine):
+    """Whether `open` has disconnected the active load or device."""
+    element = engine.CktElement
+    are_open = [element.IsOpen(1, phase + 1) for phase in range(element.NumPhases())]
+    if element.IsOpen(1, 0) and not all(are_open):
+        raise UnsupportedElement(f"{element.Name()} has only some of its conductors open")
+    return all(are_open)
+
+
+def number(engine, key):
+    """A property of the active element."""
+    return float(engine.Properties.Value(key))
+
+
+def conductors(engine):
+    """The bus and node of each conductor of the active element. Node 0 is the ground."""
+    element = engine.CktElement
+    buses = np.repeat([name.split(".")[0].lower() for name in element.BusNames()], element.NumConductors())
+    return list(zip(buses.tolist(), element.NodeOrder()))
+
+
+def consumption(engine):
+    """The kW and kvar that the active load or device draws."""
+    return np.array(engine.CktElement.Powers()).view(complex).sum()
+
+
+def some(names):
+    """For a note: `a`, or `a and 7 more`."""
+    first, *rest = names
+    return f"{first} and {len(rest)} more" if rest else first

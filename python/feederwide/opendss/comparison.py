@@ -1,0 +1,80 @@
+"""An imported case's power flow against OpenDSS's, with the devices injecting the same in both."""
+
+from itertools import combinations
+
+import numpy as np
+import pandas as pd
+
+from .._fidelity import compare_loadings, compare_voltages
+from .circuit import some
+
+CONSTANT_POWER = "OpenDSS with loads of constant power"
+OWN_MODELS = "OpenDSS with the file's load models"
+
+
+def compare(case, imported):
+    """Returns notes on the differences, and warns of those beyond the tolerance.
+
+    With loads of constant power, a difference means that the network was misread. The second comparison adds the error
+    of treating every load so.
+    """
+    notes, tree = [], imported.tree
+    limits = case.buses.set_index("name")["i_max_pu"].dropna()
+    for theirs, tool in [(imported.constant_power, CONSTANT_POWER), (imported.own_models, OWN_MODELS)]:
+        ours = own_voltages(case, theirs.injections if theirs else {})
+        both = ours, theirs and theirs.voltages
+        notes.append(compare_voltages(*(side and magnitudes(tree, side) for side in both), tool))
+        if tool == CONSTANT_POWER and all(both):
+            notes += notes_on_ungrounded(tree, *both)
+            if len(limits):
+                notes.append(compare_loadings(*(loadings(tree, side, limits) for side in both), tool))
+    if len(limits) and (idle := own_voltages(case, {})):
+        notes += notes_on_overloads(loadings(tree, idle, limits))
+    return notes
+
+
+def own_voltages(case, injections):
+    powers = np.array([injections.get(name, 0) for name in case.devices["name"]], complex)
+    flow = case.power_flow(1, case.devices[["device"]].assign(p_kw=powers.real, q_kvar=powers.imag))
+    if flow is None:
+        return None
+    names = flow["bus"].map(case.buses.set_index("bus")["name"])
+    return dict(zip(zip(names, flow["phase"]), flow["v_pu"] * np.exp(1j * np.radians(flow["angle_deg"]))))
+
+
+def magnitudes(tree, voltages):
+    """Between each pair of phases, and to ground where there is one."""
+    found = {}
+    for bus in tree:
+        at = lambda node: voltages[bus.name, node]
+        found |= {f"{bus.name}.{node}": abs(at(node)) for node in bus.nodes if not bus.ungrounded_by}
+        found |= {f"{bus.name}.{a}.{b}": between(at(a), at(b)) for a, b in combinations(bus.nodes, 2) if bus.ungrounded_by or len(bus.nodes) == 3}
+    return pd.Series(found)
+
+
+def between(first, second):
+    return abs(first - second) / np.sqrt(3)
+
+
+def loadings(tree, voltages, limits):
+    """Each rated branch's greatest current, as a share of its limit."""
+    phasors = lambda bus: np.array([voltages[bus.name, node] for node in bus.nodes])
+    current = lambda bus: abs(bus.branch.own @ phasors(bus) + bus.branch.across @ phasors(bus.branch.parent)).max()
+    return pd.Series({bus.branch.elements[0].name: current(bus) / limits[bus.name] for bus in tree if bus.name in limits.index})
+
+
+def notes_on_ungrounded(tree, ours, theirs):
+    if buses := [bus for bus in tree if bus.ungrounded_by]:
+        most = max(abs(abs(ours[bus.name, node]) - abs(theirs[bus.name, node])) for bus in buses for node in bus.nodes)
+        yield (
+            f"bus {some(bus.name for bus in buses)}: ungrounded, so only the voltages between phases are compared. "
+            f"Those to ground have no zero sequence, and differ by up to {most:.2g} pu"
+        )
+
+
+def notes_on_overloads(idle):
+    if len(overloaded := idle[idle > 1].sort_values(ascending=False)):
+        yield (
+            f"{some(overloaded.index)}: overloaded by the loads alone, at up to {overloaded.iloc[0]:.0%} of the rating. "
+            "Sessions fail unless devices can relieve them, or i_max_pu is raised"
+        )

@@ -1,0 +1,157 @@
+"""Gives a session's setpoints to a circuit's own devices, as a check that does not rest on how the circuit was imported."""
+
+import csv
+from collections import defaultdict
+from pathlib import Path
+
+import numpy as np
+
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, Circuit, conductors, consumption, number
+
+LEGS = {"123": ["1", "2", "3"], "1231": ["12", "23", "13"]}
+RELEASED = "__released"
+
+
+class OpenDssPlant:
+    """The circuit of the file `master` at this `load_scale`, and the folder of a `case` that was made from it.
+
+    The circuit keeps its own loads, with their models, and its own devices, with their limits. It stands for session 1.
+    In another session, its loads and its sun change by as much as the forecast does. If session 1 has been edited since
+    the import, give the folder of the case as it was `imported`, and changes count from that. With
+    `constant_power` the loads do not depend on their voltages, as in a case.
+    """
+
+    def __init__(
+        self, master: str | Path, case: str | Path, *, load_scale: float = 1.0, imported: str | Path | None = None, constant_power: bool = False
+    ) -> None:
+        self.constant_power = constant_power
+        self.master, self.case, self.load_scale, self.imported = master, Path(case), load_scale, Path(imported or case)
+        self.buses = {row["bus"]: row for row in read(self.case / "buses.csv") if row["parent"]}
+        self.devices = {row["device"]: row for row in read(self.case / "devices.csv")}
+
+    def excesses(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, float]:
+        """How far each voltage is outside its limits, per unit. It is negative where there is room.
+
+        The keys are nodes, such as `a.1`, unless their bus is ungrounded, and pairs such as `a.1.2` that have a load or device
+        between them. The devices are told the setpoints in the folder `record`, or without one what they prefer. Regulators
+        and capacitors stay as the case has them, unless `controls` lets OpenDSS's own controls act.
+        """
+        circuit = self._solved(session, record, controls)
+        buses, voltages = {row["name"]: row for row in self.buses.values()}, circuit.voltages()
+        found = {(bus, node): abs(v) for (bus, node), v in voltages.items() if bus in buses and not buses[bus].get("ungrounded_by")}
+        for bus, *nodes in (leg for _ in circuit.each(*CUSTOMER_CLASSES) for leg in legs(circuit.engine) if leg[0] in buses):
+            found[(bus, *nodes)] = over_nominal(*(voltages[bus, node] for node in nodes))
+        excess = lambda row, v: float(max(float(row["v_min_pu"]) - v, v - float(row["v_max_pu"])))
+        return {".".join(map(str, place)): excess(buses[place[0]], v) for place, v in found.items()}
+
+    def loadings(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, float]:
+        """The greatest current at the first terminal of each line and transformer, as a share of its normal rating."""
+        circuit = self._solved(session, record, controls)
+        element = circuit.engine.CktElement
+        amps = lambda: abs(np.array(element.Currents()).view(complex)[: element.NumPhases()]).max()
+        return {name: float(amps() / (element.NormalAmps() or np.inf)) for _, name in circuit.each("line", "transformer")}
+
+    def injections(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, complex]:
+        """The kW and kvar that each device really injects. They differ from a setpoint that it cannot follow."""
+        circuit = self._solved(session, record, controls)
+        return {name.removesuffix(RELEASED): complex(-consumption(circuit.engine)) for _, name in circuit.each(*DEVICE_CLASSES)}
+
+    def _solved(self, session, record, controls):
+        circuit = Circuit(self.master, self.load_scale)
+        if not self.constant_power:
+            circuit.restore_load_models()
+        now, first = of_session(self.case / "forecast.csv", session), of_session(self.imported / "forecast.csv", 1)
+        if not now:
+            raise ValueError(f"the case has no forecast for session {session}")
+        release_devices(circuit)
+        commands = self._tell_devices(circuit, session, record, now, first) + self._change_loads(circuit.engine, now, first)
+        circuit.engine.Text.Commands(commands + [f"set controlmode={'static' if controls else 'off'}"])
+        if not (circuit.has_settled and circuit.solve()):
+            raise ArithmeticError("OpenDSS found no power flow")
+        return circuit
+
+    def _tell_devices(self, circuit, session, record, now, first):
+        """Devices that the case does not know keep doing what the file says."""
+        told = record and {row["device"]: power(row) for row in of_session(Path(record) / "setpoints.csv", session)}
+        first_kw = {row["device"]: float(row["p_max_kw"]) for row in first if row["device"]}
+        own, commands = {name.lower().removesuffix(RELEASED): name.lower() for _, name in circuit.each(*DEVICE_CLASSES)}, []
+        for row in (row for row in now if row["device"]):
+            device = self.devices[row["device"]]
+            name = device.get("name", "").lower()
+            if name not in own and name not in map(str.lower, circuit.switched_off):
+                raise ValueError(f"device {row['device']} is not an element of the circuit; add it there, and import again")
+            if record and row["device"] not in told:
+                raise ValueError(f"the record has no setpoint for device {row['device']} in session {session}")
+            setpoint = told[row["device"]] if record else float(row["p_kw"]) * complex(1, float(device["q_per_p"] or 0))
+            if name in own:
+                commands.append(tell(circuit.engine, own[name], setpoint, has_more_sun=float(row["p_max_kw"]) > first_kw.get(row["device"], np.inf)))
+        return commands
+
+    def _change_loads(self, engine, now, first):
+        """Each change is a further load of constant power. It is `fixed`, so the file's multipliers do not apply to it."""
+        changes, commands = defaultdict(complex), []
+        for sign, row in [(1, row) for row in now] + [(-1, row) for row in first]:
+            if row.get("tap_pu") or row.get("capacitor_kvar"):
+                raise ValueError(f"bus {row['bus']} has a tap_pu or capacitor_kvar, which cannot be put back into OpenDSS")
+            for leg in (shared := [] if row["device"] else LEGS.get(row["connection"], [row["connection"]])):
+                changes[self.buses[row["bus"]]["name"], leg] += sign * power(row) / len(shared)
+        for index, ((bus, leg), change) in enumerate(item for item in changes.items() if abs(item[1]) > 1e-9):
+            engine.Circuit.SetActiveBus(bus)
+            commands.append(
+                f"new load.feederwide_{index} phases=1 bus1={bus}.{'.'.join(leg)} kV={engine.Bus.kVBase() * len(leg)} "
+                f"kW={change.real or 1e-12} kvar={change.imag} status=fixed growth=feederwide vlowpu=0.001 {CONSTANT_POWER}"
+            )
+        return ["new growthshape.feederwide npts=1 year=[1] mult=[1]"] + commands
+
+
+def release_devices(circuit):
+    """Switches off the devices' own controls. A device remembers their last orders, so it is made anew from its properties."""
+    engine = circuit.engine
+    commands = [f"disable {name}" for _, name in circuit.each(*DEVICE_CONTROLS)]
+    for _, name in circuit.each("pvsystem", "storage") if commands else []:
+        values = {key: engine.Properties.Value(key) for key in engine.CktElement.AllPropertyNames() if key != "Like"}
+        commands += [f"disable {name}", f"new {name}{RELEASED} " + " ".join(f"{key}={value}" for key, value in values.items() if value)]
+    engine.Text.Commands(commands)
+
+
+def tell(engine, name, setpoint, has_more_sun):
+    """The command that gives a device its setpoint. OpenDSS then applies the device's own limits."""
+    engine.Circuit.SetActiveElement(name)
+    if name.startswith("pvsystem."):
+        share = setpoint.real / number(engine, "Pmpp")
+        sun = f"irradiance={2 * share} %CutIn=0 %CutOut=0" * has_more_sun  # ample, whatever the inverter's efficiency
+        real = f"{sun} %Pmpp={min(100 * share, number(engine, '%Pmpp'))}"
+    elif name.startswith("generator."):
+        real = f"status=fixed kVA={number(engine, 'kVA')} kW={setpoint.real or 1e-12}"
+    else:
+        real = f"dispmode=external kW={setpoint.real}"
+    return f"edit {name} {CONSTANT_POWER} {real} kvar={setpoint.imag}"
+
+
+def legs(engine):
+    """The bus and the one or two nodes of each phase of the active load or device."""
+    ends, is_delta = conductors(engine), engine.Properties.Value("conn").lower() == "delta"
+    for phase in range(engine.CktElement.NumPhases()):
+        (bus, first), (_, second) = ends[phase], ends[(phase + 1) % len(ends) if is_delta else -1]
+        yield bus, *sorted({first, second} - {0})
+
+
+def over_nominal(first, second=None):
+    """The nominal voltage between two phases is √3, or 2 across a 120/240 V service."""
+    if second is None:
+        return abs(first)
+    are_opposed = abs(np.angle(first * np.conj(second), deg=True)) > 160
+    return abs(first - second) / (2 if are_opposed else np.sqrt(3))
+
+
+def power(row):
+    return complex(float(row["p_kw"]), float(row["q_kvar"] or 0))
+
+
+def of_session(path, session):
+    return [row for row in read(path) if row["session"] == str(session)]
+
+
+def read(path):
+    with open(path, newline="") as file:
+        return list(csv.DictReader(file))

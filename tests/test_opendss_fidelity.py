@@ -1,0 +1,267 @@
+"""What `from_opendss` must read rightly, refuse or note, each on a circuit of three buses. And that `OpenDssPlant` sees an error."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from feederwide import ImportMismatch, InputError, OpenDssPlant, UnsupportedElement, from_opendss
+from opendssdirect import dss
+
+pytestmark = pytest.mark.filterwarnings("error::feederwide.ImportMismatch")
+
+HEAD = """new circuit.lane basekv=12.47 pu=1.02 mvasc3=250 mvasc1=200
+new linecode.wire units=km rmatrix=[0.3|0.11 0.32|0.09 0.1 0.28] xmatrix=[0.6|0.32 0.66|0.22 0.27 0.64] cmatrix=[10|-3 11|-1 -2 9]
+new line.first bus1=sourcebus bus2=a linecode=wire length=8 units=km"""
+TAIL = "set voltagebases=[12.47 4.16 0.48 0.208]\ncalcvoltagebases"
+LOAD = "new load.town bus1=a kv=12.47 kw=2000 kvar=500"
+SOLAR = "new pvsystem.field bus1=a kv=12.47 kva=5000 pmpp=4500"
+BATTERY = "new storage.depot bus1=a kv=12.47 kva=500 kwrated=500 kwhrated=1000"
+DELTA = "new transformer.delta buses=[a b] conns=[delta delta] kvs=[12.47 4.16] kvas=[1500 1500] xhl=5"
+SMALL = "new transformer.small buses=[a b] conns=[delta wye] kvs=[12.47 0.48] kvas=[100 100] xhl=2"
+CURVES = """new xycurve.flat npts=2 xarray=[0 100] yarray=[0.9 0.9]
+new xycurve.falling npts=4 xarray=[0 1 1.1 2] yarray=[1 1 0 0]"""
+WIDE_BAND = "batchedit load..* vminpu=0.5 vmaxpu=2"  # in which loads have constant power
+VOLT_WATT = "new invcontrol.watts mode=voltwatt voltwatt_curve=falling"
+
+
+@pytest.fixture
+def circuit(tmp_path):
+    """Writes a circuit with these further lines, and returns its path."""
+
+    def write(*lines, then=""):
+        path = tmp_path / f"{len(list(tmp_path.glob('*.dss')))}.dss"
+        path.write_text("\n".join([HEAD, CURVES, *lines, TAIL, then, ""]))
+        return path
+
+    return write
+
+
+def error_pu(case, master):
+    """The greatest difference from the untouched file's voltages, over the case's buses."""
+    engine = dss.NewContext()
+    engine.Text.Commands([f'redirect "{master}"', "solve tolerance=1e-9 maxiterations=100"])
+    theirs = dict(zip(engine.Circuit.AllNodeNames(), engine.Circuit.AllBusMagPu()))
+    flow = case.power_flow().merge(case.buses, on="bus").query("bus > 0")
+    return max(abs(row.v_pu - theirs[f"{row.name}.{row.phase}"]) for row in flow.itertuples())
+
+
+def run(case, master, folder):
+    """The plant, and the folder of a record in which every session was applied."""
+    case.write(folder / "case")
+    assert (case.simulate(folder / "record", links="lan").sessions["outcome"] == "applied").all()
+    return OpenDssPlant(master, folder / "case"), folder / "record"
+
+
+def has_note(case, *parts):
+    return any(all(part in note for part in parts) for note in case.notes)
+
+
+@pytest.mark.parametrize(
+    "load, then, scale, kw",
+    [
+        (LOAD, "set loadmult=0.3", 1, 600),
+        (LOAD, "set loadmult=0.3", 0.5, 300),
+        (LOAD + " status=fixed", "set loadmult=0.3", 0.5, 1000),
+        (LOAD, "set %growth=10 year=3", 1, 2420),
+    ],
+)
+def test_loads_have_the_files_multipliers(circuit, load, then, scale, kw):
+    case = from_opendss(circuit(load, then=then), load_scale=scale)
+    assert case.forecast[["p_kw", "q_kvar"]].values.tolist() == [[kw, kw / 4]]
+
+
+@pytest.mark.parametrize("name, devices, loads", [("Load.town", 2, 0), ("PVSystem.field", 1, 1), ("Storage.depot", 1, 1)])
+def test_an_open_customer_is_left_out(circuit, name, devices, loads):
+    case = from_opendss(circuit(LOAD, SOLAR, BATTERY, then=f"open {name} term=1\nsolve"))
+    assert (len(case.devices), case.forecast["device"].isna().sum()) == (devices, loads)
+    assert has_note(case, name, "open")
+
+
+def test_a_partly_open_customer_is_refused(circuit):
+    with pytest.raises(UnsupportedElement, match="Load.town has only some of its conductors open"):
+        from_opendss(circuit(LOAD, then="open load.town term=1 cond=2"))
+
+
+@pytest.mark.parametrize("terminal", [1, 2])
+@pytest.mark.parametrize("feed", [SMALL + " %imag=5", "new line.small bus1=a bus2=b linecode=wire", "new reactor.small bus1=a bus2=b x=1"])
+def test_nothing_is_fed_through_an_open_element(circuit, feed, terminal):
+    master = circuit(LOAD, feed, "new load.shop bus1=b kv=0.48 kw=0.05", then=f"open {feed.split()[1]} term={terminal}")
+    case = from_opendss(master)
+    assert "b" not in set(case.buses["name"]) and has_note(case, "bus b", "not connected")
+    assert error_pu(case, master) < 1e-6
+
+
+def test_a_negative_sequence_keeps_its_phase_order(circuit):
+    master = circuit(LOAD, "new load.farm bus1=a.1 phases=1 kv=7.2 kw=400", "edit vsource.source sequence=negative", then=WIDE_BAND)
+    assert error_pu(from_opendss(master), master) < 1e-6
+
+
+@pytest.mark.parametrize(
+    "name, rest",
+    [
+        ("Load.wye", "bus1=c kv=4.16 kw=100"),
+        ("Load.single", "bus1=c.1 phases=1 kv=2.4 kw=1"),
+        ("PVSystem.wye", "bus1=c kv=4.16 kva=50 pmpp=50 irradiance=0"),
+        ("Capacitor.single", "bus1=c.1 phases=1 kv=2.4 kvar=1"),
+        ("Transformer.pole", "phases=1 buses=[c.1.0 d.1.0] kvs=[2.4 0.12] kvas=[25 25]"),
+        ("Transformer.wye", "buses=[c d] kvs=[4.16 0.48] kvas=[100 100]"),
+    ],
+)
+def test_a_ground_behind_a_delta_winding_is_refused(circuit, name, rest):
+    with pytest.raises(UnsupportedElement, match=f"{name} is connected to ground at bus c, which Transformer.delta leaves ungrounded"):
+        from_opendss(circuit(DELTA, "new line.on bus1=b bus2=c linecode=wire", f"new {name} {rest}"))
+
+
+def test_a_delta_system_may_have_a_balanced_bank_and_a_newly_grounded_secondary(circuit):
+    lines = ["new capacitor.bank bus1=b kv=4.16 kvar=90", "new transformer.down buses=[b c] conns=[delta wye] kvs=[4.16 0.48] kvas=[300 300]"]
+    master = circuit(DELTA, *lines, "new load.shop bus1=c.2 phases=1 kv=0.277 kw=40")
+    case = from_opendss(master)
+    assert error_pu(case, master) < 1e-5 and has_note(case, "bus b: ungrounded")
+
+
+def test_charging_currents_behind_a_delta_winding_are_warned_of(circuit):
+    cable = "new line.cable bus1=b bus2=c linecode=wire normamps=5\nnew line.spur bus1=c.1 bus2=d.1 phases=1 c1=3000 c0=3000"
+    with pytest.warns(ImportMismatch) as caught:
+        from_opendss(circuit(DELTA, cable), ratings=True)
+    assert any("currents differ" in str(warning.message) and "Line.cable" in str(warning.message) for warning in caught)
+
+
+@pytest.mark.parametrize(
+    "device, unused",
+    [
+        (SOLAR + " kvarmax=100 kvarmaxabs=100", "100 kvar"),
+        (SOLAR + " kvarmaxabs=0", "5000 kvar"),
+        (SOLAR + " %pminnovars=20", "5000 kvar"),
+        (BATTERY + " kvarmax=50 kvarmaxabs=50", "50 kvar"),
+        ("new generator.mill bus1=a kv=12.47 kw=300 maxkvar=20 minkvar=-20", "20 kvar"),
+    ],
+)
+def test_a_limit_on_reactive_power_is_never_exceeded(circuit, device, unused):
+    case = from_opendss(circuit(LOAD, device))
+    assert case.devices["q_per_p"].tolist() == [0] and has_note(case, "reactive power", unused)
+
+
+@pytest.mark.parametrize(
+    "device, then, kw",
+    [
+        (SOLAR + " %pmpp=40", "", 1800),
+        (SOLAR + " effcurve=flat", "", 4050),
+        (SOLAR + " p-tcurve=flat irradiance=0.5", "", 2025),
+        (SOLAR + " irradiance=0.1", "", 0),
+        ("new generator.mill bus1=a kv=12.47 kw=300 pf=1", "set genmult=0.5", 150),
+    ],
+)
+def test_a_device_offers_what_it_delivers_in_opendss(circuit, device, then, kw):
+    master = circuit(LOAD, device, then=then)
+    case = from_opendss(master)
+    assert case.forecast["p_max_kw"].iloc[-1] == pytest.approx(kw) and case.devices["q_per_p"].isna().all()
+    assert error_pu(case, master) < 1e-6
+
+
+@pytest.mark.parametrize("stored, soc, kw", [(100, 1, [0, 500]), (60, 0.5, [-500, 500]), (22, 0.025, [-500, 216]), (20, 0, [-500, 0])])
+def test_a_battery_keeps_its_energy(circuit, stored, soc, kw):
+    case = from_opendss(circuit(LOAD, f"{BATTERY} %stored={stored} %reserve=20 %effdischarge=90"))
+    assert case.devices[["capacity_kwh", "soc"]].values[0] == pytest.approx([720, soc])
+    assert case.forecast[["p_min_kw", "p_max_kw"]].values[-1] == pytest.approx(kw)
+    assert has_note(case, "Storage.depot", "19% of a round trip") and has_note(case, "5 kW of %IdlingkW")
+
+
+def test_a_batterys_inverter_takes_its_share_of_the_energy(circuit):
+    case = from_opendss(circuit(LOAD, f"{BATTERY} %reserve=20 %effdischarge=90 effcurve=flat"))
+    assert case.devices["capacity_kwh"][0] == pytest.approx(648)
+
+
+def test_an_inverter_control_is_noted_and_gives_way_to_the_setpoints(circuit, tmp_path):
+    master = circuit(SOLAR, BATTERY.replace("500", "1"), VOLT_WATT, then="set maxcontroliter=100\nsolve")
+    case = from_opendss(master, v_max_pu=1.1)
+    assert case.forecast["p_max_kw"][0] == 4500 and has_note(case, "InvControl.watts", "must be off")
+    case.write(tmp_path / "case")
+    assert OpenDssPlant(master, tmp_path / "case").injections(1)["PVSystem.field"] == pytest.approx(4500, abs=0.01)
+
+
+def test_an_inverter_does_not_overload_its_transformer(circuit, tmp_path):
+    master = circuit(SMALL, "new pvsystem.roof bus1=b kv=0.48 kva=300 pmpp=300")
+    plant, record = run(from_opendss(master, v_max_pu=1.1), master, tmp_path)
+    assert plant.loadings(1)["Transformer.small"] > 2
+    assert 0.97 < plant.loadings(1, record)["Transformer.small"] < 1.005
+    assert from_opendss(master, ratings=False).buses["i_max_pu"].isna().all()
+
+
+def single_phase(name, primary, secondary, kvs):
+    return f"new transformer.{name} phases=1 buses=[a.{primary} b.{secondary}] kvs=[{kvs}] kvas=[50 50]"
+
+
+@pytest.mark.parametrize(
+    "lines, load, least",
+    [
+        ([SMALL, SMALL.replace("small", "twin")], "kv=0.48", 1),
+        ([DELTA], "conn=delta kv=4.16", 1),
+        ([single_phase("one", "1.2", "1.2", "12.47 0.48"), single_phase("two", "2.3", "2.3", "12.47 0.48")], "conn=delta kv=0.48", 1),
+        ([single_phase(f"t{a}", f"{a}.{b}", f"{a}.{b}", "12.47 0.48") for a, b in ["12", "23", "31"]], "conn=delta kv=0.48", 0.86),
+        (["new transformer.pole phases=1 windings=3 buses=[a.1 b.1.0 b.0.2] kvs=[7.2 .12 .12] kvas=[50 50 50] xhl=2 xht=2 xlt=1.4"],
+         "bus1=b.1.2 phases=1 kv=0.24", 1),
+    ],
+    ids=["parallel", "delta", "open delta", "closed delta", "centre tap"],
+)
+def test_a_bank_is_rated_by_its_fullest_transformer(circuit, tmp_path, lines, load, least):
+    master = circuit(*lines, f"new load.shop bus1=b {load} kw=30 vminpu=0.5")
+    case = from_opendss(master)
+    case.write(tmp_path / "case")
+    theirs = max(share for name, share in OpenDssPlant(master, tmp_path / "case").loadings(1).items() if name.startswith("Transformer"))
+    ours = case.power_flow().merge(case.buses, on="bus").eval("i_pu / i_max_pu").max()
+    assert least - 0.005 < theirs / ours < 1.005
+
+
+def test_a_transformer_that_its_load_overloads_is_named(circuit):
+    assert has_note(from_opendss(circuit(SMALL, "new load.shop bus1=b kv=0.48 kw=130 pf=1")), "Transformer.small: overloaded")
+
+
+@pytest.mark.parametrize("winding, tap", [(2, 1.05), (1, 1 / 1.05)])
+def test_tap_pu_does_what_the_tap_changer_does(circuit, winding, tap):
+    station = "new transformer.station buses=[a b] conns=[delta wye] kvs=[12.47 4.16] kvas=[2000 2000] xhl=8"
+    lines = [station, f"new regcontrol.station transformer=station winding=2 tapwinding={winding}", "set controlmode=off"]
+    lines.append("new load.works bus1=b kv=4.16 kw=1700 kvar=900 vminpu=0.5")
+    case = from_opendss(circuit(*lines))
+    taps = pd.DataFrame({"session": 1, "bus": 3, "connection": list("123"), "p_kw": 0, "q_kvar": 0, "tap_pu": 1.05})
+    case.forecast = pd.concat([case.forecast, taps], ignore_index=True)
+    assert error_pu(case, circuit(*lines, f"edit transformer.station wdg={winding} tap={tap}")) < 1e-6
+
+
+def test_loads_that_depend_on_voltage_are_warned_of_with_the_error(circuit, tmp_path):
+    master = circuit("new load.town bus1=a kv=12.47 kw=4000 kvar=2000 model=2")
+    with pytest.warns(ImportMismatch, match="the file's load models"):
+        case = from_opendss(master)
+    assert has_note(case, "load models", f"{error_pu(case, master):.2g} pu")
+    case.write(tmp_path / "case")
+    own, constant = (OpenDssPlant(master, tmp_path / "case", constant_power=flag).excesses(1)["a.1"] for flag in (False, True))
+    assert constant - own > 0.005
+
+
+def test_a_circuit_without_a_power_flow_is_refused(circuit):
+    with pytest.raises(InputError, match="OpenDSS finds no power flow"):
+        from_opendss(circuit(LOAD), load_scale=50)
+
+
+@pytest.mark.parametrize(
+    "then", ["set loadmult=0.1", "open load.town term=1", "edit pvsystem.field kvarmax=0 kvarmaxabs=0"], ids=["loadmult", "open", "kvarMax"]
+)
+def test_the_plant_shows_a_case_that_is_not_of_its_circuit(circuit, tmp_path, then):
+    master = circuit(LOAD, SOLAR)
+    plant, record = run(from_opendss(master, v_max_pu=1.025), master, tmp_path)
+    assert abs(max(plant.excesses(1, record).values())) < 0.001
+    assert max(OpenDssPlant(circuit(LOAD, SOLAR, then=then), plant.case).excesses(1, record).values()) > 0.005
+
+
+def test_the_plant_follows_the_forecast_from_session_to_session(circuit, tmp_path):
+    devices = [SOLAR + " irradiance=0.3 effcurve=flat", BATTERY + " %stored=50", "new generator.mill bus1=a kv=12.47 kw=300"]
+    master = circuit(LOAD + " vmaxpu=2", *devices, then="set loadmult=0.5 genmult=0.5 %growth=10 year=3")
+    case = from_opendss(master)
+    later = case.forecast.assign(session=2)
+    later.loc[0, ["p_kw", "q_kvar"]] = 300, 50
+    later.loc[1, ["p_kw", "p_max_kw"]] = 4000
+    case.forecast = pd.concat([case.forecast, later], ignore_index=True)
+    case.sessions = pd.DataFrame({"session": [1, 2], "energy_price": [140, 20], "loss_price": 50})
+    plant, record = run(case, master, tmp_path)
+    for session, told in pd.read_csv(record / "setpoints.csv").sort_values("device").groupby("session"):
+        assert list(plant.injections(session, record).values()) == pytest.approx(list(told["p_kw"] + 1j * told["q_kvar"]), abs=0.01)
+        voltages = case.power_flow(session, told).query("bus > 0")["v_pu"]
+        assert max(plant.excesses(session, record).values()) == pytest.approx(np.maximum(voltages - 1.05, 0.95 - voltages).max(), abs=1e-5)
