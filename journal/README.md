@@ -60,6 +60,7 @@ with this project, and is not in this repository.
 - [The live view](live-view.md): showing a running fleet on a map.
 - [Switching](switching.md): changing the network while the controllers run.
 - [The Python package](python.md): using the project from a notebook.
+- [Importing from OpenDSS](opendss.md): reading the solved circuit, and checking every import.
 - [Standard words](words.md): the renaming of the project's private terms.
 
 ## Testing and measuring
