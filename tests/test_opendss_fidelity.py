@@ -118,11 +118,23 @@ def test_a_delta_system_may_have_a_balanced_bank_and_a_newly_grounded_secondary(
     assert error_pu(case, master) < 1e-5 and has_note(case, "bus b: ungrounded")
 
 
-def test_charging_currents_behind_a_delta_winding_are_warned_of(circuit):
-    cable = "new line.cable bus1=b bus2=c linecode=wire normamps=5\nnew line.spur bus1=c.1 bus2=d.1 phases=1 c1=3000 c0=3000"
-    with pytest.warns(ImportMismatch) as caught:
-        from_opendss(circuit(DELTA, cable), ratings=True)
-    assert any("currents differ" in str(warning.message) and "Line.cable" in str(warning.message) for warning in caught)
+def unequal_charging(amps):
+    cable = f"new line.cable bus1=b bus2=c linecode=wire normamps={amps}"
+    return DELTA, cable, "new line.spur bus1=b.1 bus2=d.1 phases=1 c1=300 c0=300", "new capacitor.bank bus1=c kv=4.16 kvar=20"
+
+
+def test_current_limits_leave_room_for_charging_behind_a_delta_winding(circuit, tmp_path):
+    master = circuit(*unequal_charging(3))
+    case = from_opendss(master, ratings=True)
+    case.write(tmp_path / "case")
+    ours = case.power_flow().merge(case.buses, on="bus").query("name == 'c'").eval("i_pu / i_max_pu").max()
+    assert ours - 0.1 < OpenDssPlant(master, tmp_path / "case").loadings(1)["Line.cable"] <= ours
+    assert has_note(case, "bus c", "i_max_pu is lowered")
+
+
+def test_currents_that_differ_by_more_than_can_be_left_are_warned_of(circuit):
+    with pytest.warns(ImportMismatch, match="currents differ .* at Line.cable"):
+        from_opendss(circuit(*unequal_charging(0.1)), ratings=True)
 
 
 @pytest.mark.parametrize(

@@ -10,10 +10,11 @@ from .circuit import some
 
 CONSTANT_POWER = "OpenDSS with loads of constant power"
 OWN_MODELS = "OpenDSS with the file's load models"
+CHARGING_MARGIN = 1.25
 
 
 def compare(case, imported):
-    """Returns notes on the differences, and warns of those beyond the tolerance.
+    """Returns notes on the differences, and warns of those beyond the tolerance. May lower the case's current limits.
 
     With loads of constant power, a difference means that the network was misread. The second comparison adds the error
     of treating every load so.
@@ -26,8 +27,10 @@ def compare(case, imported):
         notes.append(compare_voltages(*(side and magnitudes(tree, side) for side in both), tool))
         if tool == CONSTANT_POWER and all(both):
             notes += notes_on_ungrounded(tree, *both)
-            if len(limits):
-                notes.append(compare_loadings(*(loadings(tree, side, limits) for side in both), tool))
+            rooms = room_for_charging(tree, *both, limits)
+            notes += lower_limits(case, rooms)
+            if len(others := limits.drop(rooms.index)):
+                notes.append(compare_loadings(*(loadings(tree, side, others) for side in both), tool))
     if len(limits) and (idle := own_voltages(case, {})):
         notes += notes_on_overloads(loadings(tree, idle, limits))
     return notes
@@ -58,9 +61,31 @@ def between(first, second):
 
 def loadings(tree, voltages, limits):
     """Each rated branch's greatest current, as a share of its limit."""
+    rated = (bus for bus in tree if bus.name in limits.index)
+    return pd.Series({bus.branch.elements[0].name: abs(currents(bus, voltages)).max() / limits[bus.name] for bus in rated})
+
+
+def currents(bus, voltages):
     phasors = lambda bus: np.array([voltages[bus.name, node] for node in bus.nodes])
-    current = lambda bus: abs(bus.branch.own @ phasors(bus) + bus.branch.across @ phasors(bus.branch.parent)).max()
-    return pd.Series({bus.branch.elements[0].name: current(bus) / limits[bus.name] for bus in tree if bus.name in limits.index})
+    return bus.branch.own @ phasors(bus) + bus.branch.across @ phasors(bus.branch.parent)
+
+
+def room_for_charging(tree, ours, theirs, limits):
+    """The share of each current limit that must be left for the charging currents that the case lacks.
+
+    Unequal capacitances shift the zero sequence of an ungrounded system, which the case holds at 0. The currents that the
+    shift drives follow the voltage and hardly the load, so their size in this one state, with a margin, holds for all.
+    """
+    missing = lambda bus: CHARGING_MARGIN * abs(currents(bus, theirs) - currents(bus, ours)).max() / limits[bus.name]
+    shares = pd.Series({bus.name: missing(bus) for bus in tree if bus.ungrounded_by and bus.name in limits.index}, dtype=float)
+    return shares[shares.between(1e-3, 0.5)].sort_values(ascending=False)  # more is no small correction, and is warned of
+
+
+def lower_limits(case, rooms):
+    if rooms.empty:
+        return []
+    case.buses["i_max_pu"] *= 1 - case.buses["name"].map(rooms).fillna(0)
+    return [f"bus {some(rooms.index)}: i_max_pu is lowered by up to {rooms.iloc[0]:.1%}, for charging currents of the zero sequence"]
 
 
 def notes_on_ungrounded(tree, ours, theirs):

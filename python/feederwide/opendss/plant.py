@@ -61,8 +61,8 @@ class OpenDssPlant:
         if not self.constant_power:
             circuit.restore_load_models()
         now, first = of_session(self.case / "forecast.csv", session), of_session(self.imported / "forecast.csv", 1)
-        if not now:
-            raise ValueError(f"the case has no forecast for session {session}")
+        if not of_session(self.case / "sessions.csv", session):
+            raise ValueError(f"the case has no session {session}")
         release_devices(circuit)
         commands = self._tell_devices(circuit, session, record, now, first) + self._change_loads(circuit.engine, now, first)
         circuit.engine.Text.Commands(commands + [f"set controlmode={'static' if controls else 'off'}"])
