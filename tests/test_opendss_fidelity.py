@@ -206,13 +206,14 @@ def single_phase(name, primary, secondary, kvs):
     "lines, load, least",
     [
         ([SMALL, SMALL.replace("small", "twin")], "kv=0.48", 1),
+        ([SMALL + " taps=[0.975 1.025]"], "kv=0.48 vmaxpu=2", 1),
         ([DELTA], "conn=delta kv=4.16", 1),
         ([single_phase("one", "1.2", "1.2", "12.47 0.48"), single_phase("two", "2.3", "2.3", "12.47 0.48")], "conn=delta kv=0.48", 1),
         ([single_phase(f"t{a}", f"{a}.{b}", f"{a}.{b}", "12.47 0.48") for a, b in ["12", "23", "31"]], "conn=delta kv=0.48", 0.86),
         (["new transformer.pole phases=1 windings=3 buses=[a.1 b.1.0 b.0.2] kvs=[7.2 .12 .12] kvas=[50 50 50] xhl=2 xht=2 xlt=1.4"],
          "bus1=b.1.2 phases=1 kv=0.24", 1),
     ],
-    ids=["parallel", "delta", "open delta", "closed delta", "centre tap"],
+    ids=["parallel", "tapped", "delta", "open delta", "closed delta", "centre tap"],
 )
 def test_a_bank_is_rated_by_its_fullest_transformer(circuit, tmp_path, lines, load, least):
     master = circuit(*lines, f"new load.shop bus1=b {load} kw=30 vminpu=0.5")
@@ -261,6 +262,14 @@ def test_the_plant_shows_a_case_that_is_not_of_its_circuit(circuit, tmp_path, th
     plant, record = run(from_opendss(master, v_max_pu=1.025), master, tmp_path)
     assert abs(max(plant.excesses(1, record).values())) < 0.001
     assert max(OpenDssPlant(circuit(LOAD, SOLAR, then=then), plant.case).excesses(1, record).values()) > 0.005
+
+
+def test_the_plant_judges_an_ungrounded_bus_between_its_phases(circuit, tmp_path):
+    spur = "new line.spur bus1=b.1.2 bus2=c.1.2 phases=2 c1=300 c0=300\nnew line.stub bus1=c.1 bus2=d.1 phases=1 c1=90 c0=90"
+    master = circuit(DELTA, spur, "new load.pump bus1=c.1.2 phases=1 kv=4.16 kw=20")
+    from_opendss(master).write(tmp_path / "case")
+    excesses = OpenDssPlant(master, tmp_path / "case").excesses(1)
+    assert "c.1" not in excesses and excesses["c.1.2"] == pytest.approx(1.02 - 1.05, abs=0.005)
 
 
 def test_the_plant_follows_the_forecast_from_session_to_session(circuit, tmp_path):

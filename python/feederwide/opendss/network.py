@@ -168,8 +168,9 @@ def series_admittance(engine, element):
 
 
 def read_windings(engine, element, tap_winding):
-    """Finds the active transformer's normal currents. Two windings at one bus, as with a centre tap, share the other's rating.
+    """Finds the active transformer's normal currents, and its tap changer.
 
+    The current at a bus must suit each winding there, and its ampere-turns must suit the windings at the other bus.
     Without a RegControl, the tap changer is taken to be on a winding that is off its nominal tap, or else on the second.
     """
     phases, transformer = engine.CktElement.NumPhases(), engine.Transformers
@@ -180,7 +181,7 @@ def read_windings(engine, element, tap_winding):
     kva, kv = kva * normal_kva / kva[0], kv * (1 if phases == 1 else phases / np.sqrt(3))
     for bus in element.buses if normal_kva > 0 else []:
         is_here = np.array(buses) == bus
-        element.amps[bus] = min(*(kva / kv)[is_here], kva[~is_here].sum() / kv[is_here].sum())
+        element.amps[bus] = min(*(kva / kv)[is_here], (kva * taps)[~is_here].sum() / (kv * taps)[is_here].sum())
     element.tapped_bus = buses[tap_winding - 1 if tap_winding else 0 if taps[0] != 1 and taps[1] == 1 else 1]
 
 

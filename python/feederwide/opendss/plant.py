@@ -40,7 +40,7 @@ class OpenDssPlant:
         buses, voltages = {row["name"]: row for row in self.buses.values()}, circuit.voltages()
         found = {(bus, node): abs(v) for (bus, node), v in voltages.items() if bus in buses and not buses[bus].get("ungrounded_by")}
         for bus, *nodes in (leg for _ in circuit.each(*CUSTOMER_CLASSES) for leg in legs(circuit.engine) if leg[0] in buses):
-            found[(bus, *nodes)] = over_nominal(*(voltages[bus, node] for node in nodes))
+            found[(bus, *nodes)] = over_nominal([voltages[bus, node] for node in nodes], not buses[bus].get("ungrounded_by"))
         excess = lambda row, v: float(max(float(row["v_min_pu"]) - v, v - float(row["v_max_pu"])))
         return {".".join(map(str, place)): excess(buses[place[0]], v) for place, v in found.items()}
 
@@ -136,11 +136,12 @@ def legs(engine):
         yield bus, *sorted({first, second} - {0})
 
 
-def over_nominal(first, second=None):
-    """The nominal voltage between two phases is √3, or 2 across a 120/240 V service."""
-    if second is None:
-        return abs(first)
-    are_opposed = abs(np.angle(first * np.conj(second), deg=True)) > 160
+def over_nominal(phasors, is_grounded):
+    """The nominal voltage between two phases is √3, or 2 across a 120/240 V service. Without a ground, angles can be anything."""
+    if len(phasors) == 1:
+        return abs(phasors[0])
+    first, second = phasors
+    are_opposed = abs(first + second) < (0.35 if is_grounded else 0.01)
     return abs(first - second) / (2 if are_opposed else np.sqrt(3))
 
 

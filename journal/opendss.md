@@ -1,0 +1,55 @@
+# Importing from OpenDSS
+
+## The problem
+The proof holds for the case. If the case is not the user's network, a true proof commits wrong setpoints. Small circuits that were imported, simulated
+and put back into OpenDSS showed that: commits were 0.02 to 0.07 pu outside the limits, with no warning. The importer read the network from OpenDSS's
+admittance matrices, but read loads, devices and the source from a few properties each, and so missed whatever else acts on them.
+`OpenDssPlant` could not see it, because it replaced the circuit's customers with the case's.
+
+## The choice
+**Read the solved circuit.** A load is the power that it draws, and the source is the voltage behind its impedance. That covers `loadmult`, growth, exempt loads
+and the phase order without naming any. An element joins two buses only if its matrix couples them, which covers every way of opening it.
+A device's limits are not visible in one state, so they are still read property by property.
+
+**Compare every import,** since the next misreading will be one that nobody has thought of. There are two comparisons, because one figure could not
+tell a misread network from the known error of constant-power loads. `print(feederwide.from_opendss(MASTER))` gives the greatest difference, per unit:
+
+| feeder | loads of constant power | the file's load models | transformers that the loads overload |
+| --- | --- | --- | --- |
+| IEEE 13 | 8.1e-10 | 0.0012 | 1, at 107% |
+| IEEE 34 | 1.0e-9 | 0.011 | |
+| IEEE 37, between phases | 5.8e-6 | 0.0031 | 1, at 125% |
+| IEEE 123 | 1.6e-10 | 0.0012 | |
+| IEEE 8500, unbalanced | 3.3e-8 | 2.9e-8 | |
+| European low voltage | 1.0e-9 | 0.0011 | |
+| EPRI ckt5 | 6.8e-8 | 0.0063 | 11, at up to 152% |
+| EPRI ckt7 | 3.8e-8 | 0.023 | |
+
+So all but one warn as shipped. That is true of them until a case can hold loads that depend on voltage.
+
+## What a case cannot hold
+- **Grounds behind a delta winding** are refused by their connection. The comparison alone would not do: an idle inverter in wye draws nothing in the file's state.
+  Reading them rightly needs a zero-sequence impedance far greater than the loads', which `V = N U - Z I` and its sweeps are not made for. Of 80 random circuits that may have such
+  grounds, 54 are now refused for one. Before, OpenDSS found no power flow for 152 of the 225 commits on those 80. (The generator of these circuits is not in this repository.)
+- **Charging behind a delta winding** cannot be refused, since every line has some. Voltages between phases are hardly affected, but on 17 of 200 random circuits a current
+  was off by more than 0.5% of its limit, and by up to 15%. With a warning alone, one of them committed a line 1.0% over its rating. These currents hardly depend on the load, so each such limit is now
+  lowered by 1.25 times the difference. That is an estimate from one state, and no proof.
+- **A limit on reactive power** is held at 0. Shrinking the rating would also cap real power, and a second device for the reactive power would give one
+  inverter two setpoints. It costs the whole capability of an inverter with the usual 44% limit. A true limit needs a constraint in both solvers and both proofs.
+
+## Ratings
+Transformers are rated by default, because their ratings are real, whereas a line's is often OpenDSS's default. So three of the feeders above have no feasible session at their peak
+unless devices help, and a note says so. A branch has one limit, on its secondary currents. It is set so that no winding of any of its transformers is overloaded, which
+leaves 13% of a closed-delta bank unused, and more of a centre-tapped transformer whose legs are unequal.
+
+## Taps
+In OpenDSS a tap on the secondary scales the secondary's impedance with its square, and one on the primary does not. `tap_pu` did only the latter, and at 1.05 on a
+substation a bus was 0.003 pu under its limit. Scaling the impedance always would have moved the error to primary tap changers, and changed the meaning of existing cases.
+So the column `tap_side` says which it is. Both agree with OpenDSS to 1e-6 pu in `tests/test_opendss_fidelity.py`.
+
+## What went wrong
+- OpenDSS's controls act only after a power flow has converged, and on ungrounded systems rounding can keep it from 1e-7. The old importer ignored that, and took
+  the regulators of one random circuit up to six steps from where they settle. The tolerance is now loosened until it converges, and a circuit that never does is refused.
+- Disabling an `InvControl` does not release its inverter, which stayed at 2,463 of 4,500 kW. The plant makes such devices anew.
+- A `Storage` that is given `kWRated` but no `kVA` keeps OpenDSS's default `kvarMax` of 25. It looked like a misreading, but is the circuit's limit.
+- The first transformer limit ignored the taps, and the first plant took two phases of an ungrounded bus for a 120/240 V service. Both showed only on random circuits.
