@@ -5,8 +5,11 @@ An entry describes the code as it was when the entry was written. For how things
 [the architecture](../docs/architecture.md).
 
 [The glossary](../docs/glossary.md) explains the terms. Older entries use words that have since been replaced, and
-[Standard words](words.md) translates them. The *referee* is a generator of cases and a checker of records that shares no code
-with this project, and is not in this repository.
+[Standard words](words.md) translates them.
+
+Many records were checked twice. The *second check* recomputed each commit's AC power flow and the relaxation's optimum in Python, from the
+record's files alone and with no code from this project. That script and its networks are not part of this project. `feederwide verify` makes the same
+checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-enough); `feederwide generate` makes networks of the same shapes.
 
 ## Finding the setpoints
 - [The baseline](baseline.md): the textbook method, against which the solver is measured.

@@ -6,7 +6,7 @@ asynchronous ADMM with a scalar penalty, does the whole job. (`4e2ea74` already 
 `curvature` uses, so a comparison shows the solver's share alone. The figures are from `82a4764`, which differs
 from it only in a journal page and in the sweep's choice of periods.
 
-| run, with `--solver plain` | the referee finds |
+| run, with `--solver plain` | the second check finds |
 | --- | --- |
 | `run --links lan --processes 8`, 200 buses 15 deep, 4 sessions | nothing broken; all applied, in 0.06 to 0.29 s; worst cost gap 0.17% |
 | `sim --links lan`, the same case | nothing broken; all applied, in 0.06 to 0.67 s |
@@ -38,7 +38,7 @@ datagrams brings each close to its floor.
 
 The baseline against the default solver at `843d82e`, on the reference case with 3 sessions from 11:00. Each ran three
 times, alternately on an idle 32-core machine. Outcomes and bytes were the same in every run; they are the
-simulator's own account, which the referee did not check here.
+simulator's own account, which the second check did not check here.
 
 | | baseline | `843d82e` | target |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 Promise 5 is measured against it, so an error here is an error in every figure. We use Clarabel, with each variable
 and row scaled by the apparent power below its bus. 12,000 buses take about 3 s on one core.
 
-That agreed with the outside referee on the reference case at once. Comparing the two on 720 sessions (that case, and
+That agreed with the second check on the reference case at once. Comparing the two on 720 sessions (that case, and
 the first 100 members of the awkward family) found two ways in which both went wrong while reporting success. A real
 network found a third.
 
@@ -12,13 +12,13 @@ Family member 57, session 3, has prices a thousand times the usual.
 
 | the objective | iterations | "optimum" |
 | --- | --- | --- |
-| as given, the referee's model | | 871,831 |
+| as given, the second check's model | | 871,831 |
 | as given, our model | 200, "almost solved" | 879,106 |
 | scaled so that its slopes sum to 1 | 25 | 880,338 |
 | to 30 (kept) | 22 | 880,338 |
 | to 1,000 | 26 | 880,338 |
 
-So the referee's yardstick is 0.97% too low here, which leaves a perfect answer almost no room. Lowering Clarabel's
+So the second check's yardstick is 0.97% too low here, which leaves a perfect answer almost no room. Lowering Clarabel's
 static regularisation from 1e-8 to 1e-12 was the other suggestion. It made three of six test networks stall.
 
 ## Invented losses
@@ -28,7 +28,7 @@ solver stops short. Member 60, session 6:
 | scaling | "optimum" |
 | --- | --- |
 | natural sizes | 151.11 |
-| the referee's, which caps each rated line's current | 150.36 |
+| the second check's, which caps each rated line's current | 150.36 |
 | solved again with the sizes that the last answer showed, up to four times | 150.92 |
 | solved again with room for each line to lose a tenth of the tree's power (kept) | 149.40 |
 
@@ -43,6 +43,6 @@ session is infeasible.
 
 ## Where it stands
 The two agree within 1e-4 of the cost scale on 694 of the 720 sessions, among them all 12 of the reference case, and
-on feasibility wherever the referee answers. Of the other 26, 12 are inexact, and the referee stalls on one of those.
-The last 14 are exact, in three networks, and differ by up to 0.98%; in each the referee's value is the lower, and ours
+on feasibility wherever the second check answers. Of the other 26, 12 are inexact, and the second check stalls on one of those.
+The last 14 are exact, in three networks, and differ by up to 0.98%; in each the second check's value is the lower, and ours
 is the one that stays put when the objective is rescaled.

@@ -119,8 +119,8 @@ then differed, in the 14th digit of one gap: `nalgebra` divides by the determina
 
 ## Can the text be followed?
 
-A second engineer, who had not seen the code, checked the algebra of sections 2 to 8 and 10 of [the derivation](../docs/certificate-bound.md) by
-hand, wrote down from the text alone what `dual/downstream.rs` must contain, and then compared. Every formula on which the bound's validity
+The algebra of sections 2 to 8 and 10 of [the derivation](../docs/certificate-bound.md) was checked by hand. What `dual/downstream.rs` must contain
+was then written down from the text alone, without sight of the code, and compared with it. Every formula on which the bound's validity
 rests agreed, and no fault was found in the code. The text left five things to be guessed, all of which affect only how tight the bound is. It now states them:
 
 | left open | the guess | the code |

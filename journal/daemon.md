@@ -1,7 +1,7 @@
 # The daemon in real time
 
 All figures are for the reference case from 11:00, at `eafe684` unless another commit is named, on an otherwise idle
-virtual machine with 32 AMD EPYC cores and one ext4 disk. Each is one run, and the referee found nothing broken in any.
+virtual machine with 32 AMD EPYC cores and one ext4 disk. Each is one run, and the second check found nothing broken in any.
 
 ```sh
 feederwide run CASE --out DIR --processes 32 --period-s 62               # 13 sessions
@@ -28,7 +28,7 @@ feederwide run CASE --out DIR --processes 12000 --period-s 62            # 5 ses
 - **One process for each bus works, and is bound by the processor**, at about 850 core-seconds a session against 180.
 
 ### Again, at `8684cb6`
-From 11:30, on 32 Xeon cores, so the times are not comparable with those above. The referee again found nothing broken.
+From 11:30, on 32 Xeon cores, so the times are not comparable with those above. The second check again found nothing broken.
 
 | `field`, processes | warm sessions in 60 s | median | worst | cold session | cores busy | memory a process (PSS) |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -72,7 +72,7 @@ random faults was the controllers' (see below).
 
 ## The record must survive the fault
 
-The referee checks that every bus had voted before the commit, so a vote's entry must not die with its process. The
+The second check requires that every bus had voted before the commit, so a vote's entry must not die with its process. The
 logbook is therefore written before the datagrams of the same turn leave. The simulated devices live in another process
 and keep their own logbook, so `setpoints.csv` shows what they received, and not what a node meant to send. A bus votes
 dozens of times in a session; dropping the votes that its own outcome rules out, and compressing, took one host's

@@ -2,8 +2,8 @@
 
 Everything here is from `sim` at `515f060` unless another commit is named, with one configuration and one seed. No promise was broken and no commit was late.
 
-## The reference case, judged from outside
-The *referee* is a case generator and a checker of records, written apart from this project and sharing no code with it.
+## The reference case
+These networks came from a generator that is not part of this project, and each record had [the second check](README.md).
 The [README](../README.md) has the same rows on our own generator's networks, which are somewhat harder at noon.
 `feederwide bench table --cases DIR` repeats these rows, given the cases.
 

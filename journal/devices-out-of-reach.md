@@ -4,7 +4,7 @@ A device that did not answer used to stay in the problem. Its bus showed `applie
 and the proof went on assuming that it followed. Now the controller leaves it out: the session is solved and proved with the device
 fixed at its fallback. Which devices a vote leaves out is part of that vote, so a restart or a standby applies the same plan.
 
-All figures are from `sim` with `field` links and one seed, checked by an outside referee that found nothing broken. The first session
+All figures are from `sim` with `field` links and one seed, and [the second check](README.md) found nothing broken. The first session
 is not counted. The fault scripts are `examples/faults/devices-*.toml`, and solar devices are capped at 1.5 kW.
 
 ## When may a bus vote without a device?

@@ -48,7 +48,7 @@ back alone, with its neighbours down for more than a minute, would owe an answer
   vote from further out, which raises the watermark although this bus never voted. The bus had already put the forecast on
   record, and now had no answer. A proof is therefore kept once it has been made.
 
-## The check against the outside checker
+## The second check
 Two runs of 200 seeds each drew networks of 2 to 30 buses, eight sessions, a period, a link profile and random faults. Each
 record went through `verify` and through an independent checker of the same rules, at `9d1de77`. Neither found anything in
 any of the 400. They held 89 sessions with doubt but no vote, and 52 withheld sessions. At that commit 50,000 seeds of the sweep

@@ -37,7 +37,7 @@ nothing, and grants nothing for one lease period after it starts.
 [The groups](failover-groups.md) that grant leases have a page of their own.
 
 ### Paths that are always slow
-Every earlier test drew each datagram's delay at random, so some copy of a claim always arrived early. A review tried paths with one *fixed*
+Every earlier test drew each datagram's delay at random, so some copy of a claim always arrived early. We then tried paths with one *fixed*
 delay within the specified range (`crates/core/failover/tests/slow_paths.rs`), and found two faults.
 
 **At 1.3 s no lease was ever won.** A claim was given up one term after it began, but its two rounds take four delays, which is 5.2 s.
@@ -104,7 +104,7 @@ because the home came back with its own disk in time to apply the commit. Only i
 datagrams in the *sending* process, so killing it destroyed datagrams that a real network would have delivered. Datagrams between hosts are now delayed where they arrive.
 
 ## What later checks found
-None of these showed on our link profiles, whose *typical* delay is short. A second engineer and the audit tried paths that are always slow.
+None of these showed on our link profiles, whose *typical* delay is short. They showed on paths that are always slow, in `slow_paths.rs` and in the audit.
 
 - At a steady delay of 1.3 s, which the specification allows, **no shard ever started**. Both rounds of a claim had to fit into one lease period.
 - At a steady 2 s with 2% loss, three healthy hosts lost 107 leases in two simulated hours. Heartbeats now go every 125 ms on such paths, and they lose none. So our reason for five seconds, above, was too tight.
@@ -137,7 +137,7 @@ machines killed in mid-session, 6 of 28 such sessions were committed but not app
 **Modbus devices.** They cannot check an epoch, so the new holder waits out a write that the former may still have under way; see [fencing](fencing.md). The simulator
 does not model that wait, so its takeovers are those of devices behind a gateway that checks epochs.
 
-## Two faults that a review found in the daemon
+## Two faults that were found by reading the daemon
 - **A standby ignored corrections.** It has no controller to refuse a forecast with a wrong number or a time of issue in the future, so it keeps that one. It then
   dropped the corrected forecast as late or repeated, and still told the client that it was saved. It now replaces the held forecast by one with a lower number
   that was issued no earlier, or by one issued earlier if the held time is in the future. The price is that an old session which is posted again with a new time displaces the held one until the next forecast.

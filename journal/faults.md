@@ -42,7 +42,7 @@ seeds no longer give the runs described here; the named tests do.
 random scripts spared one disk in each tree. Given the forecast's age it can be, and the exception was removed.
 
 **Changes to the checks.** The sweep does not count "no bus received the forecast" when the faults themselves kept
-it from every bus; the referee would. In return it holds each commit to the time at which the forecast was really
+it from every bus; the second check would. In return it holds each commit to the time at which the forecast was really
 issued, which is stricter than the record. A bus is excused only if its forecast came late or never, or it had gone down
 and not been seen to catch up.
 

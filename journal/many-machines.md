@@ -2,7 +2,7 @@
 
 The reference case from 11:30, with a period of 62 s and an MTU of 1,500, as [the guide](../docs/many-machines.md) describes.
 Each machine is a virtual one with one core (AMD EPYC) and 4 GiB, and their traffic goes through tunnels that use that
-core, so it is slower than a real network's and varies more. Each row is one run. The referee, allowing the clocks 0.1 s,
+core, so it is slower than a real network's and varies more. Each row is one run. The second check, allowing the clocks 0.1 s,
 found nothing broken in any run on up to 300 machines.
 
 ## `field` links, emulated on every link
@@ -56,7 +56,7 @@ take 7 to 10 s, so three of the faults came too late to delay anything.
 
 ## With standbys, on 100 machines
 At `d0a2dae`, with `--failover`, the same real delay and loss, and no emulation. A 101st machine simulated the devices. A machine that is lost "for good" had its
-power cut and was never started again; its disk was kept only for its logbook. The outside checker found no promise broken.
+power cut and was never started again; its disk was kept only for its logbook. The second check found no promise broken.
 
 | session | fault | applied everywhere after |
 | --- | --- | --- |
@@ -91,6 +91,6 @@ logbooks were copied off, and they were destroyed. Standbys ran all their buses 
 In the cold session 98% of the buses had applied by 39 s, and 46 applied after the deadline. We did not find out why. One machine was also about a minute late to start, and its standby covered for it.
 The worst cost was 0.18% above the optimum. The median node used 10 s of processor time in 395 s and 16 MB, and the greatest 19 s and 19 MB. Some machines were also running simulations, at the lowest priority.
 
-**The clocks.** Allowing the clocks 0.1 s, as in all earlier runs, the outside checker reports a broken promise: devices were told setpoints before their bus applied them. Allowing 0.2 s, it finds nothing. We read this as the
+**The clocks.** Allowing the clocks 0.1 s, as in all earlier runs, the second check reports a broken promise: devices were told setpoints before their bus applied them. Allowing 0.2 s, it finds nothing. We read this as the
 offset between the clock of a host and that of the machine with its devices, for two reasons. The lead is at most 0.168 s, and at each of the 116 buses concerned it is the same in all seven sessions to within 0.035 s. And at the one that we traced, the devices
 logged the setpoint before the bus logged the release that it has to wait for. We did not measure the offsets directly.

@@ -4,8 +4,8 @@
 The last session's forecast may not stand in, because the fourth promise forbids stale values in a newer session. So the client sends a
 *provisional* forecast for the next session a period early. [The manual](../docs/provisional-forecasts.md) has the rules and the results.
 
-Everything was measured in `sim` at `95db7b7`, on the outside referee's networks from 12:00, whose provisional rows are those of five
-minutes before. The referee also judged the 12,000-bus runs with faults, and found no promise broken.
+Everything was measured in `sim` at `95db7b7`, on networks of the reference shape from 12:00, whose provisional rows are those of five
+minutes before. The second check also judged the 12,000-bus runs with faults, and found no promise broken.
 
     feederwide sim CASE --out OUT --links field --faults examples/faults/one-percent-unforecast.toml
     feederwide verify CASE OUT --faults --cold 1
@@ -34,7 +34,7 @@ of a stretch without forecasts. Instead every bus announces the newest prices th
 - *The first forecast stands.* Simple, but a forecast that is 4 s late would be ignored for a session that commits after 20 s.
 - *Change over, and withdraw the votes so far.* A withdrawal must travel to the centre too, and can lose the race all the same.
 - *Change over, and let each vote say what it rests on.* Chosen. The committed vote decides what goes into `assumed.csv`. With 10% of
-  2,000 buses 6 s late, 1,518 of the 2,600 commits of such buses were on provisional votes, and the referee accepted every session.
+  2,000 buses 6 s late, 1,518 of the 2,600 commits of such buses were on provisional votes, and the second check accepted every session.
 
 ## What the checks found
 - The model check found that a real forecast which came after the commit never went on record.

@@ -26,7 +26,7 @@ looking at any other host would have seen an ordinary session. The setting is in
 
 ## Results
 
-In `sim` on `field`, on 22 networks chosen because sessions fail on them. `verify` found no promise broken. The referee does not know the mark: it reported 11 sessions as over 1%,
+In `sim` on `field`, on 22 networks chosen because sessions fail on them. `verify` found no promise broken. The second check does not know the mark: it reported 11 sessions as over 1%,
 and nothing else.
 
 | network | decided at | applied at | the gap that was proved | the true gap |

@@ -44,7 +44,7 @@ So preparation can cure shocks on ordinary networks. **Even perfect knowledge of
 
 ## Results
 `sim` at `5e83855` and at `1f15eff`, which has the margin too. All networks are new, with 12,000 buses, from our generator and the outside one in turn.
-The outside referee judged every record and found nothing broken.
+The second check judged every record and found nothing broken.
 
 | sessions applied in 60 s | before | after | target |
 | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ The sample of the sun then counted a rise in load as a cloud, and a large load o
 session switches only if the solar power itself has changed threefold. That set has thus been used in development. The table above was not repeated, except for the
 clouds: 6 of 6 again, in 32 to 40 s.
 
-| members from 7000, warm and exact | `e2e055f` | `1f15eff`, by the referee | `45aed03` | target |
+| members from 7000, warm and exact | `e2e055f` | `1f15eff`, by the second check | `45aed03` | target |
 | --- | --- | --- | --- | --- |
 | diameter under 200 | 887 of 899 | 894 of 899 | 894 of 899 | all, **missed** |
 | under 500 | 1,091 of 1,118 | 1,098 of 1,118 | 1,103 of 1,118 | 99%, **missed** |

@@ -11,7 +11,7 @@ with no constant chosen for a network.
 
     cargo run --release -p feederwide-study -- CASES... --hops 1500
 
-A session is *right* when its setpoints pass the referee's test, *proved* when the centre certifies them, and *in time*
+A session is *right* when its setpoints pass the second check's test, *proved* when the centre certifies them, and *in time*
 when that leaves room for agreement in 800 hops. Only warm, feasible, exact sessions count. Every figure is one
 deterministic run. The set of cases grew as we went, so compare figures within a table and not across tables. Up to
 `d23f537` every constant could be set from the environment (`K_name=value`); that commit holds most losers too.

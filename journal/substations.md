@@ -67,7 +67,7 @@ the upper voltage limits were worth less than 0.95% altogether.
 | the reference is taken at the likely price | 295 | 330 | | 359 |
 | the second bound shifts its tangents more (0.7 of `kappa`: 298 and 331; 0.4: 298 and 333; **0.5**) | **298** | **333** | **365** | **359** |
 
-Then 100 networks of the second kind from new seeds, which we had not looked at, in `sim` on `field`. The referee found no promise broken.
+Then 100 networks of the second kind from new seeds, which we had not looked at, in `sim` on `field`. The second check found no promise broken.
 
 | sessions applied in 60 s | exact: before | after | inexact: before | after |
 | --- | --- | --- | --- | --- |
@@ -108,7 +108,7 @@ loses no real power.
   that its cause is this one.
 - **The longest summary was miscounted** by 12 bytes. The new assertion stopped the first run, and a test now builds one of full length.
 - **The central solver, against which the bound is tested, was wrong twice more.** With 20 times their usual seeds, the four soundness tests of the bound gave two alarms in 140,000 trees. In both, our
-  central solver was too low, by 0.02% and 0.3%. The referee's optimum was above the bound.
+  central solver was too low, by 0.02% and 0.3%. The second check's optimum was above the bound.
 
 We planted seven bugs in the lift and its region, and the tests caught all seven. Undoing each repair also fails a test, except that of the reference price: the small cases that we tried for it passed either way.
 

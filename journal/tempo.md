@@ -68,7 +68,7 @@ idle machine with 32 AMD EPYC cores.
 
 The easiest sessions are about 0.2 s slower than they were. The whole run costs less, since hard ones end sooner.
 
-On a shared machine, the referee found nothing broken at noon, in the evening, on the twin, on two other seeds and on eight
+On a shared machine, the second check found nothing broken at noon, in the evening, on the twin, on two other seeds and on eight
 members of the family. The worst warm session took 1.3 s, and the worst cold one 4.3 s. With nearly every core taken
 by other work, the twin's cold session took 5.9 s.
 

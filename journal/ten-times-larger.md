@@ -7,9 +7,9 @@
 50 s and one failed, where none of the smaller networks' took 39 s. Work and memory are linear.
 
 ## The measurement
-    GENERATOR CASE --buses 120000 --start 12 --seed 1 --sessions 9         # the referee's generator; or 12000, 17.5
+    feederwide generate CASE --buses 120000 --start 12 --seed 1 --sessions 9   # or 12000, 17.5; the same shape, but not the very networks
     /usr/bin/time -v feederwide sim CASE --out OUT --threads 10            # the counts are in OUT/summary.json
-    CHECKER CASE OUT                                                       # the referee's checker
+    feederwide verify CASE OUT
 
 All are one tree 300 deep, with a diameter of 450 to 460, on `field`, at `8a67a5d`. Each pair is 12,000 buses and then
 120,000, in seconds to apply. One seed gives two different networks, under the same clouds.
@@ -22,7 +22,7 @@ All are one tree 300 deep, with a diameter of 450 to 460, on `field`, at `8a67a5
 | 17:30 | 1 | 29.5, 31.0 | 1.05 | 29.8, failed | 35.2, 36.8 |
 | 17:30 | 2 | 29.5, 30.3 | 1.03 | 29.8, 31.5 | 37.5, 40.5 |
 
-The referee judged the larger noon runs of seeds 1 and 2: nothing broken, nothing late, and a worst cost gap of 0.04%.
+The second check judged the larger noon runs of seeds 1 and 2: nothing broken, nothing late, and a worst cost gap of 0.04%.
 Every run on this page was made without the solver's tempo (`67fd6c8` to `c82231b`). With it, the first of the smaller runs
 gives the same events.
 

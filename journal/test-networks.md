@@ -37,8 +37,8 @@ Of the MATPOWER cases, 23 end in code that converts from kW, and most of those f
 would give a network wrong by a factor of a thousand, with no error. Matching the known lines would break silently on
 the next variant, so the importer has a small interpreter, and refuses any statement that it cannot run.
 
-## Is the verifier as strict as the referee?
-We ran both on 300 simulated records of small networks, half with random faults, and nine in ten with one row
+## Is the verifier strict enough?
+We ran it and the second check on 300 simulated records of small networks, half with random faults, and nine in ten with one row
 dropped, shifted or altered at random. They agreed on every one: 137 broke a promise and 163 did not, and the times
 to apply were the same.
 

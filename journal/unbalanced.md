@@ -10,7 +10,7 @@ The cases are the IEEE feeders with random devices and with limits that are made
 Design choices were compared in a throwaway lock-step harness, with hops of 90 ms and no loss. *Right* is the hop from which the exact power flow keeps the
 limits, and *proved* the hop at which the farthest buses cast the votes that the centre accepts. On the 8500, 280 such hops became a decision at about 37 s
 in `sim`, and the last decision that fits is at about 46 s. The rejected options below were a few lines each, and were not committed. [The results](../docs/results.md#unbalanced-feeders)
-come from `sim`, on other seeds, and were judged by an outside checker with Ipopt's optimum.
+come from `sim`, on other seeds, and had [the second check](README.md), with Ipopt's optimum.
 
 ## 1. One formulation or two
 A balanced case is the case of one phasor, so one formulation could serve. We did not measure that. Its messages are longer (73 bytes against 53), and its
@@ -87,7 +87,7 @@ Their positions come with each forecast, and the proof is for those positions. W
 [The results](../docs/results.md#unbalanced-feeders) show what happens in OpenDSS if their own controls are left on.
 
 ## 7. A second derivation, and a search for false certificates
-A second engineer derived sections 3 to 5 of [the text](../docs/unbalanced.md) again, and compared each step with the code. No unsound step was found. The text had left out that
+Sections 3 to 5 of [the text](../docs/unbalanced.md) were derived again from the start, and each step was compared with the code. No unsound step was found. The text had left out that
 the rounding of a slope is one more error in the fixed-point argument, that the power flow is not shown to be the only one, and what Kirchhoff's residuals and `u_min` are. It now says so.
 
 Random estimates mostly make a bound loose, which hides mistakes. So `crates/core/certificate/tests/unbalanced/search.rs` searches by hill climbing: it changes one estimate or setpoint at a time, 1,500 times, and keeps each

@@ -1,7 +1,7 @@
 # Standard words
 
 ## The problem
-The first version had a private language. A reviewer quoted "Full turbulence makes a wall this many widths wider", and counted ten terms
+The first version had a private language. One comment read "Full turbulence makes a wall this many widths wider", and there were ten terms
 in the README that had to be decoded. Five types were called `Side`, and `floor` meant three things. Each word had seemed vivid and short
 when it was coined, and none could be searched for.
 

@@ -17,7 +17,7 @@ pub enum Promise {
     SafeFailure = 3,
     /// Nothing stale or reset is brought into a newer session.
     Recovery = 4,
-    /// The cost is within 1% of the central optimum.
+    /// The cost is within 1% of the central optimum, or within 0.1 per MWh of fixed load if that is more.
     Cost = 5,
 }
 
