@@ -12,14 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, bool, Vec<Edit>)| {
     let (slot, genuine) = &SESSION.records[bus][usize::from(which) % SESSION.records[bus].len()];
     let config = config(bus);
     let record = if checksummed {
-        let site = &config.site;
-        let place = postcard::to_allocvec(&(
-            site.bus,
-            site.line.is_some(),
-            &site.neighbours,
-            &[site.devices[0].id][..],
-        ));
-        let key = blake3::derive_key("feederwide 1 saved record", &place.unwrap());
+        let key = blake3::derive_key("feederwide 1 saved record", &config.site.bus.0.to_le_bytes());
         let summed = edited(&genuine[..genuine.len() - 8], &edits);
         let checksum = blake3::keyed_hash(&key, &[&slot.0.to_le_bytes(), &summed[..]].concat());
         [&summed, &checksum.as_bytes()[..8]].concat()

@@ -1,7 +1,7 @@
 //! What passes between the protocol and the controller that drives it.
 
 use crate::{Commit, CostGap, Failure, Reason, Record, VoteId, VoteRate};
-use feederwide_model::{BusId, Port, Session};
+use feederwide_model::{BusId, Fingerprint, Port, Session};
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
 use std::time::Duration;
@@ -21,16 +21,36 @@ pub trait Payload {
 pub struct Boot<P: Payload> {
     /// This bus.
     pub bus: BusId,
+    /// Of its own line, neighbours and devices.
+    pub site: Fingerprint,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
     /// The records that could be read from the disk. They may be old, and any may be missing.
     pub saved: Vec<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     /// The session of the forecast that the controller found on its disk.
     pub forecast: Option<Session>,
+    /// The trees that it is meant for.
+    pub trees: Vec<Fingerprint>,
     /// A fresh random number, which keeps this incarnation's votes apart from those of former incarnations.
     pub entropy: u32,
     /// How often to vote.
     pub rate: VoteRate,
+}
+
+/// How a forecast has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It was issued this long ago.
+    ///
+    /// One from before this incarnation does not date its session: only a bus that has been up since can. So a tree in
+    /// which every bus has forgotten a session neither commits it a second time nor starts its deadline afresh.
+    Aged(Duration),
+    /// Its age is not known, because the host's clock has yet to be compared with others.
+    /// [`date_forecast`](crate::Agreement::date_forecast) must follow before the bus catches up.
+    Undated,
+    /// It stands in for one that has not come, and the bus may vote on it. It neither dates the session nor goes on
+    /// record. The real one is still taken if it comes.
+    Provisional,
 }
 
 /// What the controller is to do with a forecast.

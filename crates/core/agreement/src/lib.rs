@@ -13,12 +13,15 @@
 //! 4. A bus releases its old setpoints, and applies the new ones once every neighbour has released (`switch`).
 //! 5. At the deadline, a bus that has not released reports the session as failed or in doubt (`open_sessions`).
 //!
+//! The network can change meanwhile. Each vote and outcome therefore belongs to one version of one tree (`machine::version`).
+//!
 //! # What the links must do
 //! Each direction of a link carries one [`Message`], a state that supersedes all before it. The link layer
 //! repeats it until it arrives, and sends it again to each new incarnation of the neighbour. It never delivers an older
 //! message after a newer one, nor one that was meant for a former incarnation of this bus. Once it has sent to a
 //! neighbour's new incarnation, it accepts nothing more from the former one.
 
+mod forecasts;
 mod interface;
 mod machine;
 mod message;
@@ -33,10 +36,10 @@ mod topology;
 mod votes;
 
 pub use interface::{
-    Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
+    Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
 };
 pub use machine::Agreement;
-pub use message::{Message, OfferedVote};
+pub use message::{Message, OfferedVote, Versions};
 pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
 pub use recovery::{RecoveryReply, Sole};
 pub use store::{CommitRecord, Record, SLOTS};

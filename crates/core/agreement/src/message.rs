@@ -1,7 +1,7 @@
 //! All that one bus has to say to a neighbour.
 
 use crate::{Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
-use feederwide_model::Session;
+use feederwide_model::{Fingerprint, Session};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
@@ -21,6 +21,9 @@ pub struct Message<S, O> {
     pub session: Session,
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
     pub dated: bool,
+    /// Which trees it speaks of. They seldom change, so the link's encoding is left to send them only when they do.
+    #[serde(skip)]
+    pub versions: Versions,
     /// How sessions ended.
     pub outcomes: Outcomes<O>,
     /// Outward: which of the receiver's votes is part of the commit in `outcomes`.
@@ -31,6 +34,17 @@ pub struct Message<S, O> {
     pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
     pub offered_vote: Option<OfferedVote<S>>,
+}
+
+/// The fingerprints in a [`Message`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Versions {
+    /// With a `subtree`: of the sender's side of the link.
+    pub side: Fingerprint,
+    /// Of the tree that the offered vote is for, and whose failures and closed sessions the outcomes tell of.
+    pub session: Option<Fingerprint>,
+    /// Of the tree that made the commit in the outcomes.
+    pub commit: Option<Fingerprint>,
 }
 
 /// A durable vote, as the next bus inward sees it.
@@ -51,6 +65,7 @@ impl<S, O> Default for Message<S, O> {
             restarted_since: Session(0),
             session: Session(0),
             dated: false,
+            versions: Versions::default(),
             outcomes: Outcomes::default(),
             chosen: None,
             released: Session(0),

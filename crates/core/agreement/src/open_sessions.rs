@@ -16,28 +16,49 @@ use crate::recovery::Past;
 use crate::timing::Start;
 use crate::{Event, Failure, Outcomes, Reason};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Fingerprint, Instant, Session};
 
 /// The most sessions that can await their deadline at once. A flood of forecasts pushes out the oldest.
 const CAPACITY: usize = 256;
 
+/// How far this incarnation has got with a session's forecast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Forecast {
+    Missing,
+    Received,
+    OnRecord,
+}
+
+/// The bus's part in a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Part {
+    /// A former incarnation may have voted.
+    Unknown,
+    /// It is proved that no vote of this bus can count so far. Later answers take nothing from that.
+    NoVote,
+    Voted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Deadline {
+    Ahead,
+    Passed,
+    /// It has passed, and the session has been reported as in doubt.
+    Doubted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Entry<O> {
     session: Session,
     /// No earlier than the true start.
     start: Start,
-    /// Whether this incarnation has been given its forecast.
-    has_forecast: bool,
-    /// Whether that forecast is not yet on record.
-    unannounced: bool,
+    forecast: Forecast,
     /// Whether that forecast was issued after the boot.
     is_fresh: bool,
-    /// Whether it is proved that no vote of a former incarnation can count. Later answers take nothing from that.
-    has_no_former_vote: bool,
-    voted: bool,
-    overdue: bool,
-    /// Whether it has been reported as in doubt.
-    doubted: bool,
+    /// The tree that the bus has voted on, or else those that its forecast names.
+    trees: Vec<Fingerprint>,
+    part: Part,
+    deadline: Deadline,
     /// What was known to be wrong at the deadline, which may have mended by the time the failure is known.
     blocker: Option<Reason<O>>,
     failed: Option<Reason<O>>,
@@ -50,13 +71,11 @@ impl<O: Copy> Entry<O> {
         Self {
             session,
             start,
-            has_forecast: false,
-            unannounced: false,
+            forecast: Forecast::Missing,
             is_fresh: false,
-            has_no_former_vote: false,
-            voted: false,
-            overdue: false,
-            doubted: false,
+            trees: Vec::new(),
+            part: Part::Unknown,
+            deadline: Deadline::Ahead,
             blocker: None,
             failed: None,
             passed_over: false,
@@ -64,7 +83,16 @@ impl<O: Copy> Entry<O> {
     }
 
     fn issued(&self) -> Option<Start> {
-        self.has_forecast.then_some(self.start)
+        (self.forecast != Forecast::Missing).then_some(self.start)
+    }
+
+    /// Returns whether the forecast is now to be put on record.
+    fn announce(&mut self) -> bool {
+        let is_news = self.forecast == Forecast::Received;
+        if is_news {
+            self.forecast = Forecast::OnRecord;
+        }
+        is_news
     }
 
     /// Whether the session is newer than the last restart of the whole tree.
@@ -87,10 +115,45 @@ impl<O: Copy> Entry<O> {
     /// Why the session can never be committed, if that is so once its deadline has passed.
     fn failure(&self, past: Past) -> Option<Reason<O>> {
         let superseded = (self.passed_over && self.is_covered(past)).then_some(Reason::Superseded);
-        let vetoed =
-            (self.has_no_former_vote && !self.voted).then(|| self.blocker.unwrap_or(Reason::OutOfTime));
+        let vetoed = (self.part == Part::NoVote).then(|| self.blocker.unwrap_or(Reason::OutOfTime));
         let reason = self.failed.or(superseded).or(vetoed)?;
         Some(reason.in_hindsight(self.blocker))
+    }
+
+    /// Adds what is due to the `events`. Returns whether the session has now been reported as failed.
+    fn report<V>(
+        &mut self,
+        now: Instant,
+        past: Past,
+        blocker: Option<Reason<O>>,
+        events: &mut Vec<Event<V, O>>,
+    ) -> bool {
+        let (session, deadline) = (self.session, self.start.after(DEADLINE));
+        if now >= deadline && self.deadline == Deadline::Ahead {
+            (self.deadline, self.blocker) = (Deadline::Passed, blocker);
+        }
+        let is_unknowable = self.is_unknowable(past);
+        // The former incarnation may have saved the forecast without getting so far as to put it on record.
+        if is_unknowable && self.part != Part::Voted && self.forecast == Forecast::Missing {
+            self.forecast = Forecast::Received;
+        }
+        let failure = self.failure(past);
+        let may_doubt = self.part == Part::Voted || is_unknowable || past.sole.is_some();
+        if (may_doubt || failure.is_some()) && self.announce() {
+            events.push(Event::Forecast(session));
+        }
+        if now < deadline {
+            return false;
+        }
+        if let Some(reason) = failure.filter(|_| past.was_sole_in(session, deadline)) {
+            events.push(Event::Failed(Failure { session, reason }));
+            return true;
+        }
+        if may_doubt && self.deadline == Deadline::Passed {
+            self.deadline = Deadline::Doubted;
+            events.push(Event::InDoubt { session, reason: blocker });
+        }
+        false
     }
 }
 
@@ -117,10 +180,13 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Notes that the forecast of an open session has arrived.
-    pub fn receive(&mut self, session: Session, issued: Start, is_fresh: bool) {
+    pub fn receive(&mut self, session: Session, trees: &[Fingerprint], issued: Start, is_fresh: bool) {
         self.date(session, issued, is_fresh);
         if let Some(entry) = self.entry(session) {
-            (entry.has_forecast, entry.unannounced) = (true, true);
+            entry.forecast = Forecast::Received;
+            if entry.part != Part::Voted {
+                entry.trees = trees.to_vec();
+            }
         }
     }
 
@@ -134,7 +200,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
 
     /// Whether `session` is open, and known only from the disk or from neighbours.
     pub fn lacks_forecast(&self, session: Session) -> bool {
-        self.entries.iter().any(|entry| entry.session == session && !entry.has_forecast)
+        self.entries.iter().any(|entry| entry.session == session && entry.forecast == Forecast::Missing)
     }
 
     pub fn backdate(&mut self, session: Session, start: Start) {
@@ -144,10 +210,10 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Notes a vote. Returns whether the session's forecast must be put on record first.
-    pub fn vote(&mut self, session: Session) -> bool {
+    pub fn vote(&mut self, session: Session, tree: Fingerprint) -> bool {
         self.entry(session).is_some_and(|entry| {
-            entry.voted = true;
-            std::mem::take(&mut entry.unannounced)
+            (entry.part, entry.trees) = (Part::Voted, vec![tree]);
+            entry.announce()
         })
     }
 
@@ -157,8 +223,15 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Notes failures while `outcomes` still shows them: a newer commit will hide them.
-    pub fn learn(&mut self, outcomes: &Outcomes<O>) {
-        for entry in &mut self.entries {
+    ///
+    /// They are those of `tree`, which is the bus's in the `current` session. Another tree may have committed an older one.
+    pub fn learn(&mut self, outcomes: &Outcomes<O>, tree: Option<Fingerprint>, current: Session) {
+        let is_concerned = |entry: &&mut Entry<O>| {
+            entry.session == current
+                || entry.part == Part::NoVote
+                || tree.is_some_and(|tree| entry.trees.contains(&tree))
+        };
+        for entry in self.entries.iter_mut().filter(is_concerned) {
             entry.failed = entry.failed.into_iter().chain(outcomes.why_failed(entry.session)).min();
             entry.passed_over |= outcomes.is_passed_over(entry.session);
         }
@@ -171,7 +244,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
 
     /// Whether `session` has passed its deadline unanswered.
     pub fn is_overdue(&self, session: Session) -> bool {
-        self.entries.iter().any(|entry| entry.session == session && entry.overdue)
+        self.entries.iter().any(|entry| entry.session == session && entry.deadline != Deadline::Ahead)
     }
 
     /// Reports what is due, for a bus that knows of the `committed` session and of this `blocker`.
@@ -183,36 +256,15 @@ impl<O: Copy + Ord> OpenSessions<O> {
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
         self.entries.retain_mut(|entry| {
-            entry.has_no_former_vote |= entry.rules_out_a_former_vote(past);
-            if past.watermark.is_none() && !entry.has_no_former_vote && past.sole.is_none() {
+            if entry.part == Part::Unknown && entry.rules_out_a_former_vote(past) {
+                entry.part = Part::NoVote;
+            }
+            if past.watermark.is_none() && entry.part == Part::Unknown && past.sole.is_none() {
                 return true;
             }
-            let session = entry.session;
-            let is_due = now >= entry.start.after(DEADLINE);
-            if is_due && !std::mem::replace(&mut entry.overdue, true) {
-                entry.blocker = blocker;
-            }
-            let is_unknowable = entry.is_unknowable(past);
-            // The former incarnation may have saved the forecast without getting so far as to put it on record.
-            if is_unknowable && !entry.voted && !std::mem::replace(&mut entry.has_forecast, true) {
-                entry.unannounced = true;
-            }
-            let (failure, may_doubt) =
-                (entry.failure(past), entry.voted || is_unknowable || past.sole.is_some());
-            if (may_doubt || failure.is_some()) && std::mem::take(&mut entry.unannounced) {
-                events.push(Event::Forecast(session));
-            }
-            if !is_due {
-                return true;
-            }
-            if let Some(reason) = failure.filter(|_| past.was_sole_in(session, entry.start.after(DEADLINE))) {
-                events.push(Event::Failed(Failure { session, reason }));
-                return false;
-            }
-            if may_doubt && !std::mem::replace(&mut entry.doubted, true) {
-                events.push(Event::InDoubt { session, reason: blocker });
-            }
-            session >= committed || failure.is_some()
+            let has_failed = entry.report(now, past, blocker, &mut events);
+            let is_overtaken = entry.session < committed && entry.deadline != Deadline::Ahead;
+            !has_failed && (!is_overtaken || entry.failure(past).is_some())
         });
         events
     }
@@ -228,36 +280,5 @@ impl<O: Copy + Ord> OpenSessions<O> {
 
     fn entry(&mut self, session: Session) -> Option<&mut Entry<O>> {
         self.entries.iter_mut().find(|entry| entry.session == session)
-    }
-}
-
-/// The sessions for which a bus has had a forecast: the newest, and a window of those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Received {
-    newest: Session,
-    /// Bit `n` stands for session `newest - n`.
-    window: u128,
-}
-
-impl Received {
-    pub fn newest(&self) -> Session {
-        self.newest
-    }
-
-    pub fn contains(&self, session: Session) -> bool {
-        let before = self.newest.0.checked_sub(session.0);
-        before.and_then(|before| self.window.checked_shr(before)).is_some_and(|bits| bits & 1 == 1)
-    }
-
-    /// Notes a forecast. Returns whether it is the first for its session, or `None` if it is too old to tell.
-    pub fn insert(&mut self, session: Session) -> Option<bool> {
-        if session > self.newest {
-            self.window = self.window.checked_shl(session.0 - self.newest.0).unwrap_or(0);
-            self.newest = session;
-        }
-        let bit = 1u128.checked_shl(self.newest.0 - session.0).filter(|_| session > Session(0))?;
-        let first = self.window & bit == 0;
-        self.window |= bit;
-        Some(first)
     }
 }

@@ -50,6 +50,10 @@ pub enum Reason<O> {
     Silent(BusId),
     /// This bus has no forecast for the session.
     NoForecast(BusId),
+    /// This bus finds itself in a tree that its forecast does not name.
+    OtherNetwork(BusId),
+    /// This bus finds that its tree is no longer the one on which it took up the session.
+    NetworkChanged(BusId),
     /// A bus finds the setpoints unsound.
     Blocked {
         /// What is wrong with them.
@@ -82,6 +86,15 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
         match self {
             Self::Silent(bus) => write!(f, "bus {bus} is down or cut off"),
             Self::NoForecast(bus) => write!(f, "bus {bus} has no forecast"),
+            Self::OtherNetwork(bus) => {
+                write!(
+                    f,
+                    "the forecast is for another network than the one in the hosts' bundles (found by bus {bus})"
+                )
+            }
+            Self::NetworkChanged(bus) => {
+                write!(f, "the network changed during the session (found by bus {bus})")
+            }
             Self::Blocked { obstacle, bus } => write!(f, "{obstacle} (found by bus {bus})"),
             Self::Forgotten => {
                 f.write_str("the controllers that could have committed it have restarted since it began")
@@ -94,7 +107,8 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
 
 /// What a bus knows of how sessions ended.
 ///
-/// Together the fields claim: *no session above both `commit` and `forgotten`, up to `closed`, is committed*.
+/// Together the fields claim: *no session above both `commit` and `forgotten`, up to `closed`, is committed*
+/// by the tree that they belong to.
 /// The field-wise maximum of two true claims is true, so a newer session never hides an older outcome.
 /// The claim does not cover commits from before a restart of the whole tree, which each bus allows for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,5 +179,15 @@ impl<O: Copy + Ord> Outcomes<O> {
     /// Whether it is known that no session above the newest commit, up to `watermark`, was committed.
     pub(crate) fn commit_is_newest_up_to(&self, watermark: Session) -> bool {
         watermark <= self.committed() || (watermark <= self.closed && self.forgotten <= self.committed())
+    }
+
+    /// Says that the sessions up to this one are over, and that nobody may be able to tell how they ended.
+    pub(crate) fn forgetting(session: Session) -> Self {
+        Self { closed: session, forgotten: session, ..Self::default() }
+    }
+
+    /// The commit, and nothing else.
+    pub(crate) fn only_commit(&self) -> Self {
+        Self { commit: self.commit, ..Self::default() }
     }
 }

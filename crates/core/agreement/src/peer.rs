@@ -1,7 +1,7 @@
 //! What a bus remembers of one neighbour.
 
 use crate::timing::{PathDelay, Start};
-use crate::{Link, Message, OfferedVote, Reason, RecoveryReply, Subtree};
+use crate::{Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Subtree, Versions, VoteRef};
 use feederwide_model::{BusId, Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
@@ -14,6 +14,10 @@ pub(crate) struct Peer<S, O> {
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: Session,
     pub subtree: Option<Subtree>,
+    /// Its `side` is the one that came with the `subtree`.
+    pub versions: Versions,
+    /// Its outcomes and the vote that they choose, as long as some belong to another tree than this bus's.
+    pub foreign: Option<(Outcomes<O>, Option<VoteRef>)>,
     /// Its answer, kept only while this bus is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// The earliest boot in its subtree, kept only while this bus is catching up.
@@ -43,6 +47,8 @@ impl<S, O: Copy> Peer<S, O> {
             caught_up: false,
             restarted_in: Session(0),
             subtree: None,
+            versions: Versions::default(),
+            foreign: None,
             recovery_reply: None,
             oldest_boot: None,
             restarted_since: Session(0),

@@ -77,6 +77,11 @@ impl Watermark {
         self.unknown_up_to.get_or_insert(Session(session.0.saturating_sub(1)));
     }
 
+    /// Whether a former incarnation's vote in `session` may count.
+    pub fn may_have_voted_in(self, session: Session) -> bool {
+        session <= self.voted
+    }
+
     /// Whether `session` is newer than the last restart of the whole tree.
     pub fn covers(self, session: Session) -> bool {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)

@@ -1,7 +1,7 @@
 //! What a bus keeps on its disk: one commit record, and the votes of one session.
 
 use crate::{Commit, Failure, Vote};
-use feederwide_model::Session;
+use feederwide_model::{Fingerprint, Session};
 use serde::{Deserialize, Serialize};
 
 /// The number of disk slots used. The commit record is in slot 0, and each session's votes fill the rest from 1 up.
@@ -52,6 +52,8 @@ impl<S, V, O> Record<S, V, O> {
 pub struct CommitRecord<S, V, O> {
     /// The newest commit.
     pub commit: Option<Commit>,
+    /// The tree that made it.
+    pub tree: Option<Fingerprint>,
     /// This bus's vote in that commit, if it knows which and still has it.
     pub chosen: Option<Vote<S, V>>,
     /// The newest session whose setpoints the devices have confirmed.
@@ -62,6 +64,6 @@ pub struct CommitRecord<S, V, O> {
 
 impl<S, V, O> Default for CommitRecord<S, V, O> {
     fn default() -> Self {
-        Self { commit: None, chosen: None, applied: Session(0), failure: None }
+        Self { commit: None, tree: None, chosen: None, applied: Session(0), failure: None }
     }
 }

@@ -6,7 +6,7 @@
 
 use crate::timing::Start;
 use crate::{OfferedVote, SLOTS};
-use feederwide_model::{BusId, Instant, Session};
+use feederwide_model::{BusId, Fingerprint, Instant, Session};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -37,6 +37,10 @@ pub struct VoteRef {
 pub struct Vote<S, V> {
     /// The session voted in.
     pub session: Session,
+    /// The version of the tree that it is for.
+    pub tree: Fingerprint,
+    /// The bus's own part of that. The setpoints mean nothing to a bus whose line, neighbours or devices have changed.
+    pub site: Fingerprint,
     /// This vote.
     pub id: VoteId,
     /// Its slot on the disk, which is also its place among the session's votes.
@@ -110,6 +114,7 @@ pub(crate) struct Votes<S, V> {
     cast: Vec<Vote<S, V>>,
     /// Whether the last of them is on offer to the next bus inward.
     standing: bool,
+    site: Fingerprint,
     next_id: VoteId,
     change: Change,
     /// When the bus last tried to vote in this session, and whether it did.
@@ -119,13 +124,14 @@ pub(crate) struct Votes<S, V> {
 
 impl<S: Clone, V> Votes<S, V> {
     /// Keeps the newest session among the `saved` votes. Older ones linger in slots that it has not reused.
-    pub fn restore(mut saved: Vec<Vote<S, V>>, entropy: u32, rate: VoteRate) -> Self {
+    pub fn restore(mut saved: Vec<Vote<S, V>>, site: Fingerprint, entropy: u32, rate: VoteRate) -> Self {
         let newest = saved.iter().map(|vote| vote.session).max();
         saved.retain(|vote| Some(vote.session) == newest);
         saved.sort_by_key(|vote| vote.slot);
         Self {
             cast: saved,
             standing: true,
+            site,
             next_id: VoteId(entropy),
             change: Change::Own,
             attempt: None,
@@ -140,6 +146,11 @@ impl<S: Clone, V> Votes<S, V> {
 
     pub fn latest(&self) -> Option<&Vote<S, V>> {
         self.cast.last()
+    }
+
+    /// The fingerprint of the bus's own site, as it is now.
+    pub fn site(&self) -> Fingerprint {
+        self.site
     }
 
     pub fn count(&self, session: Session) -> usize {
@@ -201,6 +212,7 @@ impl<S: Clone, V> Votes<S, V> {
         &mut self,
         now: Instant,
         session: Session,
+        tree: Fingerprint,
         mut used: Vec<(BusId, VoteRef)>,
         (setpoints, summary): (V, Option<S>),
     ) -> Vote<S, V> {
@@ -210,7 +222,17 @@ impl<S: Clone, V> Votes<S, V> {
         used.sort_unstable();
         let slot = self.next_slot(session);
         assert!((1..SLOTS).contains(&slot), "a vote has a slot, and it is not that of the commit record");
-        Vote { session, id, slot, used, setpoints, is_decision: summary.is_none(), summary }
+        Vote {
+            session,
+            tree,
+            site: self.site,
+            id,
+            slot,
+            used,
+            setpoints,
+            is_decision: summary.is_none(),
+            summary,
+        }
     }
 
     pub fn add(&mut self, vote: Vote<S, V>) {

@@ -38,7 +38,7 @@ const STEP_SPACING_PER_PORT: Duration = Duration::from_micros(100);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checkpoint<'a> {
     method: Method,
-    /// The solver holds the site's line and limits, so it is of no use once they have changed.
+    /// Neither the solver nor the forecast is of any use once the site has changed.
     site: Fingerprint,
     forecast: Cow<'a, Forecast>,
     solver: Cow<'a, Solver>,
@@ -47,6 +47,10 @@ pub(crate) struct Checkpoint<'a> {
 }
 
 impl Checkpoint<'_> {
+    pub fn is_from_before_a_change_of(&self, site: &Site) -> bool {
+        self.site != Fingerprint::of(site)
+    }
+
     pub fn is_for(&self, site: &Site, session: Session) -> bool {
         self.forecast.session == session
             && self.solver.setpoints().len() == site.devices.len()
@@ -133,7 +137,7 @@ impl Iteration {
             has_switched: false,
         };
         if let Some(saved) = saved {
-            if saved.method == method && saved.site == iteration.site {
+            if saved.method == method {
                 (iteration.solver, iteration.resumed) =
                     (saved.solver.into_owned(), Some(saved.forecast.session));
             }

@@ -1,11 +1,11 @@
 //! Durable records: versioned, checksummed, and bound to their bus and slot.
 //!
 //! A record is one byte of version, a postcard payload, and eight bytes of keyed BLAKE3. The key is derived from
-//! the bus's place in the network, so a record from another bus, or from before its lines or devices changed,
-//! is as unreadable as a torn one. Unreadable records are counted and otherwise treated as absent.
+//! the bus's number, so a record of another bus is as unreadable as a torn one. Unreadable records are counted and
+//! otherwise treated as absent.
 
 use crate::Slot;
-use feederwide_model::{BusId, Site};
+use feederwide_model::BusId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -24,18 +24,6 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    pub fn new(site: &Site) -> Self {
-        let devices: Vec<_> = site.devices.iter().map(|device| device.id).collect();
-        let mut place = encode(&(site.bus, site.line.is_some(), &site.neighbours, devices), Vec::new());
-        if let Some(wiring) = &site.wiring {
-            let at_parent = wiring.branch.iter().map(|branch| &branch.parent_phases);
-            let at_children = wiring.children.iter().map(|tie| &tie.phases);
-            place = encode(&(&wiring.phases, Vec::from_iter(at_parent.chain(at_children))), place);
-        }
-        Self { key: blake3::derive_key("feederwide 1 saved record", &place) }
-    }
-
-    /// For records that stay readable when the bus is rewired.
     pub fn of_bus(bus: BusId) -> Self {
         Self { key: blake3::derive_key("feederwide 1 saved record", &bus.0.to_le_bytes()) }
     }

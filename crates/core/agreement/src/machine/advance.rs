@@ -19,6 +19,7 @@ impl<P: Payload> Agreement<P> {
         out: &mut Vec<Output<P>>,
     ) {
         self.catch_up(out);
+        self.settle_version();
         self.date_session();
         for receipt in std::mem::take(&mut self.receipts) {
             self.finish(now, receipt, out);
@@ -62,10 +63,6 @@ impl<P: Payload> Agreement<P> {
         let watermark = Watermark::new(self.votes.session(), &replies, self.oldest_boot(None));
         self.peers.iter_mut().for_each(|peer| peer.oldest_boot = None);
         self.watermark = Some(watermark);
-        let forgotten = watermark.forgettable();
-        if self.is_centre() && forgotten > self.outcomes.committed().max(self.outcomes.closed) {
-            self.hear_outcomes(&Outcomes { closed: forgotten, forgotten, ..Outcomes::default() }, None);
-        }
         // The former incarnation may have ended between saving its last vote and putting it on record.
         let is_unfinished =
             |session| session > self.switch.released() && session >= self.outcomes.committed();
@@ -100,7 +97,7 @@ impl<P: Payload> Agreement<P> {
             Receipt::Released(commit) => {
                 self.switch.on_released(commit.session);
                 self.open_sessions.close(commit.session);
-                let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.session == commit.session);
+                let chosen = self.applicable_vote().filter(|vote| vote.session == commit.session);
                 out.push(Output::Report(Event::Released { commit, vote: chosen.map(|vote| vote.id) }));
             }
             Receipt::Applied(session) => {
@@ -118,17 +115,24 @@ impl<P: Payload> Agreement<P> {
     }
 
     pub(super) fn has_all_votes(&self) -> bool {
-        self.outer_peers().all(|(_, peer)| peer.offered_vote.is_some())
+        self.outer_peers()
+            .all(|(_, peer)| peer.offered_vote.is_some() && peer.versions.session == self.version)
     }
 
     fn vote_due(&self, now: Instant) -> Option<Instant> {
-        let voted = self.votes.session();
+        // A new session's votes overwrite the last one's, which are needed until its outcome is known. That of
+        // another version of the tree may never be.
+        let is_needed = |vote: &Vote<_, _>| {
+            vote.session < self.session
+                && Some(vote.tree) == self.version
+                && !self.outcomes.is_over(vote.session)
+        };
         let may_vote = self.is_caught_up()
             && self.saving.is_none()
             && self.decision.is_none()
-            && self.solving() == self.session
-            // A new session's votes overwrite the last one's, which are needed until its outcome is known.
-            && (voted == self.session || self.outcomes.is_over(voted))
+            && self.forecasts.solving() == self.session
+ && self.version_blocker().is_none()
+            && !self.votes.latest().is_some_and(is_needed)
             // Votes that the next bus cannot take only leave doubt: here, and in its mind when it comes back.
             && self.inward().is_none_or(|port| self.peers[port].has_joined(self.session))
             && self.has_all_votes()
@@ -158,13 +162,13 @@ impl<P: Payload> Agreement<P> {
         match certify(Request { session: self.session, age, heard: &heard, towards: self.inward() }) {
             Assessment::Sound { setpoints, summary } => {
                 let summary = summary.filter(|_| !self.is_centre());
-                let vote = self.votes.draft(now, self.session, used, (setpoints, summary));
+                let vote = self.votes.draft(now, self.session, self.view, used, (setpoints, summary));
                 self.save(Record::Vote(vote), out);
             }
             Assessment::Unproved { setpoints, gap, obstacle } => {
                 self.unproved = Some(gap);
                 if self.last_resort_at().is_some_and(|at| at <= now) {
-                    let vote = self.votes.draft(now, self.session, used, (setpoints, None));
+                    let vote = self.votes.draft(now, self.session, self.view, used, (setpoints, None));
                     self.save(Record::Vote(vote), out);
                 } else {
                     self.obstacle = Some(obstacle);
@@ -192,9 +196,8 @@ impl<P: Payload> Agreement<P> {
 
     /// Acts on a vote that has become durable, unless the disk took so long that it is of no more use.
     fn cast(&mut self, now: Instant, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
-        // The centre can move meanwhile, if the network is changed.
-        let has_moved = vote.is_decision != self.is_centre();
-        if has_moved || vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
+        let is_for_this_tree = vote.tree == self.view && self.sees_its_version();
+        if !is_for_this_tree || vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
             return;
         }
         let commit = Commit { session: vote.session, candidate: vote.id, unproved: self.unproved };
@@ -205,18 +208,21 @@ impl<P: Payload> Agreement<P> {
             assert!(commit.session > self.outcomes.committed(), "a session is committed once at most");
             self.decision = Some(commit);
             if self.peers.is_empty() {
-                self.hear_outcomes(&Outcomes { commit: Some(commit), ..Outcomes::default() }, None);
+                self.commit_record.tree = self.version;
+                self.add_outcomes(&Outcomes { commit: Some(commit), ..Outcomes::default() }, None);
             }
         }
     }
 
     fn put_on_record(&mut self, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
-        let Vote { session, id, used, setpoints, .. } = vote;
+        let Vote { session, tree, site, id, used, setpoints, .. } = vote;
         let used = used.into_iter().map(|(bus, cited)| (bus, cited.id)).collect();
-        if self.open_sessions.vote(session) {
+        if self.open_sessions.vote(session, tree) {
             out.push(Output::Report(Event::Forecast(session)));
         }
-        out.push(Output::Report(Event::Converged { session, vote: id, used, setpoints }));
+        if site == self.votes.site() {
+            out.push(Output::Report(Event::Converged { session, vote: id, used, setpoints }));
+        }
     }
 
     fn confirm_decision(&mut self, out: &mut Vec<Output<P>>) {
@@ -226,7 +232,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn may_close(&self) -> bool {
-        self.is_centre() && self.decision.is_none()
+        self.is_centre() && self.sees_its_version() && self.decision.is_none()
     }
 
     /// At the centre: the last moment at which a decision is sure to reach every bus by the deadline.
@@ -239,10 +245,14 @@ impl<P: Payload> Agreement<P> {
         is_undecided.then(|| self.start.unwrap_or(self.heard_at).after(age()))
     }
 
-    /// At the centre: closes the sessions that are overtaken, out of time or vetoed.
+    /// At the centre: closes the sessions that are forgotten, overtaken, out of time or vetoed.
     fn close_sessions(&mut self, now: Instant) {
         if !self.may_close() {
             return;
+        }
+        let forgettable = self.watermark.map(Watermark::forgettable).unwrap_or_default();
+        if forgettable > self.outcomes.over_up_to() {
+            self.add_outcomes(&Outcomes::forgetting(forgettable), None);
         }
         let failure = (self.give_up_at().is_some_and(|at| at <= now))
             .then(|| Failure { session: self.session, reason: self.blocker().unwrap_or(Reason::OutOfTime) });
@@ -250,7 +260,7 @@ impl<P: Payload> Agreement<P> {
         let closed = if has_failed { self.session } else { Session(self.session.0.saturating_sub(1)) };
         // A commit closes all before it. Saying so again would only cost a message on every link.
         if closed > self.outcomes.committed() {
-            self.hear_outcomes(&Outcomes { closed, failure, ..Outcomes::default() }, None);
+            self.add_outcomes(&Outcomes { closed, failure, ..Outcomes::default() }, None);
         }
     }
 
@@ -276,12 +286,12 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
-        out.extend(self.belated.drain(..).map(|session| Output::Report(Event::Forecast(session))));
+        out.extend(self.forecasts.belated.drain(..).map(|session| Output::Report(Event::Forecast(session))));
         let past = self.past();
         let blocker = if self.is_caught_up() { self.blocker() } else { self.standing_blocker() };
         for event in self.open_sessions.report(now, (past, self.outcomes.committed()), blocker) {
             if let Event::Failed(failure) = event {
-                self.hear_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
+                self.add_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
                 if self.commit_record.failure.is_none_or(|older| older.session < failure.session) {
                     (self.commit_record.failure, self.commit_record_unsaved) = (Some(failure), true);
                 }
@@ -295,10 +305,12 @@ impl<P: Payload> Agreement<P> {
             return;
         };
         self.switch.release(commit, out);
-        // A former incarnation may have applied a newer commit that has since been forgotten.
-        if let Some(vote) =
-            self.commit_record.chosen.as_ref().filter(|_| watermark.hides_no_commit(&self.outcomes))
-        {
+        // A former incarnation may have applied a newer commit that has since been forgotten. Only the tree that made
+        // this one can say that it made no other.
+        let known =
+            if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
+        let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.site == self.votes.site());
+        if let Some(vote) = chosen.filter(|_| watermark.hides_no_commit(&known)) {
             self.switch.apply(commit, vote, self.peers.iter().map(|peer| peer.released), out);
         }
     }

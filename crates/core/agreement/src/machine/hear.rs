@@ -8,38 +8,42 @@ use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
 use crate::{
-    Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, Subtree, Timing, Vote, VoteId,
-    VoteRef,
+    Arrival, Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, RecoveryReply, Subtree,
+    Timing, Versions, Vote, VoteId, VoteRef,
 };
-use feederwide_model::{Instant, Port, Session};
-use std::cmp::Ordering;
+use feederwide_model::{Fingerprint, Instant, Port, Session};
 use std::time::Duration;
 
 impl<P: Payload> Agreement<P> {
-    /// A forecast has arrived as soon as it was issued.
-    pub fn on_forecast(&mut self, now: Instant, session: Session) -> Intake {
-        self.on_aged_forecast(now, session, Duration::ZERO)
-    }
-
-    /// A forecast has arrived that was issued `age` ago.
-    ///
-    /// One from before this incarnation does not date its session: only a bus that has been up since can. So a tree in
-    /// which every bus has forgotten a session neither commits it a second time nor starts its deadline afresh.
-    pub fn on_aged_forecast(&mut self, now: Instant, session: Session, age: Duration) -> Intake {
-        let issued = Start::at(now).earlier_by(age);
-        let is_fresh = issued >= self.booted_at;
-        let (intake, is_first) = self.take_forecast(now, session, issued, is_fresh);
-        if is_first {
-            self.note_issue(session, issued, is_fresh);
+    /// A forecast has come that is meant for these `trees`.
+    pub fn on_forecast(
+        &mut self,
+        now: Instant,
+        session: Session,
+        trees: &[Fingerprint],
+        arrival: Arrival,
+    ) -> Intake {
+        let intake = self.forecasts.intake(session);
+        if intake == Intake::Newest {
+            self.forecasts.trees = trees.to_vec();
+        }
+        match arrival {
+            Arrival::Aged(age) => {
+                let issued = Start::at(now).earlier_by(age);
+                let is_fresh = issued >= self.booted_at;
+                if self.take_forecast(now, session, trees, issued, is_fresh) {
+                    self.note_issue(session, issued, is_fresh);
+                }
+            }
+            Arrival::Undated => _ = self.take_forecast(now, session, trees, Start::at(now), false),
+            Arrival::Provisional => {
+                self.dirty = true;
+                self.forecasts.provisional.insert(session);
+                self.hear_of(session, now);
+                self.votes.note(Change::Own);
+            }
         }
         intake
-    }
-
-    /// A forecast has arrived whose age is not known, because the host's clock has yet to be compared with others.
-    ///
-    /// [`date_forecast`](Self::date_forecast) must follow before the bus catches up.
-    pub fn on_undated_forecast(&mut self, now: Instant, session: Session) -> Intake {
-        self.take_forecast(now, session, Start::at(now), false).0
     }
 
     /// Gives the `age` of a forecast that came undated. Unless it `may_be_new`, it counts as older than the boot.
@@ -56,16 +60,6 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    /// The controller solves `session` on a provisional forecast, and may vote in it.
-    ///
-    /// That neither dates the session nor goes on record as its forecast. The real one is still taken if it comes.
-    pub fn on_provisional_forecast(&mut self, now: Instant, session: Session) {
-        self.dirty = true;
-        self.provisional.insert(session);
-        self.hear_of(session, now);
-        self.votes.note(Change::Own);
-    }
-
     fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
         if !is_fresh {
             self.restarted_since = self.restarted_since.max(session);
@@ -74,44 +68,42 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    /// Also returns whether this is the first forecast for its session.
+    /// Returns whether this is the first real forecast for its session.
     fn take_forecast(
         &mut self,
         now: Instant,
         session: Session,
+        trees: &[Fingerprint],
         issued: Start,
         is_fresh: bool,
-    ) -> (Intake, bool) {
-        let intake = match session.cmp(&self.received.newest()) {
-            _ if session < self.provisional.newest() => Intake::Outdated,
-            Ordering::Greater => Intake::Newest,
-            Ordering::Equal => Intake::Repeated,
-            Ordering::Less => Intake::Outdated,
-        };
-        if self.received.insert(session) != Some(true) {
+    ) -> bool {
+        if self.forecasts.real.insert(session) != Some(true) {
             // A forecast from the disk has lost its time of issue, which a copy that is sent again gives back.
-            if intake == Intake::Repeated && self.open_sessions.lacks_forecast(session) {
-                self.open_sessions.receive(session, issued, false);
+            if self.forecasts.intake(session) == Intake::Repeated
+                && self.open_sessions.lacks_forecast(session)
+            {
+                self.open_sessions.receive(session, trees, issued, false);
                 self.dirty = true;
             }
-            return (intake, false);
+            return false;
         }
         self.dirty = true;
         self.hear_of(session, now);
         let has_ended = !self.open_sessions.contains(session) || session == self.outcomes.committed();
-        let may_have_voted = self.provisional.contains(session) || self.recalled_vote == Some(session);
+        let may_have_voted =
+            self.forecasts.provisional.contains(session) || self.recalled_vote == Some(session);
         if has_ended && may_have_voted {
             // Opened again, it would look like a session in which this bus never voted, and be reported as failed.
-            self.belated.extend(is_fresh.then_some(session));
+            self.forecasts.belated.extend(is_fresh.then_some(session));
         } else if session != self.switch.released() {
             self.open_sessions.open(session, issued);
-            self.open_sessions.receive(session, issued, is_fresh);
-            self.open_sessions.learn(&self.outcomes);
+            self.open_sessions.receive(session, trees, issued, is_fresh);
+            self.open_sessions.learn(&self.outcomes, self.version, self.session);
         }
         if session == self.session {
             self.votes.note(Change::Own);
         }
-        (intake, true)
+        true
     }
 
     /// A message has arrived. `sent_at` is the best guess, on this bus's clock, of when its `timing` was taken.
@@ -124,8 +116,12 @@ impl<P: Payload> Agreement<P> {
     ) {
         self.dirty = true;
         self.hear_of(message.session, sent_at);
-        self.hear_outcomes(&message.outcomes, message.chosen);
-        self.hear_subtree(port, message.subtree);
+        self.hear_shape(port, message.subtree, message.versions);
+        self.hear_outcomes(port, message.outcomes, message.chosen);
+        // That a bus of another tree has not voted proves nothing about this one's sessions.
+        let unproved = if self.shares_past_with(message.versions) { Session(0) } else { message.session };
+        let reply =
+            message.recovery_reply.map(|reply| RecoveryReply { voted: reply.voted.max(unproved), ..reply });
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
         peer.note_incarnation(message.caught_up, self.session);
         peer.session = peer.session.max(message.session);
@@ -134,7 +130,7 @@ impl<P: Payload> Agreement<P> {
         peer.blocker = message.blocker;
         if catching_up && message.subtree.is_some() {
             let oldest_boot = timing.uptime_ms.map(|uptime_ms| Start::told(uptime_ms, sent_at));
-            peer.hear_recovery_reply(message.recovery_reply, oldest_boot);
+            peer.hear_recovery_reply(reply, oldest_boot);
         }
         if message.caught_up {
             peer.path_delay = timing.path_delay;
@@ -210,9 +206,9 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Adds to the outcomes, and looks up this bus's `chosen` vote in their commit.
-    pub(super) fn hear_outcomes(&mut self, outcomes: &Outcomes<P::Obstacle>, chosen: Option<VoteRef>) {
+    pub(super) fn add_outcomes(&mut self, outcomes: &Outcomes<P::Obstacle>, chosen: Option<VoteRef>) {
         self.outcomes.merge(outcomes);
-        self.open_sessions.learn(&self.outcomes);
+        self.open_sessions.learn(&self.outcomes, self.version, self.session);
         if self.commit_record.commit != self.outcomes.commit {
             (self.commit_record.commit, self.commit_record.chosen, self.onward) =
                 (self.outcomes.commit, None, None);
@@ -234,7 +230,14 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn hear_subtree(&mut self, port: Port, subtree: Option<Subtree>) {
+    fn hear_shape(&mut self, port: Port, subtree: Option<Subtree>, versions: Versions) {
+        let before = self.peers[port].versions.side;
+        let side = if subtree.is_some() { versions.side } else { before };
+        self.peers[port].versions = Versions { side, ..versions };
+        if side != before {
+            self.view = self.view.minus(before).plus(side);
+            self.votes.note(Change::Own);
+        }
         if subtree.is_some() && subtree != self.peers[port].subtree {
             self.peers[port].subtree = subtree;
             self.topology = Topology::new(self.bus, self.peers.iter().map(|peer| (peer.bus, peer.subtree)));

@@ -9,7 +9,7 @@ use feederwide_model::Session;
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn assert_invariants(&self) {
-        assert!(self.received.newest() <= self.session, "a bus knows of the session of its forecast");
+        assert!(self.forecasts.solving() <= self.session, "a bus knows of the session of its forecast");
         assert!(self.votes.session() <= self.session, "a bus knows of every session that it has voted in");
         self.assert_commits_agree();
         self.assert_passive_until_caught_up();

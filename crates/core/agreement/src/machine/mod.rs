@@ -5,8 +5,10 @@ mod hear;
 mod invariants;
 mod status;
 mod tell;
+mod version;
 
-use crate::open_sessions::{OpenSessions, Received};
+use crate::forecasts::Forecasts;
+use crate::open_sessions::OpenSessions;
 use crate::peer::Peer;
 use crate::recovery::{Sole, Watermark};
 use crate::switch::Switch;
@@ -17,7 +19,7 @@ use crate::{
     Assessment, Boot, Commit, CommitRecord, CostGap, Outcomes, Output, Payload, Receipt, Record, Request,
     VoteId,
 };
-use feederwide_model::{BusId, Instant, Port, Session};
+use feederwide_model::{BusId, Fingerprint, Instant, Port, Session};
 use std::time::Duration;
 
 /// One bus's share of the protocol, for one incarnation.
@@ -29,6 +31,8 @@ pub struct Agreement<P: Payload> {
     bus: BusId,
     peers: Vec<Peer<P::Summary, P::Obstacle>>,
     topology: Topology,
+    /// Of this bus's site, and of every side that has been heard.
+    view: Fingerprint,
     booted_at: Start,
     /// The newest session that is known to have begun before this boot.
     restarted_since: Session,
@@ -39,19 +43,17 @@ pub struct Agreement<P: Payload> {
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: Session,
+    /// The version of the tree that it belongs to; see `version`.
+    version: Option<Fingerprint>,
     /// When this incarnation first heard of it.
     heard_at: Start,
     /// When it began, by this bus's own forecast or by the account of a neighbour that knew of it first.
     own_start: Option<Start>,
     /// The earliest of that and the outer neighbours' accounts.
     start: Option<Start>,
-    received: Received,
-    /// The sessions that the controller has begun to solve on provisional forecasts.
-    provisional: Received,
+    forecasts: Forecasts,
     /// The session of a vote that was found on the disk and offered again. Its forecast may be yet to come.
     recalled_vote: Option<Session>,
-    /// Real forecasts that came after their sessions had ended without them, until they are on record.
-    belated: Vec<Session>,
     votes: Votes<P::Summary, P::Setpoints>,
     /// Why the last attempt to vote came to nothing.
     obstacle: Option<P::Obstacle>,
@@ -93,25 +95,31 @@ impl<P: Payload> Agreement<P> {
         // A disk is input too, so what is read back must not be able to break an invariant.
         let committed = commit_record.commit.map(|commit| commit.session);
         commit_record.chosen.take_if(|vote| Some(vote.session) != committed);
+        // A bus whose site has changed must release its devices, as if it had never applied anything.
+        if commit_record.chosen.as_ref().is_some_and(|vote| vote.site != boot.site) {
+            commit_record.applied = Session(0);
+        }
+        let votes = Votes::restore(votes, boot.site, boot.entropy, boot.rate);
+        let newer_vote = votes.latest().filter(|vote| Some(vote.session) > committed);
         let mut outcomes = Outcomes { commit: commit_record.commit, ..Outcomes::default() };
         outcomes.add_failure(commit_record.failure);
         let mut agreement = Self {
             bus: boot.bus,
             peers: boot.neighbours.into_iter().map(Peer::new).collect(),
             topology: Topology::default(),
+            view: boot.site,
             booted_at: Start::at(now),
             restarted_since: boot.forecast.unwrap_or_default(),
             watermark: None,
             sole: None,
             session: Session(0),
+            version: newer_vote.map(|vote| vote.tree).or(commit_record.tree),
             heard_at: Start::at(now),
             own_start: None,
             start: None,
-            received: Received::default(),
-            provisional: Received::default(),
+            forecasts: Forecasts { trees: boot.trees, ..Forecasts::default() },
             recalled_vote: None,
-            belated: Vec::new(),
-            votes: Votes::restore(votes, boot.entropy, boot.rate),
+            votes,
             obstacle: None,
             unproved: None,
             objection: None,
@@ -129,7 +137,7 @@ impl<P: Payload> Agreement<P> {
             wake_at: None,
         };
         let forecast = boot.forecast.unwrap_or_default();
-        agreement.received.insert(forecast);
+        agreement.forecasts.real.insert(forecast);
         let mut sessions = [agreement.votes.session(), forecast, outcomes.newest()];
         sessions.sort_unstable();
         sessions.into_iter().for_each(|session| agreement.hear_of(session, now));
@@ -166,7 +174,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether that session is under way, and held up for want of a forecast at this bus.
     pub fn awaits_forecast(&self, now: Instant) -> bool {
-        self.solving() < self.session && self.is_caught_up() && self.is_open(now)
+        self.forecasts.solving() < self.session && self.is_caught_up() && self.is_open(now)
     }
 
     /// When that session reaches this `age`, if the bus knows when it began.
@@ -197,9 +205,9 @@ impl<P: Payload> Agreement<P> {
         self.is_caught_up().then(|| self.topology.diameter())
     }
 
-    /// The session that the controller is solving, on a real or a provisional forecast.
-    fn solving(&self) -> Session {
-        self.received.newest().max(self.provisional.newest())
+    /// The trees that the forecast being solved is meant for.
+    pub fn trees(&self) -> &[Fingerprint] {
+        &self.forecasts.trees
     }
 
     fn is_centre(&self) -> bool {

@@ -30,8 +30,7 @@ impl<P: Payload> Agreement<P> {
 
     /// The committed setpoints that this incarnation has told the devices to follow.
     pub fn applying(&self) -> Option<(Commit, &P::Setpoints)> {
-        let vote =
-            self.commit_record.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
+        let vote = self.applicable_vote().filter(|vote| Some(vote.session) == self.switch.applying())?;
         Some((self.commit_record.commit?, &vote.setpoints))
     }
 
@@ -54,7 +53,7 @@ impl<P: Payload> Agreement<P> {
         } else if self.commit_record.applied == session {
             Phase::Idle
         } else if self.outcomes.committed() == session {
-            if self.commit_record.chosen.is_some() { Phase::Switching } else { Phase::LocalControl }
+            if self.applicable_vote().is_some() { Phase::Switching } else { Phase::LocalControl }
         } else if self.outcomes.why_failed(session).is_some() && !is_withheld {
             Phase::Failed
         } else if self.open_sessions.is_overdue(session) {

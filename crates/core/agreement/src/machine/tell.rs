@@ -3,7 +3,7 @@
 use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
-use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, VoteRef};
+use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Versions, VoteRef};
 use feederwide_model::{Instant, Port, Session};
 use std::time::Duration;
 
@@ -50,8 +50,10 @@ impl<P: Payload> Agreement<P> {
             message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
                 let tallest = self.topology.tallest_outer().map(|port| self.peers[port].bus);
-                message.offered_vote =
-                    self.votes.offered_vote(self.session, tallest).filter(|_| self.has_all_votes());
+                message.offered_vote = self
+                    .votes
+                    .offered_vote(self.session, tallest)
+                    .filter(|_| self.has_all_votes() && self.sees_its_version());
                 if self.report_blocker_at().is_some_and(|at| at <= now) {
                     message.blocker = self.blocker_behind();
                 }
@@ -89,9 +91,9 @@ impl<P: Payload> Agreement<P> {
     /// The most telling thing known to be wrong here or further out.
     fn blocker_behind(&self) -> Option<Reason<P::Obstacle>> {
         let bus = self.bus;
-        let unforecast = (self.solving() < self.session).then_some(Reason::NoForecast(bus));
+        let unforecast = (self.forecasts.solving() < self.session).then_some(Reason::NoForecast(bus));
         let blocked = self.obstacle.map(|obstacle| Reason::Blocked { obstacle, bus });
-        let own = [unforecast, blocked, self.objection()].into_iter().flatten();
+        let own = [unforecast, self.version_blocker(), blocked, self.objection()].into_iter().flatten();
         self.outer_peers().filter_map(|(_, peer)| peer.known_blocker()).chain(own).min()
     }
 
@@ -119,6 +121,15 @@ impl<P: Payload> Agreement<P> {
             restarted_since: Session(0),
             session: self.session,
             dated: self.start.is_some(),
+            versions: Versions {
+                side: if others_have_answered {
+                    self.view.minus(peer.versions.side)
+                } else {
+                    Default::default()
+                },
+                session: self.version,
+                commit: if self.decision.is_some() { self.version } else { self.commit_record.tree },
+            },
             outcomes: Outcomes { commit: self.decision.or(self.outcomes.commit), ..self.outcomes },
             chosen: self.chosen(port),
             released: self.switch.released(),

@@ -1,10 +1,10 @@
 //! One bus as the checker sees it: the shipped protocol, with a disk, devices and a toy solver around it.
 
-use crate::history::History;
-use crate::scenario::{Bug, Disk, Scenario};
+use crate::history::{History, Promise};
+use crate::scenario::{Bug, Disk, Network, Scenario};
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request, Sole,
-    VoteRate,
+    Agreement, Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request,
+    Sole, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, Session};
 use std::collections::{BTreeMap, VecDeque};
@@ -48,6 +48,8 @@ struct Store {
 pub struct Bus {
     index: usize,
     pub agreement: Agreement<Toy>,
+    /// Which of the scenario's networks its site is from.
+    network: usize,
     incarnation: u8,
     setpoints: u8,
     /// The sessions whose forecast this incarnation has been sent.
@@ -73,7 +75,8 @@ impl Bus {
     pub fn new(scenario: &Scenario, index: usize) -> Self {
         Self {
             index,
-            agreement: boot(scenario, index, &Store::default(), 0, Instant::default()),
+            agreement: boot(scenario, &scenario.networks[0], index, &Store::default(), 0, Instant::default()),
+            network: 0,
             incarnation: 0,
             setpoints: 1,
             forecasts: Vec::new(),
@@ -87,6 +90,21 @@ impl Bus {
             has_lease: true,
             sole: Sole::default(),
         }
+    }
+
+    pub fn network(&self, scenario: &Scenario) -> &'static Network {
+        &scenario.networks[self.network]
+    }
+
+    /// Whether it has yet to be given its changed site.
+    pub fn is_outdated(&self, scenario: &Scenario) -> bool {
+        self.network(scenario).site(self.index) != scenario.changed().site(self.index)
+    }
+
+    /// A restart must follow. The controller drops the iterate of its former site, and with it the forecast.
+    pub fn install(&mut self, scenario: &Scenario) {
+        self.network = scenario.networks.len() - 1;
+        (self.store.forecast, self.store.provisional) = (None, None);
     }
 
     pub fn has_restarted(&self) -> bool {
@@ -146,7 +164,8 @@ impl Bus {
         }
         self.incarnation += 1;
         self.setpoints = 10 * self.incarnation + 1;
-        self.agreement = boot(scenario, self.index, &self.store, self.incarnation, now);
+        self.agreement =
+            boot(scenario, self.network(scenario), self.index, &self.store, self.incarnation, now);
         self.forecasts = self.store.forecast.into_iter().collect();
         self.writing = None;
         self.orders.clear();
@@ -162,13 +181,13 @@ impl Bus {
         self.forecasts.sort_unstable();
         // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
-        let intake = if scenario.late_clock && !self.agreement.is_caught_up() {
+        let arrival = if scenario.late_clock && !self.agreement.is_caught_up() {
             self.undated.push((session, now, age));
-            self.agreement.on_undated_forecast(now, session)
+            Arrival::Undated
         } else {
-            self.agreement.on_aged_forecast(now, session, age)
+            Arrival::Aged(age)
         };
-        if intake == Intake::Newest {
+        if self.agreement.on_forecast(now, session, &scenario.trees(session), arrival) == Intake::Newest {
             self.back_up(scenario);
             (self.store.forecast, self.store.provisional) = (Some(session), None);
         }
@@ -176,7 +195,7 @@ impl Bus {
 
     pub fn take_provisional_forecast(&mut self, scenario: &Scenario, now: Instant) {
         let session = self.agreement.session();
-        self.agreement.on_provisional_forecast(now, session);
+        let _ = self.agreement.on_forecast(now, session, &scenario.trees(session), Arrival::Provisional);
         self.back_up(scenario);
         self.store.provisional = Some(session);
     }
@@ -228,7 +247,7 @@ impl Bus {
             let (index, setpoints, forecast) =
                 (self.index, self.setpoints, self.store.provisional.or(self.store.forecast));
             let certify = |request: Request<'_, Plan>| {
-                history.check_request(&request, forecast, now);
+                history.check_request(scenario, index, &request, forecast, now);
                 assess(index, setpoints, &request)
             };
             let mut outputs = Vec::new();
@@ -266,7 +285,10 @@ impl Bus {
             Output::Command { .. } if !self.has_lease => {}
             Output::Command { receipt, order } => {
                 if let Order::Apply { session, setpoints } = &order {
-                    history.check_order(self.index, *session, setpoints);
+                    let site = self.network(scenario).site(self.index);
+                    history
+                        .demand(site == scenario.named_in(*session).site(self.index), Promise::NothingStale);
+                    history.check_order(scenario, self.index, *session, setpoints);
                     self.following = Some(*session);
                 }
                 self.orders.push_back((receipt, order));
@@ -292,18 +314,31 @@ impl Bus {
     }
 }
 
-fn boot(scenario: &Scenario, index: usize, store: &Store, incarnation: u8, now: Instant) -> Agreement<Toy> {
+fn boot(
+    scenario: &Scenario,
+    network: &Network,
+    index: usize,
+    store: &Store,
+    incarnation: u8,
+    now: Instant,
+) -> Agreement<Toy> {
     let incarnation = if scenario.bug == Some(Bug::ReusedVoteNumbers) { 0 } else { incarnation };
+    let trees =
+        store.provisional.or(store.forecast).map(|session| scenario.trees(session)).unwrap_or_default();
     let boot = Boot {
         bus: BusId(index as u64),
-        neighbours: scenario.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),
+        site: network.site(index),
+        trees: trees.clone(),
+        neighbours: network.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),
         saved: store.slots.values().cloned().collect(),
         forecast: store.forecast,
-        entropy: 100 * u32::from(incarnation),
+        entropy: 1000 * index as u32 + 100 * u32::from(incarnation),
         rate: UNPACED,
     };
     let mut agreement = Agreement::boot(boot, now);
-    store.provisional.into_iter().for_each(|session| agreement.on_provisional_forecast(now, session));
+    if let Some(session) = store.provisional {
+        let _ = agreement.on_forecast(now, session, &trees, Arrival::Provisional);
+    }
     agreement
 }
 

@@ -1,11 +1,11 @@
 //! What has happened so far, kept outside the buses so that no fault can erase it, and checked as it grows.
 
 use crate::bus::{BUSES, Plan};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, buses_in};
 use feederwide_agreement::{Commit, Event, Request, VoteId};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A promise of the product, or a further property that the checker holds the protocol to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,9 +26,10 @@ pub enum Promise {
     Recovers,
 }
 
-/// One session. The sets of buses are bit masks.
+/// One session of one tree. The sets of buses are bit masks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Story {
+    pub members: u8,
     pub began: Option<Instant>,
     /// Each bus's setpoints that it has durably voted for.
     converged: BTreeSet<(usize, u8)>,
@@ -45,7 +46,7 @@ pub struct Story {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct History {
-    pub stories: Vec<Story>,
+    pub stories: BTreeMap<(Session, u8), Story>,
     pub newest_applied: [Session; BUSES],
     /// The buses that have restarted, as a bit mask.
     pub restarted: u8,
@@ -55,42 +56,45 @@ pub struct History {
 impl History {
     /// The sessions so far.
     pub fn stories(&self) -> impl Iterator<Item = (Session, &Story)> {
-        (1..).map(Session).zip(&self.stories)
+        self.stories.iter().map(|(&(session, _), story)| (session, story))
     }
 
-    pub fn story(&mut self, session: Session) -> &mut Story {
-        let count = session.0 as usize;
-        self.stories.resize_with(count.max(self.stories.len()), Story::default);
-        &mut self.stories[count - 1]
+    /// Of the tree that `bus` belongs to, according to the forecast of `session`.
+    pub fn story(&mut self, scenario: &Scenario, bus: usize, session: Session) -> &mut Story {
+        let members = scenario.named_in(session).members(bus);
+        self.stories.entry((session, members)).or_insert_with(|| Story { members, ..Story::default() })
     }
 
     pub fn record(&mut self, scenario: &Scenario, bus: usize, event: &Event<Plan, ()>, now: Instant) {
         match *event {
-            Event::Forecast(session) => _ = self.story(session).announced[bus].get_or_insert(now),
+            Event::Forecast(session) => {
+                _ = self.story(scenario, bus, session).announced[bus].get_or_insert(now)
+            }
             Event::Converged { session, vote, setpoints: plan, .. } => {
-                let story = self.story(session);
+                let story = self.story(scenario, bus, session);
                 story.converged.insert((bus, plan.setpoints[bus]));
-                if !plan.setpoints[..scenario.buses()].contains(&0) {
+                if (0..BUSES).all(|bus| (plan.setpoints[bus] != 0) == (story.members & 1 << bus != 0)) {
                     story.candidates.insert((vote, plan));
                 }
             }
-            Event::Decided(commit) => self.act_on(scenario, commit),
+            Event::Decided(commit) => self.act_on(scenario, bus, commit),
             Event::Released { commit, .. } | Event::Applied { commit, .. } => {
-                self.story(commit.session).answered |= 1 << bus;
-                self.act_on(scenario, commit);
+                self.story(scenario, bus, commit.session).answered |= 1 << bus;
+                self.act_on(scenario, bus, commit);
             }
             Event::Failed(failure) => {
-                let story = self.story(failure.session);
+                let story = self.story(scenario, bus, failure.session);
                 story.failed |= 1 << bus;
                 story.answered |= 1 << bus;
                 let is_committed = story.committed.is_some();
                 self.demand(!is_committed, Promise::FailedForGood);
             }
             Event::InDoubt { session, .. } => {
-                let story = self.story(session);
+                let story = self.story(scenario, bus, session);
                 story.answered |= 1 << bus;
                 let has_voted = story.converged.iter().any(|&(voter, _)| voter == bus);
-                let all_restarted = self.restarted.count_ones() as usize == scenario.buses();
+                let all_restarted =
+                    scenario.networks.iter().any(|network| network.members(bus) & !self.restarted == 0);
                 self.demand(
                     has_voted || all_restarted || (scenario.second_copy && self.restarted & 1 << bus != 0),
                     Promise::Answered,
@@ -101,15 +105,23 @@ impl History {
 
     /// A vote is asked for only on the bus's own newest forecast, and on summaries of the same session.
     /// The centre is asked only before the deadline.
-    pub fn check_request(&mut self, request: &Request<'_, Plan>, forecast: Option<Session>, now: Instant) {
-        let in_time = self.story(request.session).began.is_some_and(|began| now - began < DEADLINE);
+    pub fn check_request(
+        &mut self,
+        scenario: &Scenario,
+        bus: usize,
+        request: &Request<'_, Plan>,
+        forecast: Option<Session>,
+        now: Instant,
+    ) {
+        let in_time =
+            self.story(scenario, bus, request.session).began.is_some_and(|began| now - began < DEADLINE);
         self.demand(in_time || request.towards.is_some(), Promise::FailedForGood);
         let is_fresh = request.heard.iter().all(|(_, plan)| plan.session == request.session);
         self.demand(is_fresh && forecast == Some(request.session), Promise::NothingStale);
     }
 
-    pub fn check_order(&mut self, bus: usize, session: Session, ordered: &Plan) {
-        let certified = self.story(session).plan().map(|plan| plan.setpoints[bus]);
+    pub fn check_order(&mut self, scenario: &Scenario, bus: usize, session: Session, ordered: &Plan) {
+        let certified = self.story(scenario, bus, session).plan().map(|plan| plan.setpoints[bus]);
         self.demand(
             ordered.session == session && certified == Some(ordered.setpoints[bus]),
             Promise::Certified,
@@ -118,11 +130,11 @@ impl History {
         self.newest_applied[bus] = session;
     }
 
-    fn act_on(&mut self, scenario: &Scenario, commit: Commit) {
-        let story = self.story(commit.session);
+    fn act_on(&mut self, scenario: &Scenario, bus: usize, commit: Commit) {
+        let story = self.story(scenario, bus, commit.session);
         let is_only = *story.committed.get_or_insert(commit.candidate) == commit.candidate;
         let is_certified = story.plan().is_some_and(|plan| {
-            (0..scenario.buses()).all(|bus| story.converged.contains(&(bus, plan.setpoints[bus])))
+            buses_in(story.members).all(|bus| story.converged.contains(&(bus, plan.setpoints[bus])))
         });
         let has_failed = story.failed != 0;
         self.demand(is_only, Promise::DecidedOnce);
@@ -130,7 +142,7 @@ impl History {
         self.demand(!has_failed, Promise::FailedForGood);
     }
 
-    fn demand(&mut self, holds: bool, promise: Promise) {
+    pub fn demand(&mut self, holds: bool, promise: Promise) {
         if !holds {
             self.broken.get_or_insert(promise);
         }

@@ -11,7 +11,10 @@ mod world;
 
 use history::Promise;
 use properties::{PROMISES, broken_promise};
-use scenario::{Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, PAIR, STAR_OF_4, Scenario};
+use scenario::{
+    Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, JOINED_PAIRS, MOVED_BUS, MOVED_CENTRE, PAIR, REFITTED_CHAIN,
+    REFITTED_PAIR, SPLIT_CHAIN, STAR_OF_4, Scenario,
+};
 use stateright::{Checker, Model};
 use world::Step;
 
@@ -86,6 +89,16 @@ keeps_every_promise! {
         provisional: true, restarts: 1, lossy_disks: true, deadline: true
     };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
+    change_of_devices_in_a_session: REFITTED_CHAIN { history: 1, deadline: true };
+    change_of_devices_after_its_forecast: REFITTED_CHAIN { history: 1, changed_in: 2, deadline: true };
+    change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    change_of_devices_and_a_lost_disk: REFITTED_PAIR { history: 1, restarts: 1, lossy_disks: true, deadline: true };
+    change_of_devices_with_everything_slow: REFITTED_PAIR { history: 1, slow_disks: true, slow_devices: true, deadline: true };
+    change_that_moves_the_centre: MOVED_CENTRE { history: 1, deadline: true };
+    change_that_moves_a_bus_to_another_tree: MOVED_BUS { history: 1, deadline: true };
+    change_that_moves_a_bus_after_its_forecast: MOVED_BUS { history: 1, changed_in: 2, deadline: true };
+    change_that_joins_two_trees: JOINED_PAIRS { history: 1, deadline: true };
+    change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 
     #[ignore = "deep"]
     deep_two_lost_disks_at_the_deadline: CHAIN_OF_3 { restarts: 2, lossy_disks: true, deadline: true };
@@ -131,5 +144,7 @@ finds_the_bug! {
     };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
+    finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_BUS { history: 1, deadline: true };
+    finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

@@ -2,7 +2,7 @@
 
 use crate::bus::Bus;
 use crate::history::{Promise, Story};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, buses_in};
 use crate::world::{Step, World};
 use feederwide_agreement::{Phase, Reason};
 use feederwide_model::Session;
@@ -44,10 +44,14 @@ pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
         .or_else(|| if is_quiet { broken_in_recovery(scenario, world) } else { None })
 }
 
+/// A line that has just been switched in counts once both its ends have caught up.
 fn is_aligned(scenario: &Scenario, world: &World) -> bool {
-    scenario
-        .links()
-        .all(|(a, b)| world.buses[a].following.zip(world.buses[b].following).is_none_or(|(a, b)| a == b))
+    let counts = |&(a, b): &(usize, usize)| {
+        scenario.networks[0].port(a, b).is_some()
+            || [a, b].iter().all(|&bus| world.buses[bus].agreement.is_caught_up())
+    };
+    let mut links = world.links(scenario).filter(counts);
+    links.all(|(a, b)| world.buses[a].following.zip(world.buses[b].following).is_none_or(|(a, b)| a == b))
 }
 
 /// A client may take its setpoints from the status, so that must never show a session that the devices have left.
@@ -67,7 +71,7 @@ fn is_answered(world: &World) -> bool {
             story.announced[bus].is_some()
                 || !(was_ready(bus) && world.buses[bus].has_fresh_forecast(session))
         };
-        (0..world.buses.len()).all(is_on_record) && owing(world, session, story) & !story.answered == 0
+        buses_in(story.members).all(is_on_record) && owing(world, session, story) & !story.answered == 0
     })
 }
 
@@ -75,7 +79,7 @@ fn is_answered(world: &World) -> bool {
 fn owing(world: &World, session: Session, story: &Story) -> u8 {
     let is_due = |bus: usize| story.announced[bus].is_some_and(|at| world.now() - at >= DEADLINE);
     let buses =
-        (0..world.buses.len()).filter(|&bus| is_due(bus) && world.buses[bus].has_fresh_forecast(session));
+        buses_in(story.members).filter(|&bus| is_due(bus) && world.buses[bus].has_fresh_forecast(session));
     buses.map(|bus| 1 << bus).sum()
 }
 
@@ -85,10 +89,9 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
     let mut healed = world.clone();
     healed.run_session(scenario, fresh);
     let is_applied = healed.buses.iter().all(|bus| bus.following == Some(fresh));
-    healed
-        .history
-        .broken
-        .or((!is_applied || !outcomes_have_spread(scenario, world)).then_some(Promise::Recovers))
+    // The session that a change interrupts may stay in doubt.
+    let have_spread = scenario.has_change() || outcomes_have_spread(scenario, world);
+    healed.history.broken.or((!is_applied || !have_spread).then_some(Promise::Recovers))
 }
 
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {

@@ -1,10 +1,14 @@
 //! The bounds of one exhaustive search.
 
-/// A tree, and what may happen to it. Messages are always lost, delayed, reordered and duplicated.
+use feederwide_model::{Fingerprint, Session};
+
+/// A network, and what may happen to it. Messages are always lost, delayed, reordered and duplicated.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
-    /// The parent of each bus after the first.
-    pub parents: &'static [usize],
+    /// The network at first, and what it is changed to, if anything. Each bus whose site differs then restarts with its new one at any time.
+    pub networks: &'static [Network],
+    /// The first session whose forecast names the changed network.
+    pub changed_in: u32,
     /// The sessions that are applied everywhere before the search begins.
     pub history: u32,
     /// The sessions whose forecasts then reach each bus in any order, or never.
@@ -37,17 +41,75 @@ pub struct Scenario {
     pub bug: Option<Bug>,
 }
 
-pub const PAIR: &[usize] = &[0];
-pub const CHAIN_OF_3: &[usize] = &[0, 1];
-pub const CHAIN_OF_4: &[usize] = &[0, 1, 2];
-pub const CHAIN_OF_5: &[usize] = &[0, 1, 2, 3];
-pub const STAR_OF_4: &[usize] = &[0, 0, 0];
+/// One tree or several.
+#[derive(Clone, Copy, Debug)]
+pub struct Network {
+    /// With the lower bus first, in order.
+    links: &'static [(usize, usize)],
+    /// A bus that has other devices than usual.
+    refitted: Option<usize>,
+}
+
+const fn linked(links: &'static [(usize, usize)]) -> Network {
+    Network { links, refitted: None }
+}
+
+pub const PAIR: &[Network] = &[linked(&[(0, 1)])];
+pub const CHAIN_OF_3: &[Network] = &[linked(&[(0, 1), (1, 2)])];
+pub const CHAIN_OF_4: &[Network] = &[linked(&[(0, 1), (1, 2), (2, 3)])];
+pub const CHAIN_OF_5: &[Network] = &[linked(&[(0, 1), (1, 2), (2, 3), (3, 4)])];
+pub const STAR_OF_4: &[Network] = &[linked(&[(0, 1), (0, 2), (0, 3)])];
+const TWO_PAIRS: Network = linked(&[(0, 1), (2, 3)]);
+
+pub const REFITTED_PAIR: &[Network] = &[PAIR[0], Network { refitted: Some(1), ..PAIR[0] }];
+pub const REFITTED_CHAIN: &[Network] = &[CHAIN_OF_3[0], Network { refitted: Some(2), ..CHAIN_OF_3[0] }];
+pub const MOVED_CENTRE: &[Network] = &[CHAIN_OF_3[0], linked(&[(0, 1), (0, 2)])];
+pub const MOVED_BUS: &[Network] = &[linked(&[(0, 1)]), linked(&[(1, 2)])];
+pub const JOINED_PAIRS: &[Network] = &[TWO_PAIRS, CHAIN_OF_4[0]];
+pub const SPLIT_CHAIN: &[Network] = &[CHAIN_OF_4[0], TWO_PAIRS];
+
+impl Network {
+    /// The bus at each port of `bus`.
+    pub fn neighbours(&self, bus: usize) -> impl Iterator<Item = usize> + use<> {
+        self.links.iter().filter(move |&&(a, b)| a == bus || b == bus).map(move |(a, b)| a + b - bus)
+    }
+
+    pub fn port(&self, bus: usize, towards: usize) -> Option<usize> {
+        self.neighbours(bus).position(|neighbour| neighbour == towards)
+    }
+
+    /// Each bus has six bits of its own, so that no two trees have the same sum.
+    pub fn site(&self, bus: usize) -> Fingerprint {
+        let neighbours: u32 = self.neighbours(bus).map(|neighbour| 1 << neighbour).sum();
+        Fingerprint((neighbours | 1 << bus | u32::from(self.refitted == Some(bus)) << 5) << (6 * bus))
+    }
+
+    /// The buses in the tree of `bus`, as a bit mask.
+    pub fn members(&self, bus: usize) -> u8 {
+        let grow = |members: u8, &(a, b): &(usize, usize)| {
+            let ends = 1 << a | 1 << b;
+            if members & ends == 0 { members } else { members | ends }
+        };
+        self.links.iter().cycle().take(self.links.len().pow(2)).fold(1 << bus, grow)
+    }
+
+    /// The fingerprint of that tree.
+    pub fn tree(&self, bus: usize) -> Fingerprint {
+        buses_in(self.members(bus)).map(|member| self.site(member)).fold(Fingerprint(0), Fingerprint::plus)
+    }
+}
+
+/// The buses in a bit mask.
+pub fn buses_in(mask: u8) -> impl Iterator<Item = usize> {
+    (0..8).filter(move |bus| mask & 1 << bus != 0)
+}
 
 impl Scenario {
-    /// One session on this tree, with no faults but those of the links.
-    pub const fn on(parents: &'static [usize]) -> Self {
+    /// One session on this network, with no faults but those of the links.
+    pub const fn on(networks: &'static [Network]) -> Self {
         Self {
-            parents,
+            networks,
+            changed_in: u32::MAX,
             history: 0,
             sessions: 1,
             moves: 0,
@@ -67,21 +129,34 @@ impl Scenario {
     }
 
     pub fn buses(&self) -> usize {
-        self.parents.len() + 1
+        self.links().map(|(_, higher)| higher + 1).max().expect("there is a link")
     }
 
-    /// The links as (parent, child).
-    pub fn links(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.parents.iter().copied().zip(1..)
+    /// The links of the network before and after the change, each once.
+    pub fn links(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let (before, after) = (self.networks[0].links, self.changed().links);
+        before.iter().chain(after.iter().filter(|link| !before.contains(link))).copied()
     }
 
-    /// The bus at each port of `bus`.
-    pub fn neighbours(&self, bus: usize) -> impl Iterator<Item = usize> {
-        self.links().filter(move |&(a, b)| a == bus || b == bus).map(move |(a, b)| a + b - bus)
+    pub fn changed(&self) -> &'static Network {
+        &self.networks[self.networks.len() - 1]
     }
 
-    pub fn port(&self, bus: usize, towards: usize) -> usize {
-        self.neighbours(bus).position(|neighbour| neighbour == towards).expect("the buses are adjacent")
+    pub fn has_change(&self) -> bool {
+        self.networks.len() > 1
+    }
+
+    /// The network that the forecast of `session` is for.
+    pub fn named_in(&self, session: Session) -> &'static Network {
+        let fresh = self.history + self.sessions + 1;
+        if session < Session(self.changed_in.min(fresh)) { &self.networks[0] } else { self.changed() }
+    }
+
+    /// Every bus is told of every tree, as a host with buses in each would be.
+    pub fn trees(&self, session: Session) -> Vec<Fingerprint> {
+        let mut trees = Vec::from_iter((0..self.buses()).map(|bus| self.named_in(session).tree(bus)));
+        trees.dedup();
+        trees
     }
 }
 
@@ -122,4 +197,8 @@ pub enum Bug {
     UntaggedVotes,
     /// Learning a session's age is no reason to send a message. The protocol had this one.
     AgeIsNoNews,
+    /// A failure counts for whatever tree the receiver is in. The protocol had this one, and the next.
+    UntaggedFailures,
+    /// So does a commit.
+    UntaggedCommits,
 }

@@ -37,6 +37,8 @@ pub enum Step {
     Provisional(usize),
     Move(usize),
     Restart(usize, Disk),
+    /// The bus restarts with its changed site.
+    Install(usize),
     /// A former incarnation that is still running gets a forecast.
     FormerForecast(Session),
     /// Its devices' confirmation of an order reaches it.
@@ -109,9 +111,9 @@ pub struct World {
     restarts_left: u8,
 }
 
-/// A link is numbered after its child, which is the greater of its two buses.
-fn wire(from: usize, to: usize) -> usize {
-    2 * (from.max(to) - 1) + usize::from(from > to)
+fn wire(scenario: &Scenario, from: usize, to: usize) -> usize {
+    let link = scenario.links().position(|link| link == (from.min(to), from.max(to)));
+    2 * link.expect("the buses are adjacent") + usize::from(from > to)
 }
 
 impl World {
@@ -119,7 +121,7 @@ impl World {
         let mut world = Self {
             buses: (0..scenario.buses()).map(|index| Shared::new(Bus::new(scenario, index))).collect(),
             former: None,
-            wires: vec![Wire::default(); 2 * scenario.parents.len()],
+            wires: vec![Wire::default(); 2 * scenario.links().count()],
             history: Shared::new(History::default()),
             ticks: 0,
             moves_left: scenario.moves,
@@ -137,15 +139,24 @@ impl World {
         Instant::from_micros(1000 * CLOCK_MS[self.ticks])
     }
 
+    fn port(&self, scenario: &Scenario, bus: usize, towards: usize) -> Option<usize> {
+        self.buses[bus].network(scenario).port(bus, towards)
+    }
+
+    /// The links that the buses at both ends know of.
+    pub fn links(&self, scenario: &Scenario) -> impl Iterator<Item = (usize, usize)> {
+        scenario.links().filter(|&(a, b)| self.port(scenario, a, b).and(self.port(scenario, b, a)).is_some())
+    }
+
     /// The steps that a fair world takes sooner or later.
     pub fn due_steps(&self, scenario: &Scenario) -> Vec<Step> {
         let mut steps = Vec::new();
-        for (parent, child) in scenario.links() {
+        for (parent, child) in self.links(scenario) {
             for (from, to) in [(parent, child), (child, parent)] {
-                let places = 0..self.wires[wire(from, to)].queue.len();
+                let places = 0..self.wires[wire(scenario, from, to)].queue.len();
                 steps.extend(places.map(|place| Step::Deliver { from, to, place }));
             }
-            let is_joined = self.wires[wire(parent, child)].joined
+            let is_joined = self.wires[wire(scenario, parent, child)].joined
                 && !self.is_former(parent, child)
                 && !self.is_former(child, parent);
             steps.extend((!is_joined).then_some(Step::Handshake { parent, child }));
@@ -153,6 +164,7 @@ impl World {
         for (index, bus) in self.buses.iter().enumerate() {
             steps.extend(bus.is_writing().then_some(Step::Sync(index)));
             steps.extend(bus.has_orders().then_some(Step::Confirm(index)));
+            steps.extend(bus.is_outdated(scenario).then_some(Step::Install(index)));
         }
         steps
     }
@@ -161,7 +173,8 @@ impl World {
     pub fn optional_steps(&self, scenario: &Scenario) -> Vec<Step> {
         let mut steps = Vec::new();
         // A restart loses a forecast's time of arrival. The promises assume that some other bus had it as soon.
-        let forecasts_arrive = self.ticks == 0 || (scenario.restarts == 0 && self.ticks < 3);
+        let has_restarts = scenario.restarts > 0 || scenario.has_change();
+        let forecasts_arrive = self.ticks == 0 || (!has_restarts && self.ticks < 3);
         for (index, bus) in self.buses.iter().enumerate() {
             let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
             let unsent = sessions.filter(|session| forecasts_arrive && !bus.forecasts.contains(session));
@@ -172,10 +185,14 @@ impl World {
             if self.restarts_left > 0 {
                 steps.extend(bus.disks(scenario).into_iter().map(|disk| Step::Restart(index, disk)));
             }
-            let is_idle =
-                |&to: &usize| self.wires[wire(index, to)] == Wire { joined: true, queue: Vec::new() };
+            let is_idle = |&to: &usize| {
+                self.wires[wire(scenario, index, to)] == Wire { joined: true, queue: Vec::new() }
+            };
             steps.extend(
-                scenario.neighbours(index).filter(is_idle).map(|to| Step::Duplicate { from: index, to }),
+                bus.network(scenario)
+                    .neighbours(index)
+                    .filter(is_idle)
+                    .map(|to| Step::Duplicate { from: index, to }),
             );
         }
         if let Some(former) = &self.former {
@@ -186,7 +203,7 @@ impl World {
             steps.extend(former.bus.has_orders().then_some(Step::FormerConfirm));
             steps.extend((self.ticks == 2 && !former.neighbours.is_empty()).then_some(Step::FormerProbe));
         }
-        let last_tick = if scenario.restarts == 0 { 3 } else { 2 };
+        let last_tick = if has_restarts { 2 } else { 3 };
         steps.extend((scenario.deadline && self.ticks < last_tick).then_some(Step::Tick));
         steps
     }
@@ -203,11 +220,11 @@ impl World {
             Step::Sync(bus) => self.mark_dirty(scenario, bus, |bus| bus.finish_write(scenario)),
             Step::Confirm(bus) => self.mark_dirty(scenario, bus, Bus::confirm_order),
             Step::Forecast(bus, session) => {
-                self.begin(session);
+                self.begin(scenario, session);
                 self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now));
             }
             Step::FormerForecast(session) => {
-                self.begin(session);
+                self.begin(scenario, session);
                 self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now));
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
@@ -221,7 +238,11 @@ impl World {
                 self.moves_left -= 1;
                 self.mark_dirty(scenario, bus, Bus::move_setpoints);
             }
-            Step::Restart(bus, disk) => self.restart(scenario, bus, disk),
+            Step::Restart(bus, disk) => {
+                self.restarts_left -= 1;
+                self.restart(scenario, bus, disk, |_| {});
+            }
+            Step::Install(bus) => self.restart(scenario, bus, Disk::Current, |bus| bus.install(scenario)),
             Step::Tick => {
                 self.ticks += 1;
                 self.run_former(scenario, |_| {});
@@ -230,14 +251,16 @@ impl World {
         }
     }
 
-    fn begin(&mut self, session: Session) {
+    fn begin(&mut self, scenario: &Scenario, session: Session) {
         let mut history = History::clone(&self.history);
-        let story = history.story(session);
-        if story.began.is_none() {
-            let catching_up = (0..self.buses.len()).filter(|&bus| !self.buses[bus].agreement.is_caught_up());
-            story.catching_up = catching_up.map(|bus| 1 << bus).sum();
+        for bus in 0..self.buses.len() {
+            let story = history.story(scenario, bus, session);
+            if story.began.is_none() {
+                let catching_up =
+                    (0..self.buses.len()).filter(|&bus| !self.buses[bus].agreement.is_caught_up());
+                (story.began, story.catching_up) = (Some(self.now()), catching_up.map(|bus| 1 << bus).sum());
+            }
         }
-        story.began.get_or_insert(self.now());
         self.history = Shared::new(history);
     }
 
@@ -262,12 +285,13 @@ impl World {
         }
         (self.buses[index], self.history) = (Shared::new(current), Shared::new(history));
         self.former = Some(Former { index, bus: Shared::new(bus), neighbours: neighbours.clone() });
-        let told =
-            neighbours.into_iter().filter(|&neighbour| ports.contains(&scenario.port(index, neighbour)));
+        let told = neighbours.into_iter().filter(|&neighbour| {
+            scenario.networks[0].port(index, neighbour).is_some_and(|port| ports.contains(&port))
+        });
         told.for_each(|neighbour| self.send(scenario, index, neighbour));
     }
 
-    /// Gives every bus a forecast, with no faults from then on.
+    /// Gives every bus a forecast, with no faults and no change from then on.
     pub fn run_session(&mut self, scenario: &Scenario, session: Session) {
         (0..scenario.buses()).for_each(|bus| self.take(scenario, Step::Forecast(bus, session)));
         self.settle(scenario);
@@ -275,7 +299,8 @@ impl World {
 
     fn settle(&mut self, scenario: &Scenario) {
         for _ in 0..10_000 {
-            let Some(&step) = self.due_steps(scenario).first() else { return };
+            let mut steps = self.due_steps(scenario).into_iter();
+            let Some(step) = steps.find(|step| !matches!(step, Step::Install(_))) else { return };
             self.take(scenario, step);
         }
         panic!("the buses never fall silent");
@@ -300,7 +325,7 @@ impl World {
             bus.has_lease = scenario.bug == Some(Bug::NoLease);
             former.bus = Shared::new(bus);
         }
-        for (port, neighbour) in scenario.neighbours(index).enumerate() {
+        for (port, neighbour) in self.buses[index].network(scenario).neighbours(index).enumerate() {
             let message = self.buses[index].agreement.message(port);
             let is_overlooked = scenario.bug == Some(Bug::AgeIsNoNews)
                 && *message == Message { dated: message.dated, ..before.agreement.message(port).clone() };
@@ -313,8 +338,12 @@ impl World {
     fn send(&mut self, scenario: &Scenario, from: usize, to: usize) {
         let former = self.former.as_ref().filter(|_| self.is_former(from, to));
         let sender = former.map_or(&self.buses[from], |former| &former.bus);
-        let (agreement, port, now) = (&sender.agreement, scenario.port(from, to), self.now());
-        let wire = &mut self.wires[wire(from, to)];
+        let (agreement, port, now) = (
+            &sender.agreement,
+            self.port(scenario, from, to).expect("a bus sends on its own links"),
+            self.now(),
+        );
+        let wire = &mut self.wires[wire(scenario, from, to)];
         if wire.joined {
             if wire.queue.len() >= scenario.in_flight && scenario.bug != Some(Bug::NoFence) {
                 wire.queue.remove(0);
@@ -328,8 +357,11 @@ impl World {
     }
 
     fn deliver(&mut self, scenario: &Scenario, from: usize, to: usize, place: usize) {
-        let datagram = self.wires[wire(from, to)].queue.drain(..=place).next_back().expect("it was sent");
+        let datagram =
+            self.wires[wire(scenario, from, to)].queue.drain(..=place).next_back().expect("it was sent");
         let Datagram(mut message, mut timing, sent_at) = Datagram::clone(&datagram);
+        let Some(port) = self.port(scenario, to, from) else { return };
+        let own = self.buses[to].agreement.message(port).versions;
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
             (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
@@ -337,10 +369,12 @@ impl World {
             (Some(Bug::UntaggedVotes), _) => {
                 message.session = message.session.max(self.buses[to].agreement.session());
             }
+            (Some(Bug::UntaggedFailures), _) => message.versions.session = own.session,
+            (Some(Bug::UntaggedCommits), _) => message.versions.commit = own.session,
             _ => {}
         }
         let sole = Sole { up_to: message.outcomes.over_up_to(), ..Sole::default() };
-        let hear = |bus: &mut Bus| bus.agreement.hear(scenario.port(to, from), message, timing, sent_at);
+        let hear = |bus: &mut Bus| bus.agreement.hear(port, message, timing, sent_at);
         if self.is_former(to, from) {
             self.run_former(scenario, |bus| {
                 hear(bus);
@@ -354,14 +388,14 @@ impl World {
     }
 
     /// What the former incarnation sent can still arrive, until the handshake.
-    fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk) {
+    fn restart(&mut self, scenario: &Scenario, bus: usize, disk: Disk, before: impl FnOnce(&mut Bus)) {
         let former = scenario.second_copy.then(|| (self.buses[bus].clone(), self.wires.clone()));
-        for neighbour in scenario.neighbours(bus) {
-            self.wires[wire(bus, neighbour)].joined = false;
-            self.wires[wire(neighbour, bus)] = Wire::default();
+        let neighbours = Vec::from_iter(self.buses[bus].network(scenario).neighbours(bus));
+        for &neighbour in &neighbours {
+            self.wires[wire(scenario, bus, neighbour)].joined = false;
+            self.wires[wire(scenario, neighbour, bus)] = Wire::default();
         }
         let now = self.now();
-        self.restarts_left -= 1;
         self.history = Shared::new(History {
             restarted: self.history.restarted | 1 << bus,
             ..History::clone(&self.history)
@@ -371,11 +405,13 @@ impl World {
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
         // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
         let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(Session).collect();
-        self.mark_dirty(scenario, bus, |bus| bus.restart(scenario, disk, now, missed));
+        self.mark_dirty(scenario, bus, |bus| {
+            before(bus);
+            bus.restart(scenario, disk, now, missed);
+        });
         if let Some((former, wires)) = former {
             self.wires = wires;
-            self.former =
-                Some(Former { index: bus, bus: former, neighbours: scenario.neighbours(bus).collect() });
+            self.former = Some(Former { index: bus, bus: former, neighbours });
             // No higher incarnation is to come, so the new one has only to catch up.
             self.mark_dirty(scenario, bus, |bus| {
                 bus.agreement.set_sole(Sole { until: Instant::from_micros(u64::MAX), ..Sole::default() })
@@ -394,14 +430,14 @@ impl World {
             former.neighbours.retain(|neighbour| ![parent, child].contains(neighbour));
         }
         for (from, to) in [(parent, child), (child, parent)] {
-            let wire = &mut self.wires[wire(from, to)];
+            let wire = &mut self.wires[wire(scenario, from, to)];
             wire.joined = true;
             wire.queue.retain(|_| scenario.bug == Some(Bug::NoFence));
             self.send(scenario, from, to);
         }
         for (bus, other) in [(parent, child), (child, parent)] {
             if !self.buses[other].agreement.is_caught_up() {
-                let port = scenario.port(bus, other);
+                let port = self.port(scenario, bus, other).expect("both ends know of the link");
                 self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }
         }

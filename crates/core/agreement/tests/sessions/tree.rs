@@ -1,10 +1,10 @@
 //! A tree of buses in virtual time, on links that take 100 ms, with instant disks and devices.
 
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, CostGap, Event, Intake, Link, Message, Output, Payload, Record, Request,
-    Status, Timing, VoteRate,
+    Agreement, Arrival, Assessment, Boot, CostGap, Event, Intake, Link, Message, Output, Payload, Record,
+    Request, Status, Timing, VoteRate,
 };
-use feederwide_model::{BusId, Instant, Session};
+use feederwide_model::{BusId, Fingerprint, Instant, Session};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -96,11 +96,9 @@ impl Tree {
 
     pub fn aged_forecast(&mut self, bus: usize, session: u32, age: Duration) -> Intake {
         let now = self.now;
-        let intake = self.buses[bus].incarnation.as_mut().expect("the bus is up").on_aged_forecast(
-            now,
-            Session(session),
-            age,
-        );
+        let trees = [Fingerprint(self.buses.len() as u32)];
+        let agreement = self.buses[bus].incarnation.as_mut().expect("the bus is up");
+        let intake = agreement.on_forecast(now, Session(session), &trees, Arrival::Aged(age));
         if intake == Intake::Newest {
             self.buses[bus].forecast = Some(Session(session));
         }
@@ -143,6 +141,8 @@ impl Tree {
             neighbours: neighbours.iter().map(|&other| BusId(other as u64)).collect(),
             saved: disk.values().cloned().collect(),
             forecast: *forecast,
+            site: Fingerprint(1),
+            trees: vec![Fingerprint(self.buses.len() as u32)],
             entropy: 1000 * self.incarnations,
             rate: VoteRate::default(),
         };

@@ -4,8 +4,8 @@ use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
-use feederwide_agreement::Intake;
-use feederwide_model::{Fingerprint, Forecast, Instant, Port, Session, UnixTime};
+use feederwide_agreement::{Arrival, Intake};
+use feederwide_model::{Forecast, Instant, Port, Session, UnixTime};
 
 /// The most forecasts that can wait for the tree's time. A flood pushes out the oldest.
 const UNDATED_MAX: usize = 256;
@@ -42,16 +42,17 @@ impl Controller {
         self.check_session_number(forecast.session, now)?;
         let header = SessionHeader::of(&forecast, issued);
         // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
-        match self.offer_to_agreement(header, now)? {
+        let arrival = self.arrival(header, now)?;
+        match self.voting.agreement.on_forecast(now, header.session, &trees, arrival) {
             Intake::Newest => {
                 self.newest_real = forecast.session;
-                self.solve(forecast, header, trees, now);
+                self.solve(forecast, header, now);
                 Ok(())
             }
             Intake::Repeated
                 if self.iteration.forecast() == Some(&forecast)
                     && self.tree_wide.header() == Some(header)
-                    && self.trees == trees =>
+                    && self.voting.agreement.trees() == trees =>
             {
                 Ok(())
             }
@@ -62,14 +63,7 @@ impl Controller {
         }
     }
 
-    pub(super) fn solve(
-        &mut self,
-        forecast: Forecast,
-        header: SessionHeader,
-        trees: Vec<Fingerprint>,
-        now: Instant,
-    ) {
-        self.trees = trees;
+    pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
         self.tree_wide.set_header(header, now);
         self.iteration.set_forecast(&self.site, forecast, now);
         self.checkpoint_due = Some(now);
@@ -89,16 +83,17 @@ impl Controller {
         self.session_limit.exceeded_by(session, self.voting.agreement.session(), &self.tree_wide, now)
     }
 
-    fn offer_to_agreement(&mut self, header: SessionHeader, now: Instant) -> Result<Intake, ForecastError> {
+    /// How old a forecast is. If the tree's time is not known yet, it is noted to be dated later.
+    fn arrival(&mut self, header: SessionHeader, now: Instant) -> Result<Arrival, ForecastError> {
         let SessionHeader { session, issued, .. } = header;
         self.date_forecasts(now);
-        let (clock, agreement) = (self.tree_wide.clock(), &mut self.voting.agreement);
+        let clock = self.tree_wide.clock();
         // Clocks that were reported while this bus was paused can seem to be behind. So a forecast is refused as being from
         // the future only if the host's own clock says so too.
         let unless_behind = |time| if issued - time > LONGEST_LEAD { clock.own(now).max(time) } else { time };
         match clock.agreed(now).map(unless_behind) {
             Some(time) if issued - time > LONGEST_LEAD => Err(ForecastError::FromTheFuture(issued - time)),
-            Some(time) => Ok(agreement.on_aged_forecast(now, session, time - issued)),
+            Some(time) => Ok(Arrival::Aged(time - issued)),
             None => {
                 if self.undated.iter().all(|waiting| waiting.session != session) {
                     let looked_new = clock.best_guess(now) - issued <= now - self.booted_at;
@@ -107,7 +102,7 @@ impl Controller {
                 if self.undated.len() > UNDATED_MAX {
                     self.undated.pop_front();
                 }
-                Ok(agreement.on_undated_forecast(now, session))
+                Ok(Arrival::Undated)
             }
         }
     }

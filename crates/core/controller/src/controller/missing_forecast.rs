@@ -10,6 +10,7 @@
 use super::Controller;
 use crate::ForecastRecord;
 use crate::tree_wide::SessionHeader;
+use feederwide_agreement::Arrival;
 use feederwide_model::{Forecast, Instant};
 use std::time::Duration;
 
@@ -34,8 +35,8 @@ impl Controller {
             ..record.forecast.clone()
         };
         let trees = record.trees.clone();
-        self.voting.agreement.on_provisional_forecast(now, header.session);
-        self.solve(forecast, header, trees, now);
+        let _ = self.voting.agreement.on_forecast(now, header.session, &trees, Arrival::Provisional);
+        self.solve(forecast, header, now);
     }
 
     /// When that will be, with the record and the header that it needs.

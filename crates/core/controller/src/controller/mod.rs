@@ -16,9 +16,9 @@ use crate::voting::{Basis, Record, Voting};
 use crate::{
     Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
 };
-use feederwide_agreement::Sole;
+use feederwide_agreement::{Arrival, Sole};
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
-use feederwide_model::{Epoch, Fingerprint, HostId, Instant, Port, Session, Site};
+use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -63,8 +63,6 @@ pub struct Controller {
     session_limit: SessionLimit,
     /// The session of the newest forecast that is not a provisional one.
     newest_real: Session,
-    /// The trees that the forecast being solved is meant for.
-    trees: Vec<Fingerprint>,
     forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
     waiting_since: Option<(Session, Instant)>,
@@ -94,7 +92,7 @@ impl Controller {
             })
             .collect();
 
-        let records = Records::new(&site);
+        let records = Records::of_bus(site.bus);
         let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
             Saved::read(saved, (&site, &records), session_limit);
         let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
@@ -106,9 +104,9 @@ impl Controller {
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
-        let mut voting = Voting::boot(&site, votes, Some(newest_real), first_vote, now);
+        let mut voting = Voting::boot(&site, votes, Some(newest_real), trees.clone(), first_vote, now);
         if iteration.session() > newest_real {
-            voting.agreement.on_provisional_forecast(now, iteration.session());
+            let _ = voting.agreement.on_forecast(now, iteration.session(), &trees, Arrival::Provisional);
         }
         let pending_io = PendingIo::default();
         Self {
@@ -119,7 +117,6 @@ impl Controller {
             tree_wide,
             session_limit: SessionLimit { fixed: session_limit },
             newest_real,
-            trees,
             forecasts: Forecasts::default(),
             waiting_since: None,
             booted_at: now,
@@ -308,7 +305,6 @@ impl Controller {
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         let basis = Basis {
-            trees: &self.trees,
             digest: self.tree_wide.digest(),
             safe_but_unproved: self.tree_wide.settings().safe_but_unproved,
             is_provisional: self.is_provisional(),
@@ -347,7 +343,12 @@ impl Controller {
         let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
         let record = self.records.seal(
             ITERATE_SLOT,
-            &SavedIterate { header, newest_real: self.newest_real, trees: self.trees.clone(), iterate },
+            &SavedIterate {
+                header,
+                newest_real: self.newest_real,
+                trees: self.voting.agreement.trees().to_vec(),
+                iterate,
+            },
         );
         let ticket = self.pending_io.issue(IoRequest::Checkpoint);
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
@@ -381,7 +382,7 @@ impl Controller {
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
-            tree: self.voting.tree(),
+            tree: self.voting.agreement.view(),
             lead_s: agreed.lead.as_secs_f64(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
             applied: self.voting.applied(now).filter(|_| !self.has_stood_down),

@@ -47,9 +47,12 @@ impl Saved {
         let (mut saved, limit) = (Self::default(), limit.unwrap_or(Session(u32::MAX)));
         for (slot, bytes) in slots {
             let is_readable = if slot == ITERATE_SLOT {
-                let checkpoint =
-                    records.open::<SavedIterate>(slot, &bytes).filter(|checkpoint| checkpoint.fits(site));
-                checkpoint.map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit))
+                match records.open::<SavedIterate>(slot, &bytes) {
+                    Some(checkpoint) if checkpoint.iterate.is_from_before_a_change_of(site) => Some(()),
+                    checkpoint => checkpoint
+                        .filter(|checkpoint| checkpoint.fits(site))
+                        .map(|checkpoint| saved.keep_checkpoint(checkpoint, records, limit)),
+                }
             } else {
                 records.open(slot, &bytes).map(|record| saved.keep_record(slot, record, records, limit))
             };

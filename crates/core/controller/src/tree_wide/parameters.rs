@@ -6,7 +6,7 @@
 
 use crate::Method;
 use crate::store::encode;
-use feederwide_model::{Fingerprint, Forecast, Session, UnixTime};
+use feederwide_model::{Forecast, Session, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The parameters that a controller is provisioned with. To add one, add a field here and a variant of [`Parameter`].
@@ -75,11 +75,6 @@ pub(crate) enum Parameter {
 pub(crate) struct Digest([u8; 4]);
 
 impl Digest {
-    /// Of these parameters, and of the tree that they are applied to.
-    pub fn on(self, tree: Fingerprint) -> Self {
-        Self((u32::from_le_bytes(self.0) ^ tree.0).to_le_bytes())
-    }
-
     pub fn of(settings: &Settings, header: &SessionHeader) -> Self {
         let hash = blake3::hash(&encode(&(settings, header), Vec::new()));
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))

@@ -1,6 +1,5 @@
 //! Runs the agreement over the links, with the certificate as the judge of each vote.
 
-mod fingerprint;
 mod objection;
 mod report;
 
@@ -15,12 +14,11 @@ use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, VoteRef,
+    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, Versions, VoteRef,
 };
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
 use feederwide_model::{Fingerprint, Instant, Port, Power, Session, Site};
-use fingerprint::TreeView;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -33,14 +31,11 @@ pub(crate) struct Plan {
     /// One for each device. A device that is left out has none.
     setpoints: Vec<Option<Power>>,
     is_provisional: bool,
-    /// The tree that they are for.
-    tree: Fingerprint,
 }
 
 /// What a bus's next vote rests on, besides its iterate.
 #[derive(Clone, Copy)]
-pub(crate) struct Basis<'a> {
-    pub trees: &'a [Fingerprint],
+pub(crate) struct Basis {
     pub digest: Digest,
     pub safe_but_unproved: bool,
     pub is_provisional: bool,
@@ -63,7 +58,6 @@ pub(crate) type Record = agreement::Record<(Digest, Summary), Plan, Objection>;
 pub(crate) struct Voting {
     pub agreement: Agreement<Dispatch>,
     peers: Vec<VotePeer>,
-    tree: TreeView,
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
     applied_at: Instant,
@@ -86,8 +80,10 @@ struct VotePeer {
     silent: bool,
     /// Its newest message, and when that came, until the agreement may hear it.
     held_back: Option<Box<(Message, Timing, Instant)>>,
-    /// The fingerprint of its side, which is held back with the height in that message.
-    held_side: Option<Fingerprint>,
+    /// The last that it has sent. It leaves them out of its messages once they have arrived.
+    versions: Versions,
+    /// Whether this bus's present ones have arrived there.
+    has_versions: bool,
     /// Whether the link must be given the message afresh.
     needs_telling: bool,
     urgent_part: Option<UrgentPart>,
@@ -102,6 +98,7 @@ struct VotePeer {
 struct UrgentPart {
     caught_up: bool,
     has_recovery_reply: bool,
+    versions: Versions,
     outcomes: Outcomes<Objection>,
     chosen: Option<VoteRef>,
     released: Session,
@@ -109,8 +106,15 @@ struct UrgentPart {
 
 impl UrgentPart {
     fn of(message: &Message) -> Self {
-        let Message { caught_up, outcomes, chosen, released, .. } = *message;
-        Self { caught_up, has_recovery_reply: message.recovery_reply.is_some(), outcomes, chosen, released }
+        let Message { caught_up, versions, outcomes, chosen, released, .. } = *message;
+        Self {
+            caught_up,
+            has_recovery_reply: message.recovery_reply.is_some(),
+            versions,
+            outcomes,
+            chosen,
+            released,
+        }
     }
 }
 
@@ -119,20 +123,20 @@ impl Voting {
         site: &Site,
         saved: Vec<Record>,
         forecast: Option<Session>,
+        trees: Vec<Fingerprint>,
         entropy: u32,
         now: Instant,
     ) -> Self {
         let neighbours = site.neighbours.clone();
         let rate = agreement::VoteRate::default();
-        let applied_before_boot = saved.iter().find_map(applied_plan);
-        let tree = TreeView::new(site, saved.iter().filter_map(voted_on).max());
+        let (bus, site) = (site.bus, Fingerprint::of(site));
+        let applied_before_boot = saved.iter().find_map(|record| applied_plan(record, site));
         Self {
-            tree,
+            peers: vec![VotePeer::default(); neighbours.len()],
             agreement: Agreement::boot(
-                Boot { bus: site.bus, neighbours, saved, forecast, entropy, rate },
+                Boot { bus, site, neighbours, saved, forecast, trees, entropy, rate },
                 now,
             ),
-            peers: vec![VotePeer::default(); site.neighbours.len()],
             booted_at: now,
             applied_at: now,
             released_at: None,
@@ -145,8 +149,8 @@ impl Voting {
     /// Takes the lane's newest value, and holds it back until it is [passed on](Self::pass_on). Returns
     /// whether it could be read.
     pub fn hear(&mut self, port: Port, link: &Link, update: Update, now: Instant) -> bool {
-        let Some((timing, message, side)) = decode(update.bytes) else { return false };
-        self.peers[port].held_side = side.or(self.peers[port].held_side);
+        let Some((timing, message)) = decode(update.bytes, self.peers[port].versions) else { return false };
+        self.peers[port].versions = message.versions;
         if let Some(subtree) = message.subtree {
             self.peers[port].height = subtree.height;
         }
@@ -174,20 +178,11 @@ impl Voting {
         if let Some((message, timing, came_at)) = self.peers[port].held_back.take().map(|held| *held) {
             self.agreement.hear(port, message, timing.aged(now - came_at), now);
         }
-        if self.peers[port].held_side.take().is_some_and(|side| self.tree.hear(port, side)) {
-            self.agreement.on_setpoints_changed();
-        }
-    }
-
-    /// The fingerprint of the tree as this bus sees it.
-    pub fn tree(&self) -> Option<Fingerprint> {
-        self.agreement.is_caught_up().then(|| self.tree.whole())
     }
 
     pub fn on_new_incarnation(&mut self, port: Port) {
         self.agreement.on_peer_restarted(port);
-        self.tree.on_new_incarnation(port);
-        (self.peers[port].held_back, self.peers[port].held_side) = (None, None);
+        self.peers[port].held_back = None;
         (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
     }
 
@@ -234,17 +229,7 @@ impl Voting {
             }
         }
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| {
-            let session = request.session;
-            if let Some(objection) = self.tree.objection(session, basis.trees) {
-                return Assessment::Blocked(objection);
-            }
-            let assessment = assess(iteration, (basis, self.tree.whole()), request, &mut self.certificate);
-            if matches!(assessment, Assessment::Sound { .. } | Assessment::Unproved { .. }) {
-                self.tree.note_vote(session);
-            }
-            assessment
-        };
+        let certify = |request: Request<_>| assess(iteration, basis, request, &mut self.certificate);
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {
@@ -321,17 +306,17 @@ impl Voting {
     /// Hands each link its message, if that has changed.
     pub fn tell(&mut self, links: &mut [Link], now: Instant) {
         for (port, link) in links.iter_mut().enumerate() {
-            let has_height = self.agreement.message(port).subtree.is_some();
-            if has_height && self.tree.has_news_for(port) {
-                (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
-            }
-            if std::mem::take(&mut self.peers[port].needs_telling) {
-                let latency_budget = self.latency_budget(port, link);
-                let content = (self.agreement.timing(port, now), self.agreement.message(port));
-                let mut bytes = store::encode(&content, Vec::with_capacity(256));
-                if let Some(side) = has_height.then(|| self.tree.tell(port, link)).flatten() {
-                    bytes.extend(side.0.to_le_bytes());
+            let (message, peer) = (self.agreement.message(port), &mut self.peers[port]);
+            if std::mem::take(&mut peer.needs_telling) {
+                let mut bytes =
+                    store::encode(&(self.agreement.timing(port, now), message), Vec::with_capacity(256));
+                let were_sent = peer.urgent_part.is_some_and(|told| told.versions == message.versions);
+                peer.has_versions =
+                    were_sent && (peer.has_versions || link.unanswered_since(AGREEMENT_LANE).is_none());
+                if !peer.has_versions {
+                    bytes = store::encode(&message.versions, bytes);
                 }
+                let latency_budget = self.latency_budget(port, link);
                 link.offer(AGREEMENT_LANE, &bytes, latency_budget, now);
             }
         }
@@ -365,28 +350,23 @@ impl Voting {
     }
 }
 
-/// Reads the lane's value, which may end with the fingerprint of the sender's side.
-fn decode(bytes: &[u8]) -> Option<(Timing, Message, Option<Fingerprint>)> {
+/// Reads the lane's value, which ends with the message's versions unless they are the same as `before`.
+fn decode(bytes: &[u8], before: Versions) -> Option<(Timing, Message)> {
     let ((timing, message), rest) = postcard::take_from_bytes(bytes).ok()?;
-    let side = if rest.is_empty() { None } else { Some(u32::from_le_bytes(rest.try_into().ok()?)) };
-    Some((timing, message, side.map(Fingerprint)))
+    let versions = if rest.is_empty() { before } else { store::decode(rest)? };
+    Some((timing, Message { versions, ..message }))
 }
 
-fn voted_on(record: &Record) -> Option<(Session, Fingerprint)> {
-    let Record::Vote(vote) = record else { return None };
-    Some((vote.session, vote.setpoints.tree))
-}
-
-fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
+fn applied_plan(record: &Record, site: Fingerprint) -> Option<(Session, Plan)> {
     let Record::Commit(commit) = record else { return None };
-    let vote = commit.chosen.as_ref().filter(|vote| vote.session == commit.applied)?;
+    let vote = commit.chosen.as_ref().filter(|vote| vote.session == commit.applied && vote.site == site)?;
     Some((vote.session, vote.setpoints.clone()))
 }
 
 /// Asks the certificate whether the solver's present setpoints are worth a vote.
 fn assess(
     iteration: &Iteration,
-    (Basis { digest, safe_but_unproved, is_provisional, .. }, tree): (Basis, Fingerprint),
+    Basis { digest, safe_but_unproved, is_provisional }: Basis,
     request: Request<(Digest, Summary)>,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
@@ -395,8 +375,7 @@ fn assess(
     else {
         return Assessment::NotReady;
     };
-    // Votes on other parameters or trees prove nothing together. The neighbours' announcements say which differs.
-    let digest = digest.on(tree);
+    // Votes on other parameters prove nothing together. The neighbours' announcements say which differs.
     if request.heard.iter().any(|(_, (theirs, _))| *theirs != digest) {
         return Assessment::NotReady;
     }
@@ -418,7 +397,7 @@ fn assess(
             None
         }),
     };
-    let setpoints = || Plan { setpoints: problem.setpoints(&injections), is_provisional, tree };
+    let setpoints = || Plan { setpoints: problem.setpoints(&injections), is_provisional };
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
         Err(obstacle) => Objection::Unsound(obstacle),

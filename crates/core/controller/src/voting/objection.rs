@@ -16,12 +16,6 @@ pub(crate) enum Objection {
     /// This neighbour differs in something that must be the same throughout a tree.
     #[error("bus {1} has {0} than its neighbour")]
     Mismatch(Parameter, BusId),
-    /// The tree is none of those that the forecast names.
-    #[error("the forecast is for another network than the one in the hosts' bundles")]
-    OtherNetwork,
-    /// The bus has voted in this session on the tree as it was before.
-    #[error("the network changed during the session")]
-    NetworkChanged,
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),

@@ -111,6 +111,7 @@ impl From<Reason<Objection>> for Cause {
         match reason {
             Reason::Silent(_) => Self::Silent,
             Reason::NoForecast(_) => Self::NoForecast,
+            Reason::OtherNetwork(_) | Reason::NetworkChanged(_) => Self::DifferentSettings,
             Reason::Blocked { obstacle, .. } => obstacle.into(),
             Reason::Forgotten => Self::Forgotten,
             Reason::Superseded => Self::Superseded,
@@ -125,7 +126,6 @@ impl From<Objection> for Cause {
         match objection {
             Objection::ImplausibleSession(..) => Self::ImplausibleSession,
             Objection::Mismatch(Parameter::Solver | Parameter::SafeButUnproved, _) => Self::DifferentSettings,
-            Objection::OtherNetwork | Objection::NetworkChanged => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Unsound(VoltageHigh | VoltageLow | Current | DeviceRange) => Self::Limit,

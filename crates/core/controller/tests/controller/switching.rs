@@ -82,11 +82,10 @@ fn assert_neighbours_agree(feeder: &Feeder) {
 #[test]
 fn a_session_that_began_on_the_old_network_fails_by_name() {
     let mut feeder = Feeder::after(1);
-    let before = feeder.provisioned();
-    feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
-    feeder.named_trees = Some(vec![before, feeder.provisioned()]);
+    feeder.named_trees = Some(vec![feeder.provisioned()]);
     feeder.offer(2, 1..BUSES);
     feeder.run(1.0);
+    feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
     feeder.restart(0);
     feeder.offer(2, [0]);
     feeder.run(61.0);

@@ -1,0 +1,65 @@
+//! Which forecasts a bus has had.
+
+use crate::Intake;
+use feederwide_model::{Fingerprint, Session};
+use std::cmp::Ordering;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Forecasts {
+    pub real: Received,
+    /// Those that the controller has begun to solve on.
+    pub provisional: Received,
+    /// The trees that the one being solved is meant for.
+    pub trees: Vec<Fingerprint>,
+    /// Real ones that came after their sessions had ended without them, until they are on record.
+    pub belated: Vec<Session>,
+}
+
+impl Forecasts {
+    /// The session that the controller is solving, on a real or a provisional forecast.
+    pub fn solving(&self) -> Session {
+        self.real.newest.max(self.provisional.newest)
+    }
+
+    /// Whether the bus has a forecast for `session` that is meant for `tree`.
+    pub fn name(&self, session: Session, tree: Fingerprint) -> bool {
+        self.solving() == session && self.trees.contains(&tree)
+    }
+
+    /// What is to be done with a real forecast for `session`.
+    pub fn intake(&self, session: Session) -> Intake {
+        match session.cmp(&self.real.newest) {
+            _ if session < self.provisional.newest => Intake::Outdated,
+            Ordering::Greater => Intake::Newest,
+            Ordering::Equal => Intake::Repeated,
+            Ordering::Less => Intake::Outdated,
+        }
+    }
+}
+
+/// The sessions for which a bus has had a forecast: the newest, and a window of those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Received {
+    newest: Session,
+    /// Bit `n` stands for session `newest - n`.
+    window: u128,
+}
+
+impl Received {
+    pub fn contains(&self, session: Session) -> bool {
+        let before = self.newest.0.checked_sub(session.0);
+        before.and_then(|before| self.window.checked_shr(before)).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    /// Notes a forecast. Returns whether it is the first for its session, or `None` if it is too old to tell.
+    pub fn insert(&mut self, session: Session) -> Option<bool> {
+        if session > self.newest {
+            self.window = self.window.checked_shl(session.0 - self.newest.0).unwrap_or(0);
+            self.newest = session;
+        }
+        let bit = 1u128.checked_shl(self.newest.0 - session.0).filter(|_| session > Session(0))?;
+        let first = self.window & bit == 0;
+        self.window |= bit;
+        Some(first)
+    }
+}

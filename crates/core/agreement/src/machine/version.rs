@@ -1,0 +1,125 @@
+//! Which version of which tree a bus's votes and outcomes belong to.
+//!
+//! A change of the network restarts only the controllers whose sites it alters. The others hear of it from their
+//! neighbours, and may find the centre somewhere else, or find themselves in another tree. So each height travels with the
+//! [`Fingerprint`] of the same side of the link, and every bus adds up its *view*: the fingerprint of the tree as it sees it.
+//!
+//! 1. A bus takes part in each session on one version. That follows its view until the bus votes or the session is over.
+//! 2. It votes, and as the centre decides, only while its view is that version and its forecast names it. It merges only
+//!    votes on the same version. So all the voters of a commit saw the same tree with the same centre, and a tree commits
+//!    nothing while one of its hosts has an old bundle.
+//! 3. "The session has failed" is a fact about one version. A bus ignores it from a neighbour that is on another.
+//! 4. A version commits only with the votes of all its buses. So a bus acts on a commit if it has ever belonged to that
+//!    version, and on no other. A commit still reaches its voters after a change, but never crosses to the buses of another tree.
+//!
+//! A bus with an empty disk cannot tell where it has been, and takes the word of the first neighbour that it hears.
+
+use super::Agreement;
+use crate::{Outcomes, Payload, Reason, Versions, Vote, VoteRef};
+use feederwide_model::{Fingerprint, Port};
+
+impl<P: Payload> Agreement<P> {
+    /// The fingerprint of the whole tree as this bus sees it, once it has caught up.
+    pub fn view(&self) -> Option<Fingerprint> {
+        self.is_caught_up().then_some(self.view)
+    }
+
+    /// Whether the tree is still the version that the current session belongs to.
+    pub(super) fn sees_its_version(&self) -> bool {
+        self.is_caught_up() && self.version == Some(self.view)
+    }
+
+    /// What rule 2 has against a vote in the current session.
+    pub(super) fn version_blocker(&self) -> Option<Reason<P::Obstacle>> {
+        let is_named = self.version.is_some_and(|version| self.forecasts.name(self.session, version));
+        if !self.is_caught_up() || self.forecasts.solving() < self.session {
+            None
+        } else if !is_named {
+            Some(Reason::OtherNetwork(self.bus))
+        } else {
+            (!self.sees_its_version()).then_some(Reason::NetworkChanged(self.bus))
+        }
+    }
+
+    /// This bus's vote in the newest commit, unless its site has changed since.
+    pub(super) fn applicable_vote(&self) -> Option<&Vote<P::Summary, P::Setpoints>> {
+        self.commit_record.chosen.as_ref().filter(|vote| vote.site == self.votes.site())
+    }
+
+    /// Whether a neighbour was in this bus's tree at the last commit, as far as either knows.
+    pub(super) fn shares_past_with(&self, theirs: Versions) -> bool {
+        let (own, theirs) = (self.commit_record.tree.or(self.version), theirs.commit.or(theirs.session));
+        own.zip(theirs).is_none_or(|(own, theirs)| own == theirs)
+    }
+
+    /// Follows rule 1, and looks again at the outcomes that have been set aside.
+    pub(super) fn settle_version(&mut self) {
+        self.reconsider_foreign_outcomes();
+        if !self.sees_its_version() && self.may_follow_view() {
+            self.set_version(self.view);
+            self.reconsider_foreign_outcomes();
+        }
+    }
+
+    fn may_follow_view(&self) -> bool {
+        let Some(watermark) = self.watermark else { return false };
+        let Some(version) = self.version else { return true };
+        let is_named = |tree| self.forecasts.name(self.session, tree);
+        // A vote that a former incarnation may have cast was on a tree that the forecast names.
+        let is_free = !watermark.may_have_voted_in(self.session) && !is_named(version);
+        self.votes.session() < self.session && !self.is_session_over() && (is_named(self.view) || is_free)
+    }
+
+    fn set_version(&mut self, version: Fingerprint) {
+        if self.version.replace(version).is_some_and(|former| former != version) {
+            let undone = self.decision.take().map(|decision| decision.session).unwrap_or_default();
+            self.outcomes =
+                Outcomes { forgotten: self.outcomes.forgotten.max(undone), ..self.outcomes.only_commit() };
+        }
+        self.on_setpoints_changed();
+    }
+
+    fn reconsider_foreign_outcomes(&mut self) {
+        for port in 0..self.peers.len() {
+            if let Some((outcomes, chosen)) = self.peers[port].foreign.take() {
+                self.hear_outcomes(port, outcomes, chosen);
+            }
+        }
+    }
+
+    /// Takes what rules 3 and 4 allow of a neighbour's outcomes, and sets the rest aside.
+    pub(super) fn hear_outcomes(
+        &mut self,
+        port: Port,
+        theirs: Outcomes<P::Obstacle>,
+        chosen: Option<VoteRef>,
+    ) {
+        let versions = self.peers[port].versions;
+        let is_blank = self.version.is_none();
+        if let Some(version) = versions.session.filter(|_| is_blank) {
+            self.set_version(version);
+        }
+        let own =
+            [self.version, self.view(), self.commit_record.tree, self.votes.latest().map(|vote| vote.tree)];
+        if let Some(tree) = versions.commit.filter(|&tree| is_blank || own.contains(&Some(tree))) {
+            if theirs.committed() > self.outcomes.committed() {
+                self.commit_record.tree = Some(tree);
+                if theirs.committed() == self.session && self.version != Some(tree) {
+                    self.set_version(tree);
+                }
+            }
+            self.add_outcomes(&theirs.only_commit(), chosen);
+        }
+        if versions.session == self.version {
+            self.add_outcomes(&Outcomes { commit: None, ..theirs }, None);
+        }
+        let is_left = versions.session != self.version || theirs.committed() > self.outcomes.committed();
+        self.peers[port].foreign = (is_left && versions.session.is_some()).then_some((theirs, chosen));
+        // A neighbour that has another commit in its place will never repeat the decision.
+        if let Some(decision) =
+            self.decision.take_if(|own| theirs.committed() >= own.session && theirs.commit != Some(*own))
+        {
+            self.add_outcomes(&Outcomes::forgetting(decision.session), None);
+        }
+    }
+}
