@@ -79,6 +79,8 @@ fn bad_forecasts_are_named_and_change_nothing() {
 fn a_forecast_may_come_twice_but_not_changed_or_out_of_order() {
     let (bench, host) = one_host(2);
     let _node = bench.start_node(&host);
+    // That gives session 1 the earlier time of issue.
+    host.forecast(1);
     assert_eq!([2, 2, 1].map(|session| host.post_forecast(session)), [200, 200, 409]);
     let changed = host.forecast(1).replace(r#""session":1"#, r#""session":2"#);
     assert_eq!(host.post("", "application/json", &changed).0, 409);

@@ -105,29 +105,17 @@ fn provisioning_never_overwrites_keys() {
     assert!(bench.refusal("provision case --out bundles").contains("not empty"));
 }
 
-/// The steps of the runbook's "Undo a session number that was too high".
 #[test]
-fn a_session_number_that_is_too_high_is_refused_or_can_be_undone_with_the_stores_in_place() {
+fn a_session_number_that_is_too_high_is_refused_or_costs_no_later_session() {
     let bench = Bench::new(2);
     let hosts = bench.provision(3, "--links lan");
-    let mut nodes = start_all(&bench, &hosts);
+    let _nodes = start_all(&bench, &hosts);
     let post = |host: &Host, number| host.post("", "application/json", &host.renumbered_forecast(1, number));
     // A new tree cannot know that this is a mistake.
     assert_eq!(post(&hosts[1], 3_000_000_000).0, 200);
     wait_until("it has spread", || hosts[0].get("/v1/buses")[0]["session"] == 3_000_000_000_u32);
 
-    for (session, setting) in [(1, "session_limit = 1000\n"), (2, "")] {
-        for host in &hosts {
-            let config = format!("{}/node.toml", host.bundle);
-            bench.write(
-                &config,
-                &(setting.to_owned() + &bench.read(&config).replace("session_limit = 1000\n", "")),
-            );
-            drop(nodes.remove(0));
-            nodes.push(bench.start_node(host));
-        }
-        run_session(&hosts, session);
-    }
+    [1, 2].into_iter().for_each(|session| run_session(&hosts, session));
     let (status, answer) = post(&hosts[1], 4_294_967_295);
     assert!(status == 422 && answer.contains("implausibly high"), "{status}: {answer}");
 }

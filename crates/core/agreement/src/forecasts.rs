@@ -1,7 +1,7 @@
 //! Which forecasts a bus has had.
 
 use crate::Intake;
-use feederwide_model::{Fingerprint, Session};
+use feederwide_model::{Fingerprint, SessionId as Session};
 use std::cmp::Ordering;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -47,19 +47,26 @@ pub(crate) struct Received {
 
 impl Received {
     pub fn contains(&self, session: Session) -> bool {
-        let before = self.newest.0.checked_sub(session.0);
-        before.and_then(|before| self.window.checked_shr(before)).is_some_and(|bits| bits & 1 == 1)
+        self.bit(session).is_some_and(|bit| self.window & bit != 0)
     }
 
     /// Notes a forecast. Returns whether it is the first for its session, or `None` if it is too old to tell.
     pub fn insert(&mut self, session: Session) -> Option<bool> {
         if session > self.newest {
-            self.window = self.window.checked_shl(session.0 - self.newest.0).unwrap_or(0);
+            self.window = shifted(self.window, session.0 - self.newest.0).unwrap_or(0);
             self.newest = session;
         }
-        let bit = 1u128.checked_shl(self.newest.0 - session.0).filter(|_| session > Session(0))?;
+        let bit = self.bit(session).filter(|_| session > Session(0))?;
         let first = self.window & bit == 0;
         self.window |= bit;
         Some(first)
     }
+
+    fn bit(&self, session: Session) -> Option<u128> {
+        shifted(1, self.newest.0.checked_sub(session.0)?)
+    }
+}
+
+fn shifted(bits: u128, by: u64) -> Option<u128> {
+    bits.checked_shl(by.try_into().ok()?)
 }

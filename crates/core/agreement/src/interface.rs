@@ -1,7 +1,7 @@
 //! What passes between the protocol and the controller that drives it.
 
 use crate::{Commit, CostGap, Failure, Reason, Record, VoteId, VoteRate};
-use feederwide_model::{BusId, Fingerprint, Port, Session};
+use feederwide_model::{BusId, Fingerprint, Port, SessionId as Session};
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! All that one bus has to say to a neighbour.
 
 use crate::{Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
-use feederwide_model::{Fingerprint, Session};
+use feederwide_model::{Fingerprint, SessionId as Session};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.

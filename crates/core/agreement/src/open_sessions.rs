@@ -16,7 +16,7 @@ use crate::recovery::Past;
 use crate::timing::Start;
 use crate::{Event, Failure, Outcomes, Reason};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Fingerprint, Instant, Session};
+use feederwide_model::{Fingerprint, Instant, SessionId as Session};
 
 /// The most sessions that can await their deadline at once. A flood of forecasts pushes out the oldest.
 const CAPACITY: usize = 256;
@@ -220,6 +220,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
     /// Closes a session that has been answered for by releasing.
     pub fn close(&mut self, session: Session) {
         self.entries.retain(|entry| entry.session != session);
+    }
+
+    /// Closes what was taken for `session` before its era was known. It must not be reported as failed under that number.
+    pub fn close_namesakes_of(&mut self, session: Session) {
+        self.entries.retain(|entry| entry.session.number() != session.number() || entry.part == Part::Voted);
     }
 
     /// Notes failures while `outcomes` still shows them: a newer commit will hide them.

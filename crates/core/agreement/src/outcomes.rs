@@ -1,7 +1,7 @@
 //! How sessions ended. These facts flood the tree in both directions, and merging them only ever adds knowledge.
 
 use crate::VoteId;
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, SessionId as Session};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fmt;

@@ -2,7 +2,7 @@
 
 use crate::timing::{PathDelay, Start};
 use crate::{Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Subtree, Versions, VoteRef};
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, SessionId as Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

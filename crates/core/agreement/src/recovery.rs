@@ -15,7 +15,7 @@
 
 use crate::Outcomes;
 use crate::timing::Start;
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Instant, SessionId as Session};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 

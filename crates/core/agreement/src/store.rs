@@ -1,7 +1,7 @@
 //! What a bus keeps on its disk: one commit record, and the votes of one session.
 
 use crate::{Commit, Failure, Vote};
-use feederwide_model::{Fingerprint, Session};
+use feederwide_model::{Fingerprint, SessionId as Session};
 use serde::{Deserialize, Serialize};
 
 /// The number of disk slots used. The commit record is in slot 0, and each session's votes fill the rest from 1 up.
@@ -24,19 +24,6 @@ impl<S, V, O> Record<S, V, O> {
             Self::Vote(vote) => Some(vote),
         };
         vote.into_iter().for_each(|vote| vote.summary = None);
-    }
-
-    /// What is left of this if all sessions above `limit` are forgotten.
-    pub fn up_to(self, limit: Session) -> Option<Self> {
-        match self {
-            Self::Vote(vote) => (vote.session <= limit).then_some(Self::Vote(vote)),
-            Self::Commit(mut record) => {
-                record.failure.take_if(|failure| failure.session > limit);
-                let newest =
-                    record.commit.map_or(record.applied, |commit| commit.session.max(record.applied));
-                (newest <= limit).then_some(Self::Commit(record))
-            }
-        }
     }
 
     pub(crate) fn slot(&self) -> u16 {

@@ -5,7 +5,7 @@
 //! applies no session at all, and neighbours never apply different ones.
 
 use crate::{Commit, Event, Order, Output, Payload, Receipt, Vote};
-use feederwide_model::Session;
+use feederwide_model::SessionId as Session;
 
 /// How far the devices have got. Both sessions only ever rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

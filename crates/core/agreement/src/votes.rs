@@ -6,7 +6,7 @@
 
 use crate::timing::Start;
 use crate::{OfferedVote, SLOTS};
-use feederwide_model::{BusId, Fingerprint, Instant, Session};
+use feederwide_model::{BusId, Fingerprint, Instant, SessionId as Session};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;

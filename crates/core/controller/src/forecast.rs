@@ -13,7 +13,7 @@ const LARGEST: f64 = 1e9;
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ForecastError {
     /// A newer session has begun.
-    #[error("session {given} is older than session {current}")]
+    #[error("session {given} was issued before session {current}")]
     Stale {
         /// The forecast's session.
         given: Session,
@@ -24,7 +24,7 @@ pub enum ForecastError {
     #[error("session {0} already has a different forecast")]
     Conflicting(Session),
     /// Sessions cannot have got as far as its number.
-    #[error("session {given} is implausibly high: the limit is {limit}, unless `session_limit` is set")]
+    #[error("session {given} is implausibly high: the limit was {limit}. If it is right, send it again")]
     Implausible {
         /// The forecast's session.
         given: Session,

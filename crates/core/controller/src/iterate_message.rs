@@ -3,7 +3,7 @@
 use crate::formulation::Message;
 use crate::scenarios::SunSample;
 use crate::store;
-use feederwide_model::Session;
+use feederwide_model::SessionId;
 
 /// A balanced feeder's iterates fit this.
 const TYPICAL_BYTES: usize = 80;
@@ -19,11 +19,11 @@ pub(crate) enum IterateMessage {
     Paused,
     /// The sender's side of the line, as solved for this session's forecast. It has a sample of the sun for as
     /// long as the sender may still switch to a prepared start.
-    Iterate(Session, Message, Option<SunSample>),
+    Iterate(SessionId, Message, Option<SunSample>),
 }
 
 impl IterateMessage {
-    pub fn iterate(&self) -> Option<(Session, &Message)> {
+    pub fn iterate(&self) -> Option<(SessionId, &Message)> {
         match self {
             Self::Iterate(session, message, _) => Some((*session, message)),
             Self::Unknown | Self::Cold | Self::Paused => None,
@@ -51,9 +51,9 @@ impl IterateMessage {
             return Some(Self::Unknown);
         }
         match postcard::take_from_bytes(bytes).ok()? {
-            (Session(0), []) => Some(Self::Cold),
-            (Session(0), [0]) => Some(Self::Paused),
-            (Session(0), _) => None,
+            (SessionId(0), []) => Some(Self::Cold),
+            (SessionId(0), [0]) => Some(Self::Paused),
+            (SessionId(0), _) => None,
             (session, rest) => match rest.split_last_chunk() {
                 // Only a balanced feeder has samples, and no unbalanced message has this length.
                 Some((message, sample)) if message.len() == feederwide_solver::Message::BYTES => Some(

@@ -22,7 +22,7 @@ use crate::scenarios::Scenarios;
 use crate::time_scale::{LinkState, TimeScaler};
 use crate::{forecast, staleness};
 use feederwide_link::{Lane, Link};
-use feederwide_model::{Fingerprint, Forecast, Instant, Port, Session, Site};
+use feederwide_model::{Fingerprint, Forecast, Instant, Port, SessionId, Site};
 use feederwide_solver::Method;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -40,6 +40,7 @@ pub(crate) struct Checkpoint<'a> {
     method: Method,
     /// Neither the solver nor the forecast is of any use once the site has changed.
     site: Fingerprint,
+    session: SessionId,
     forecast: Cow<'a, Forecast>,
     solver: Cow<'a, Solver>,
     /// For each device, whether the session leaves it out.
@@ -51,8 +52,8 @@ impl Checkpoint<'_> {
         self.site != Fingerprint::of(site)
     }
 
-    pub fn is_for(&self, site: &Site, session: Session) -> bool {
-        self.forecast.session == session
+    pub fn is_for(&self, site: &Site, session: SessionId) -> bool {
+        (self.session, self.forecast.session) == (session, session.number())
             && self.solver.setpoints().len() == site.devices.len()
             && forecast::validate(site, &self.forecast).is_ok()
     }
@@ -63,12 +64,13 @@ pub(crate) struct Iteration {
     solver: Solver,
     method: Method,
     site: Fingerprint,
+    session: SessionId,
     forecast: Option<Forecast>,
     devices: Devices,
     /// What the forecast and the devices' conditions make together.
     problem: Option<Problem>,
     /// The session of the checkpoint that this incarnation began from.
-    resumed: Option<Session>,
+    resumed: Option<SessionId>,
     peers: Vec<IteratePeer>,
     time_scaler: TimeScaler,
     /// Of the last step for this forecast.
@@ -123,6 +125,7 @@ impl Iteration {
             solver: Solver::new(method, site),
             method,
             site: Fingerprint::of(site),
+            session: SessionId(0),
             forecast: None,
             devices: Devices::new(site),
             problem: None,
@@ -138,9 +141,9 @@ impl Iteration {
         };
         if let Some(saved) = saved {
             if saved.method == method {
-                (iteration.solver, iteration.resumed) =
-                    (saved.solver.into_owned(), Some(saved.forecast.session));
+                (iteration.solver, iteration.resumed) = (saved.solver.into_owned(), Some(saved.session));
             }
+            iteration.session = saved.session;
             iteration.devices.restore(&saved.left_out);
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
@@ -155,6 +158,7 @@ impl Iteration {
         Some(Checkpoint {
             method: self.method,
             site: self.site,
+            session: self.session,
             forecast,
             solver: Cow::Borrowed(&self.solver),
             left_out: self.devices.left_out(),
@@ -162,12 +166,13 @@ impl Iteration {
     }
 
     /// Starts on a new session, or on the real forecast of one that began on a provisional forecast.
-    pub fn set_forecast(&mut self, site: &Site, forecast: Forecast, now: Instant) {
-        assert!(forecast.session >= self.session(), "a bus never goes back to an older forecast");
-        if forecast.session > self.session() {
+    pub fn set_forecast(&mut self, site: &Site, session: SessionId, forecast: Forecast, now: Instant) {
+        assert!(session >= self.session, "a bus never goes back to an older forecast");
+        if session > self.session {
             self.devices.begin_session();
             self.choose_start(site, &forecast, now);
         }
+        self.session = session;
         self.start_on(site, forecast, now);
     }
 
@@ -345,8 +350,8 @@ impl Iteration {
         self.forecast.as_ref()
     }
 
-    pub fn session(&self) -> Session {
-        self.forecast.as_ref().map_or(Session(0), |forecast| forecast.session)
+    pub fn session(&self) -> SessionId {
+        self.session
     }
 
     pub fn time_scale(&self) -> u32 {
@@ -357,11 +362,11 @@ impl Iteration {
         &self.solver
     }
 
-    pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
+    pub fn heard(&self, port: Port) -> Option<(SessionId, &Message)> {
         self.peers[port].heard.as_ref()?.iterate()
     }
 
-    pub fn said(&self, port: Port) -> Option<(Session, &Message)> {
+    pub fn said(&self, port: Port) -> Option<(SessionId, &Message)> {
         self.peers[port].said.iterate()
     }
 }
@@ -381,7 +386,7 @@ impl IteratePeer {
     }
 
     /// Tells the neighbour if this bus, which is in `session`, has paused or resumed.
-    fn set_paused(&mut self, is_paused: bool, session: Session, link: &mut Link, now: Instant) {
+    fn set_paused(&mut self, is_paused: bool, session: SessionId, link: &mut Link, now: Instant) {
         if std::mem::replace(&mut self.is_told_paused, is_paused) == is_paused {
             return;
         }
@@ -402,7 +407,7 @@ impl IteratePeer {
         self.expiry(link).is_some_and(|expiry| expiry <= now)
     }
 
-    fn is_ahead_of(&self, session: Session) -> bool {
+    fn is_ahead_of(&self, session: SessionId) -> bool {
         self.heard.as_ref().and_then(IterateMessage::iterate).is_some_and(|(theirs, _)| theirs > session)
     }
 }

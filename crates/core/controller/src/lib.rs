@@ -14,7 +14,7 @@
 //!
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how
 //! urgent each link is, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
-//! have in common, and `session_limit` says which session numbers are plausible. `formulation` chooses the solver
+//! have in common. `formulation` chooses the solver
 //! and the certificate for a balanced or an unbalanced feeder. `scenarios` prepares warm starts between sessions.
 
 mod action;
@@ -28,7 +28,6 @@ mod iteration;
 mod pace;
 mod pending_io;
 mod scenarios;
-mod session_limit;
 mod staleness;
 mod status;
 mod store;

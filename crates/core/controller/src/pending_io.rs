@@ -12,7 +12,6 @@ const MOST_ORDERS: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum IoRequest {
     Checkpoint,
-    Rewrite,
     Record(Receipt),
     Order(Receipt),
 }
@@ -34,8 +33,7 @@ impl PendingIo {
         }
         let is_same_kind = |(_, open): &(Ticket, IoRequest)| discriminant(open) == discriminant(&io_request);
         assert!(
-            matches!(io_request, IoRequest::Order(_) | IoRequest::Rewrite)
-                || !self.open.iter().any(is_same_kind),
+            matches!(io_request, IoRequest::Order(_)) || !self.open.iter().any(is_same_kind),
             "one checkpoint and one record of the agreement are outstanding at most"
         );
         self.issued += 1;

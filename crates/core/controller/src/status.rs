@@ -96,8 +96,6 @@ pub enum Cause {
     Silent,
     /// A bus has no forecast.
     NoForecast,
-    /// A neighbour's session number is too high to be believed.
-    ImplausibleSession,
     /// Two buses were provisioned with different settings.
     DifferentSettings,
     /// Two buses were given different prices.

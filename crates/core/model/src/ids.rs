@@ -27,8 +27,14 @@ identifier! {
     DeviceId(u64)
 }
 identifier! {
-    /// A forecast session. They count from 1; 0 stands for "before the first".
+    /// A forecast session, by the number that the client gave it. They count from 1; 0 stands for "before the first".
     Session(u32)
+}
+identifier! {
+    /// A session as the controllers order it: by its *era*, in the high half, and then by its number.
+    ///
+    /// These only ever rise. A new era begins whenever the client's numbers go down.
+    SessionId(u64)
 }
 identifier! {
     /// The rank of an incarnation, that is of one run of a bus's controller. Of two that are alive at once, the
@@ -38,6 +44,23 @@ identifier! {
 identifier! {
     /// One of the hosts that may run a bus's controller. Only the hosts know what address a number stands for.
     HostId(u32)
+}
+
+impl SessionId {
+    /// The client's number for it.
+    pub fn number(self) -> Session {
+        Session(self.0 as u32)
+    }
+
+    /// The session with that `number` in the same era.
+    pub fn with_number(self, number: Session) -> Self {
+        Self(self.0 >> 32 << 32 | u64::from(number.0))
+    }
+
+    /// The session with that `number` in the next era.
+    pub fn in_next_era(self, number: Session) -> Self {
+        Self(self.0.saturating_add(1 << 32)).with_number(number)
+    }
 }
 
 /// One of a bus's links, as an index into [`Site::neighbours`](crate::Site::neighbours).

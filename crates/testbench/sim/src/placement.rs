@@ -175,7 +175,6 @@ impl<'a> Placement<'a> {
             method: options.method,
             safe_but_unproved: options.safe_but_unproved,
             keys: links.iter().map(key).collect(),
-            session_limit: None,
             link_rate_bit_s: options.links.rate_bit_s(),
             epoch: Epoch::default(),
             host: machine,

@@ -9,7 +9,7 @@ use crate::{
     Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Instant, SessionId as Session};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(

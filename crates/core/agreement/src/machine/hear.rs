@@ -11,7 +11,7 @@ use crate::{
     Arrival, Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, RecoveryReply, Subtree,
     Timing, Versions, Vote, VoteId, VoteRef,
 };
-use feederwide_model::{Fingerprint, Instant, Port, Session};
+use feederwide_model::{Fingerprint, Instant, Port, SessionId as Session};
 use std::time::Duration;
 
 impl<P: Payload> Agreement<P> {
@@ -115,11 +115,14 @@ impl<P: Payload> Agreement<P> {
         sent_at: Instant,
     ) {
         self.dirty = true;
-        self.hear_of(message.session, sent_at);
+        // A bus that has voted does not start on the same forecast again, in another era.
+        if message.session.number() != self.session.number() || self.votes.session() != self.session {
+            self.hear_of(message.session, sent_at);
+        }
         self.hear_shape(port, message.subtree, message.versions);
         self.hear_outcomes(port, message.outcomes, message.chosen);
         // That a bus of another tree has not voted proves nothing about this one's sessions.
-        let unproved = if self.shares_past_with(message.versions) { Session(0) } else { message.session };
+        let unproved = if self.shares_past_with(message.versions) { Session(0) } else { self.session };
         let reply =
             message.recovery_reply.map(|reply| RecoveryReply { voted: reply.voted.max(unproved), ..reply });
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
@@ -195,6 +198,7 @@ impl<P: Payload> Agreement<P> {
         if session <= self.session {
             return;
         }
+        self.open_sessions.close_namesakes_of(session);
         (self.session, self.heard_at) = (session, Start::at(now));
         (self.own_start, self.start, self.obstacle) = (None, None, None);
         self.peers.iter_mut().for_each(Peer::begin_session);

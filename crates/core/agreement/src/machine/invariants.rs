@@ -5,7 +5,7 @@
 
 use super::Agreement;
 use crate::{Payload, Record};
-use feederwide_model::Session;
+use feederwide_model::SessionId as Session;
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn assert_invariants(&self) {

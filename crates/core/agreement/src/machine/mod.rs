@@ -19,7 +19,7 @@ use crate::{
     Assessment, Boot, Commit, CommitRecord, CostGap, Outcomes, Output, Payload, Receipt, Record, Request,
     VoteId,
 };
-use feederwide_model::{BusId, Fingerprint, Instant, Port, Session};
+use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId as Session};
 use std::time::Duration;
 
 /// One bus's share of the protocol, for one incarnation.

@@ -2,7 +2,7 @@
 
 use super::Agreement;
 use crate::{Commit, Payload, Phase, Status};
-use feederwide_model::{BusId, Instant, Session};
+use feederwide_model::{BusId, Instant, SessionId as Session};
 
 impl<P: Payload> Agreement<P> {
     /// Where this bus stands, as of the last poll.

@@ -4,7 +4,7 @@ use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
 use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Versions, VoteRef};
-use feederwide_model::{Instant, Port, Session};
+use feederwide_model::{Instant, Port, SessionId as Session};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.

@@ -6,7 +6,7 @@ use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request,
     Sole, VoteRate,
 };
-use feederwide_model::{BusId, Instant, Port, Session};
+use feederwide_model::{BusId, Instant, Port, SessionId as Session};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 

@@ -4,7 +4,7 @@ use crate::bus::{BUSES, Plan};
 use crate::scenario::{Scenario, buses_in};
 use feederwide_agreement::{Commit, Event, Request, VoteId};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Instant, SessionId as Session};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A promise of the product, or a further property that the checker holds the protocol to.

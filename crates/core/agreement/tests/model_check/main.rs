@@ -94,10 +94,10 @@ keeps_every_promise! {
     change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
     change_of_devices_and_a_lost_disk: REFITTED_PAIR { history: 1, restarts: 1, lossy_disks: true, deadline: true };
     change_of_devices_with_everything_slow: REFITTED_PAIR { history: 1, slow_disks: true, slow_devices: true, deadline: true };
-    change_that_moves_the_centre: MOVED_CENTRE { history: 1, deadline: true };
+    change_that_moves_the_centre: MOVED_CENTRE { history: 1 };
     change_that_moves_a_bus_to_another_tree: MOVED_BUS { history: 1, deadline: true };
     change_that_moves_a_bus_after_its_forecast: MOVED_BUS { history: 1, changed_in: 2, deadline: true };
-    change_that_joins_two_trees: JOINED_PAIRS { history: 1, deadline: true };
+    change_that_joins_two_trees: JOINED_PAIRS { history: 1 };
     change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 
     #[ignore = "deep"]
@@ -120,6 +120,16 @@ keeps_every_promise! {
     deep_disks_lost_one_by_one: CHAIN_OF_3 {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
+    #[ignore = "deep"]
+    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_a_bus_and_a_restart: MOVED_BUS { history: 1, restarts: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
     #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]

@@ -5,7 +5,7 @@ use crate::history::{Promise, Story};
 use crate::scenario::{Scenario, buses_in};
 use crate::world::{Step, World};
 use feederwide_agreement::{Phase, Reason};
-use feederwide_model::Session;
+use feederwide_model::SessionId as Session;
 use feederwide_model::tolerance::DEADLINE;
 use stateright::{Model, Property};
 

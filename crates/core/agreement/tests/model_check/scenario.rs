@@ -1,6 +1,6 @@
 //! The bounds of one exhaustive search.
 
-use feederwide_model::{Fingerprint, Session};
+use feederwide_model::{Fingerprint, SessionId as Session};
 
 /// A network, and what may happen to it. Messages are always lost, delayed, reordered and duplicated.
 #[derive(Clone, Copy, Debug)]
@@ -8,11 +8,11 @@ pub struct Scenario {
     /// The network at first, and what it is changed to, if anything. Each bus whose site differs then restarts with its new one at any time.
     pub networks: &'static [Network],
     /// The first session whose forecast names the changed network.
-    pub changed_in: u32,
+    pub changed_in: u64,
     /// The sessions that are applied everywhere before the search begins.
-    pub history: u32,
+    pub history: u64,
     /// The sessions whose forecasts then reach each bus in any order, or never.
-    pub sessions: u32,
+    pub sessions: u64,
     /// How often, in all, a solver moves to other setpoints.
     pub moves: u8,
     /// How often, in all, a bus crashes and restarts.
@@ -109,7 +109,7 @@ impl Scenario {
     pub const fn on(networks: &'static [Network]) -> Self {
         Self {
             networks,
-            changed_in: u32::MAX,
+            changed_in: u64::MAX,
             history: 0,
             sessions: 1,
             moves: 0,

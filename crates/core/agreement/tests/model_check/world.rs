@@ -4,7 +4,7 @@ use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
 use feederwide_agreement::{Message, Sole, Timing};
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Instant, SessionId as Session};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, CostGap, Event, Intake, Link, Message, Output, Payload, Record,
     Request, Status, Timing, VoteRate,
 };
-use feederwide_model::{BusId, Fingerprint, Instant, Session};
+use feederwide_model::{BusId, Fingerprint, Instant, SessionId as Session};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -90,11 +90,11 @@ impl Tree {
         self.buses[bus].neighbours.iter().position(|&other| other == towards).expect("they are adjacent")
     }
 
-    pub fn forecast(&mut self, bus: usize, session: u32) -> Intake {
+    pub fn forecast(&mut self, bus: usize, session: u64) -> Intake {
         self.aged_forecast(bus, session, Duration::ZERO)
     }
 
-    pub fn aged_forecast(&mut self, bus: usize, session: u32, age: Duration) -> Intake {
+    pub fn aged_forecast(&mut self, bus: usize, session: u64, age: Duration) -> Intake {
         let now = self.now;
         let trees = [Fingerprint(self.buses.len() as u32)];
         let agreement = self.buses[bus].incarnation.as_mut().expect("the bus is up");
@@ -106,11 +106,11 @@ impl Tree {
         intake
     }
 
-    pub fn forecast_all(&mut self, session: u32) {
+    pub fn forecast_all(&mut self, session: u64) {
         self.forecast_all_but(usize::MAX, session);
     }
 
-    pub fn forecast_all_but(&mut self, skipped: usize, session: u32) {
+    pub fn forecast_all_but(&mut self, skipped: usize, session: u64) {
         (0..self.buses.len()).filter(|&bus| bus != skipped).for_each(|bus| _ = self.forecast(bus, session));
     }
 

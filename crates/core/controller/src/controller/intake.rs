@@ -1,11 +1,11 @@
-//! How a controller takes in forecasts, and which session numbers it believes.
+//! How a controller takes in forecasts.
 
 use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
 use feederwide_agreement::{Arrival, Intake};
-use feederwide_model::{Forecast, Instant, Port, Session, UnixTime};
+use feederwide_model::{Forecast, Instant, Port, SessionId, UnixTime};
 
 /// The most forecasts that can wait for the tree's time. A flood pushes out the oldest.
 const UNDATED_MAX: usize = 256;
@@ -13,7 +13,7 @@ const UNDATED_MAX: usize = 256;
 /// A forecast that came before the tree's time was known.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Undated {
-    session: Session,
+    session: SessionId,
     issued: UnixTime,
     /// Whether the host's own clock put it after the boot. If the monotonic clock jumps during the wait, an old
     /// forecast can come to look new by the tree's time.
@@ -34,18 +34,45 @@ impl Controller {
     /// gives them again after each boot.
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
         let record = record.fitted_to(&self.site)?;
-        if record.kind == ForecastKind::Provisional {
-            self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
-            return Ok(());
+        if record.kind == ForecastKind::Real {
+            self.check_plausible(record.forecast.session, now)?;
+            if let Some(session) = self.session_of(record.forecast.session, record.issued, now)? {
+                self.take_up(session, record.clone(), now)?;
+            }
         }
+        self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
+        Ok(())
+    }
+
+    /// Takes up the newest real forecast, if what the bus has learnt since it came shows that it is for a newer session.
+    pub(super) fn take_up_if_renumbered(&mut self, now: Instant) {
+        let Some(record) = self.forecasts.iter().find(|record| record.kind == ForecastKind::Real) else {
+            return;
+        };
+        let is_current = self.newest_real == self.voting.agreement.session()
+            && self.newest_real.number() == record.forecast.session;
+        if !is_current
+            && let Ok(Some(session)) = self.session_of(record.forecast.session, record.issued, now)
+            && session > self.newest_real
+            && session >= self.voting.agreement.session()
+        {
+            // It has been answered for, so nobody is waiting for a refusal.
+            let _ = self.take_up(session, record.clone(), now);
+        }
+    }
+
+    fn take_up(
+        &mut self,
+        session: SessionId,
+        record: ForecastRecord,
+        now: Instant,
+    ) -> Result<(), ForecastError> {
         let ForecastRecord { forecast, issued, trees, .. } = record;
-        self.check_session_number(forecast.session, now)?;
-        let header = SessionHeader::of(&forecast, issued);
-        // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
+        let header = SessionHeader::of(session, &forecast, issued);
         let arrival = self.arrival(header, now)?;
-        match self.voting.agreement.on_forecast(now, header.session, &trees, arrival) {
+        match self.voting.agreement.on_forecast(now, session, &trees, arrival) {
             Intake::Newest => {
-                self.newest_real = forecast.session;
+                self.newest_real = session;
                 self.solve(forecast, header, now);
                 Ok(())
             }
@@ -57,30 +84,17 @@ impl Controller {
                 Ok(())
             }
             Intake::Repeated => Err(ForecastError::Conflicting(forecast.session)),
-            Intake::Outdated => {
-                Err(ForecastError::Stale { given: forecast.session, current: self.iteration.session() })
-            }
+            Intake::Outdated => Err(ForecastError::Stale {
+                given: forecast.session,
+                current: self.iteration.session().number(),
+            }),
         }
     }
 
     pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
         self.tree_wide.set_header(header, now);
-        self.iteration.set_forecast(&self.site, forecast, now);
+        self.iteration.set_forecast(&self.site, header.session, forecast, now);
         self.checkpoint_due = Some(now);
-    }
-
-    fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
-        let is_corroborated = |(_, theirs)| self.session_limit.corroborates(given, theirs);
-        match self.limit_exceeded_by(given, now) {
-            Some(limit) if !self.voting.held_back().any(is_corroborated) => {
-                Err(ForecastError::Implausible { given, limit })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn limit_exceeded_by(&self, session: Session, now: Instant) -> Option<Session> {
-        self.session_limit.exceeded_by(session, self.voting.agreement.session(), &self.tree_wide, now)
     }
 
     /// How old a forecast is. If the tree's time is not known yet, it is noted to be dated later.
@@ -116,14 +130,14 @@ impl Controller {
         }
     }
 
-    /// Lets the agreement hear the message from `port`, unless its session is implausible.
+    /// Lets the agreement hear the message from `port`.
     ///
     /// A message that could end the catching up also waits for the clocks on that side. So a bus that has caught up
     /// always knows the tree's time, and has dated its forecasts.
     pub(super) fn pass_on_if_admissible(&mut self, port: Port, now: Instant) {
         let Some(message) = self.voting.held_back_on(port) else { return };
         let awaits_clocks = message.subtree.is_some() && !self.tree_wide.clock().has_heard(port);
-        if !awaits_clocks && self.limit_exceeded_by(message.session, now).is_none() {
+        if !awaits_clocks {
             self.voting.pass_on(port, now);
         }
     }
@@ -131,21 +145,17 @@ impl Controller {
     /// Exchanges what the whole tree has in common, and acts on all that was waiting for it.
     pub(super) fn exchange_tree_wide(&mut self, now: Instant) -> Option<Instant> {
         let has_changed = self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
-        if has_changed || self.voting.held_back().next().is_some() {
+        if has_changed {
             self.date_forecasts(now);
             (0..self.links.len()).for_each(|port| self.pass_on_if_admissible(port, now));
             self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
-            self.voting.agreement.set_objection(self.objection(now));
+            self.voting.agreement.set_objection(self.objection());
         }
         Some(self.tree_wide.wake())
     }
 
-    fn objection(&self, now: Instant) -> Option<Objection> {
-        let neighbours = &self.site.neighbours;
-        let implausible = (self.voting.held_back())
-            .find(|&(_, session)| self.limit_exceeded_by(session, now).is_some())
-            .map(|(port, session)| Objection::ImplausibleSession(neighbours[port], session));
-        let mismatch = self.tree_wide.mismatch();
-        implausible.or(mismatch.map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port])))
+    fn objection(&self) -> Option<Objection> {
+        let (parameter, port) = self.tree_wide.mismatch()?;
+        Some(Objection::Mismatch(parameter, self.site.neighbours[port]))
     }
 }

@@ -51,7 +51,8 @@ impl Controller {
         self.waiting_since.take_if(|(awaited, _)| *awaited != session);
         let due = self.waiting_since.get_or_insert((session, now)).1 + WAIT;
         let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
-        let record = self.forecasts.iter().find(|record| record.stands_in_for(session, header.issued))?;
+        let record =
+            self.forecasts.iter().find(|record| record.stands_in_for(session.number(), header.issued))?;
         Some((due.max(now), record, header))
     }
 }

@@ -2,6 +2,7 @@
 
 mod intake;
 mod missing_forecast;
+mod numbering;
 mod saved;
 
 use crate::formulation::{Message, Solver};
@@ -9,7 +10,6 @@ use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
-use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
@@ -18,7 +18,7 @@ use crate::{
 };
 use feederwide_agreement::{Arrival, Sole};
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
+use feederwide_model::{Epoch, HostId, Instant, Port, Session, SessionId, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -45,8 +45,6 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
-    /// If given, sessions up to this are believed however far they jump, and all above it are refused and forgotten.
-    pub session_limit: Option<Session>,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -60,16 +58,15 @@ pub struct Controller {
     iteration: Iteration,
     voting: Voting,
     tree_wide: TreeWide,
-    session_limit: SessionLimit,
+    /// The highest session number that this incarnation has come across, even if it was refused.
+    highest_number: Session,
     /// The session of the newest forecast that is not a provisional one.
-    newest_real: Session,
+    newest_real: SessionId,
     forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
-    waiting_since: Option<(Session, Instant)>,
+    waiting_since: Option<(SessionId, Instant)>,
     booted_at: Instant,
     undated: VecDeque<Undated>,
-    /// Saves that the boot found necessary.
-    rewrites: Vec<(Slot, Vec<u8>)>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
@@ -82,8 +79,7 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, session_limit } =
-            config;
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host } = config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -93,9 +89,8 @@ impl Controller {
             .collect();
 
         let records = Records::of_bus(site.bus);
-        let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
-            Saved::read(saved, (&site, &records), session_limit);
-        let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
+        let Saved { checkpoint, agreement: votes, corrupt_records } = Saved::read(saved, &site, &records);
+        let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method, safe_but_unproved }, links.len(), now);
@@ -115,13 +110,12 @@ impl Controller {
             iteration,
             voting,
             tree_wide,
-            session_limit: SessionLimit { fixed: session_limit },
+            highest_number: Session(0),
             newest_real,
             forecasts: Forecasts::default(),
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
-            rewrites,
             pending_io,
             records,
             checkpoint_due: None,
@@ -239,7 +233,7 @@ impl Controller {
             Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
                 self.voting.agreement.on_done(receipt)
             }
-            Some(IoRequest::Checkpoint | IoRequest::Rewrite) | None => {}
+            Some(IoRequest::Checkpoint) | None => {}
         }
     }
 
@@ -265,7 +259,6 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        self.rewrite(out);
         if self.has_stood_down {
             let doubts_due = self.voting.report_doubts(&self.site, now, out);
             return [doubts_due, self.checkpoint_if_due(now, out), self.transmit(now, out)]
@@ -274,6 +267,7 @@ impl Controller {
                 .min();
         }
         // First, so that no iterate of the former session is sent in the same poll.
+        self.take_up_if_renumbered(now);
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         let wakes = [
@@ -327,12 +321,6 @@ impl Controller {
         )
     }
 
-    fn rewrite(&mut self, out: &mut Vec<Action>) {
-        for (slot, record) in self.rewrites.drain(..) {
-            out.push(Action::Save { ticket: self.pending_io.issue(IoRequest::Rewrite), slot, record });
-        }
-    }
-
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         let due = self.checkpoint_due.filter(|_| !self.pending_io.is_open(IoRequest::Checkpoint))?;
@@ -376,8 +364,8 @@ impl Controller {
         };
         Status {
             bus: self.site.bus,
-            session: agreed.session,
-            forecast: self.newest_real,
+            session: agreed.session.number(),
+            forecast: self.newest_real.number(),
             provisional_forecast: self.forecasts.newest(ForecastKind::Provisional),
             is_provisional: self.is_provisional(),
             phase,
@@ -407,16 +395,16 @@ impl Controller {
 
     /// The iterate and the session that it is for. With the next two, this lets a test bench check restarts.
     pub fn iterate(&self) -> (Session, &Solver) {
-        (self.iteration.session(), self.iteration.solver())
+        (self.iteration.session().number(), self.iteration.solver())
     }
 
     /// The last iterate that this incarnation took from the neighbour on `port`, with its session.
     pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.heard(port)
+        self.iteration.heard(port).map(|(session, message)| (session.number(), message))
     }
 
     /// The last iterate that this incarnation gave to the link on `port`, with its session.
     pub fn said(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.said(port)
+        self.iteration.said(port).map(|(session, message)| (session.number(), message))
     }
 }

@@ -13,7 +13,7 @@ use crate::pace::Pace;
 use crate::store;
 use clock::{Report, TreeClock};
 use feederwide_link::{Lane, Link, Update};
-use feederwide_model::{Instant, Port, Session, UnixTime};
+use feederwide_model::{Instant, Port, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -54,7 +54,7 @@ pub(crate) struct TreeWide {
     /// When to see whether the neighbours must be told anything.
     review_at: Instant,
     /// The bus's newest session at the last review.
-    session: Session,
+    session: SessionId,
 }
 
 impl TreeWide {
@@ -68,7 +68,7 @@ impl TreeWide {
             clock_jumps: 0,
             peers,
             review_at: now,
-            session: Session(0),
+            session: SessionId(0),
         }
     }
 
@@ -110,7 +110,7 @@ impl TreeWide {
 
     /// Hands each link its announcement, if that has changed or is old. `session` is the newest that the bus believes
     /// in. Returns whether anything may have changed since the last call.
-    pub fn tell(&mut self, links: &mut [Link], session: Session, now: Instant) -> bool {
+    pub fn tell(&mut self, links: &mut [Link], session: SessionId, now: Instant) -> bool {
         if now < self.review_at && session == self.session {
             return false;
         }
@@ -150,7 +150,7 @@ impl TreeWide {
     }
 
     /// The newest header up to `session`. Of several for one session, the bus's own comes first.
-    pub fn newest_header(&self, session: Session) -> Option<SessionHeader> {
+    pub fn newest_header(&self, session: SessionId) -> Option<SessionHeader> {
         let known = self.peers.iter().filter_map(|peer| peer.header).chain(self.header);
         known.filter(|header| header.session <= session).max_by_key(|header| header.session)
     }

@@ -6,7 +6,7 @@
 
 use crate::Method;
 use crate::store::encode;
-use feederwide_model::{Forecast, Session, UnixTime};
+use feederwide_model::{Forecast, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The parameters that a controller is provisioned with. To add one, add a field here and a variant of [`Parameter`].
@@ -30,7 +30,7 @@ impl Settings {
 /// The part of a session's forecast that is the same for every bus.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SessionHeader {
-    pub session: Session,
+    pub session: SessionId,
     pub energy_price: f64,
     pub loss_price: f64,
     /// This tells two versions of a forecast apart, even if their prices are equal.
@@ -38,10 +38,10 @@ pub(crate) struct SessionHeader {
 }
 
 impl SessionHeader {
-    pub fn of(forecast: &Forecast, issued: UnixTime) -> Self {
+    pub fn of(session: SessionId, forecast: &Forecast, issued: UnixTime) -> Self {
         // Adding zero turns -0 into 0, so that equal prices have equal bytes.
         let (energy_price, loss_price) = (forecast.energy_price + 0.0, forecast.loss_price + 0.0);
-        Self { session: forecast.session, energy_price, loss_price, issued }
+        Self { session, energy_price, loss_price, issued }
     }
 
     pub fn difference(&self, other: &Self) -> Option<Parameter> {

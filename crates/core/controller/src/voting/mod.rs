@@ -18,7 +18,7 @@ use feederwide_agreement::{
 };
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
-use feederwide_model::{Fingerprint, Instant, Port, Power, Session, Site};
+use feederwide_model::{Fingerprint, Instant, Port, Power, SessionId, Site};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -64,11 +64,11 @@ pub(crate) struct Voting {
     /// When the devices were first told to release, if they have had no setpoints since.
     released_at: Option<Instant>,
     /// The session that a former incarnation last applied, as far as the disk shows, and this bus's part in it.
-    applied_before_boot: Option<(Session, Plan)>,
+    applied_before_boot: Option<(SessionId, Plan)>,
     /// At the centre: what was last proved of setpoints that it could commit.
     certificate: Option<Certificate>,
     /// The newest session that has been seen to be [`LATE`].
-    late_session: Session,
+    late_session: SessionId,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -76,7 +76,7 @@ struct VotePeer {
     /// The hops to the farthest bus beyond the neighbour, as it says.
     height: u16,
     /// The sessions up to this one are over, as it says.
-    over_up_to: Session,
+    over_up_to: SessionId,
     silent: bool,
     /// Its newest message, and when that came, until the agreement may hear it.
     held_back: Option<Box<(Message, Timing, Instant)>>,
@@ -89,7 +89,7 @@ struct VotePeer {
     urgent_part: Option<UrgentPart>,
     is_urgent: bool,
     /// The session of the last message.
-    session: Session,
+    session: SessionId,
 }
 
 /// The part of a message that is urgent on every link, however much slack it has: a session waits for the last
@@ -101,7 +101,7 @@ struct UrgentPart {
     versions: Versions,
     outcomes: Outcomes<Objection>,
     chosen: Option<VoteRef>,
-    released: Session,
+    released: SessionId,
 }
 
 impl UrgentPart {
@@ -122,7 +122,7 @@ impl Voting {
     pub fn boot(
         site: &Site,
         saved: Vec<Record>,
-        forecast: Option<Session>,
+        forecast: Option<SessionId>,
         trees: Vec<Fingerprint>,
         entropy: u32,
         now: Instant,
@@ -142,7 +142,7 @@ impl Voting {
             released_at: None,
             applied_before_boot,
             certificate: None,
-            late_session: Session(0),
+            late_session: SessionId(0),
         }
     }
 
@@ -161,17 +161,12 @@ impl Voting {
         true
     }
 
-    pub fn over_up_to(&self, port: Port) -> Session {
+    pub fn over_up_to(&self, port: Port) -> SessionId {
         self.peers[port].over_up_to
     }
 
     pub fn held_back_on(&self, port: Port) -> Option<&Message> {
         self.peers[port].held_back.as_deref().map(|(message, ..)| message)
-    }
-
-    /// The ports whose message the agreement has yet to hear, each with the session that it speaks of.
-    pub fn held_back(&self) -> impl Iterator<Item = (Port, Session)> {
-        (0..self.peers.len()).filter_map(|port| Some((port, self.held_back_on(port)?.session)))
     }
 
     pub fn pass_on(&mut self, port: Port, now: Instant) {
@@ -298,7 +293,7 @@ impl Voting {
             }
             agreement::Order::Apply { session, setpoints: Plan { setpoints, .. } } => {
                 (self.applied_at, self.released_at) = (now, None);
-                Order::Apply { session, setpoints }
+                Order::Apply { session: session.number(), setpoints }
             }
         }
     }
@@ -357,7 +352,7 @@ fn decode(bytes: &[u8], before: Versions) -> Option<(Timing, Message)> {
     Some((timing, Message { versions, ..message }))
 }
 
-fn applied_plan(record: &Record, site: Fingerprint) -> Option<(Session, Plan)> {
+fn applied_plan(record: &Record, site: Fingerprint) -> Option<(SessionId, Plan)> {
     let Record::Commit(commit) = record else { return None };
     let vote = commit.chosen.as_ref().filter(|vote| vote.session == commit.applied && vote.site == site)?;
     Some((vote.session, vote.setpoints.clone()))
@@ -370,9 +365,7 @@ fn assess(
     request: Request<(Digest, Summary)>,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
-    let Some(problem) =
-        iteration.solved_problem().filter(|problem| problem.forecast.session == request.session)
-    else {
+    let Some(problem) = iteration.solved_problem().filter(|_| iteration.session() == request.session) else {
         return Assessment::NotReady;
     };
     // Votes on other parameters prove nothing together. The neighbours' announcements say which differs.

@@ -2,7 +2,7 @@
 
 use crate::tree_wide::Parameter;
 use feederwide_certificate::Obstacle;
-use feederwide_model::{BusId, Session};
+use feederwide_model::BusId;
 use serde::{Deserialize, Serialize};
 
 /// Causes come before their symptoms, since the least is the one that is reported.
@@ -10,9 +10,6 @@ use serde::{Deserialize, Serialize};
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error,
 )]
 pub(crate) enum Objection {
-    /// This neighbour's messages are ignored, because they speak of this session.
-    #[error("bus {0} is in session {1}, which is implausibly high")]
-    ImplausibleSession(BusId, Session),
     /// This neighbour differs in something that must be the same throughout a tree.
     #[error("bus {1} has {0} than its neighbour")]
     Mismatch(Parameter, BusId),

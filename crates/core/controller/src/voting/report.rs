@@ -20,7 +20,7 @@ pub(super) fn event(
     use agreement::Event::*;
     let gap_share = certificate.map(|certificate| certificate.gap_share).filter(|share| share.is_finite());
     match event {
-        Forecast(session) => Event::new(EventKind::Forecast, session),
+        Forecast(session) => Event::new(EventKind::Forecast, session.number()),
         Converged { session, vote, used, setpoints: Plan { setpoints, is_provisional, .. } } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
@@ -31,7 +31,7 @@ pub(super) fn event(
                 setpoints,
                 is_provisional,
                 merged,
-                ..Event::new(EventKind::Converged, session)
+                ..Event::new(EventKind::Converged, session.number())
             }
         }
         Decided(commit) => {
@@ -41,11 +41,11 @@ pub(super) fn event(
         Applied { commit, vote } => committed(EventKind::Apply, commit, Some(vote)),
         Failed(failure) => Event {
             reason: Some(failure.reason.to_string()),
-            ..Event::new(EventKind::Failed, failure.session)
+            ..Event::new(EventKind::Failed, failure.session.number())
         },
         InDoubt { session, reason } => Event {
             reason: reason.map(|reason| reason.to_string()),
-            ..Event::new(EventKind::InDoubt, session)
+            ..Event::new(EventKind::InDoubt, session.number())
         },
     }
 }
@@ -56,7 +56,7 @@ fn committed(kind: EventKind, commit: Commit, vote: Option<VoteId>) -> Event {
         vote: vote.map(number),
         gap_share: commit.unproved.and_then(CostGap::share),
         is_unproved: commit.unproved.is_some(),
-        ..Event::new(kind, commit.session)
+        ..Event::new(kind, commit.session.number())
     }
 }
 
@@ -79,7 +79,7 @@ impl Voting {
         let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
         let Plan { setpoints, is_provisional, .. } = plan.clone();
         Some(Applied {
-            session,
+            session: session.number(),
             age_s: (now - self.applied_at).as_secs_f64(),
             is_provisional,
             is_unproved: unproved.is_some(),
@@ -124,7 +124,6 @@ impl From<Objection> for Cause {
     fn from(objection: Objection) -> Self {
         use Obstacle::*;
         match objection {
-            Objection::ImplausibleSession(..) => Self::ImplausibleSession,
             Objection::Mismatch(Parameter::Solver | Parameter::SafeButUnproved, _) => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,

@@ -90,7 +90,6 @@ fn config(bus: usize) -> Config {
         link_rate_bit_s: None,
         epoch: Epoch(0),
         host: HostId(0),
-        session_limit: None,
     }
 }
 

@@ -1,7 +1,7 @@
-//! Jumps in the session numbers: which are believed, and how one is undone.
+//! Session numbers that jump, up or down.
 
 use crate::feeder::{BUSES, Feeder, forecast};
-use feederwide_controller::{Cause, ForecastError};
+use feederwide_controller::{EventKind, ForecastError, Forecasts};
 use feederwide_model::{Forecast, Session};
 use std::time::Duration;
 
@@ -21,38 +21,25 @@ fn commits(feeder: &mut Feeder, session: u32) -> bool {
     feeder.is_applying(session)
 }
 
-fn restart_with_limit(feeder: &mut Feeder, buses: impl IntoIterator<Item = usize>, limit: Option<u32>) {
-    for bus in buses {
-        feeder.buses[bus].config.session_limit = limit.map(Session);
-        feeder.restart(bus);
-        feeder.run(1.0);
-    }
-}
-
 #[test]
-fn a_jump_from_a_client_is_refused_even_by_a_bus_that_has_lost_its_disk() {
+fn a_large_jump_is_refused_even_by_a_bus_that_has_lost_its_disk_unless_the_client_insists() {
     let mut feeder = Feeder::after(1);
     feeder.restart_with_empty_disk(4);
-    assert!(is_refused(&mut feeder, 4, u32::MAX));
     feeder.run(1.0);
-    for (bus, session) in [(2, u32::MAX), (2, 1000), (4, 1000)] {
-        assert!(is_refused(&mut feeder, bus, session), "{session} at bus {bus}");
-    }
-    assert!(feeder.commits(2));
+    assert!((0..BUSES).all(|bus| is_refused(&mut feeder, bus, 1000)));
+    assert!(commits(&mut feeder, 1000));
+    assert!(is_refused(&mut feeder, 2, u32::MAX));
+    assert!(commits(&mut feeder, 1001));
 }
 
 #[test]
-fn a_jump_from_a_neighbour_is_named_and_does_not_spread() {
+fn a_number_that_one_bus_has_taken_by_mistake_costs_no_later_session() {
     let mut feeder = Feeder::after(1);
     feeder.restart_with_empty_disk(5);
-    feeder.give(5, numbered(HUGE)).unwrap();
-    feeder.run(61.0);
-    assert!((0..5).all(|bus| feeder.status(bus).session == Session(1)));
-    assert_eq!(feeder.status(4).cause, Some(Cause::ImplausibleSession));
-
-    restart_with_limit(&mut feeder, [5], Some(1000));
-    assert!(feeder.commits(2));
-    assert_eq!(feeder.status(4).cause, None);
+    feeder.give(5, numbered(u32::MAX)).unwrap();
+    feeder.run(5.0);
+    assert_eq!(feeder.status(0).session, Session(u32::MAX));
+    assert!(feeder.commits(2) && feeder.commits(3));
 }
 
 #[test]
@@ -75,24 +62,51 @@ fn a_tree_that_was_off_for_a_month_carries_on_even_where_disks_were_lost() {
 }
 
 #[test]
-fn a_bus_that_has_fallen_far_behind_believes_a_client_that_agrees_with_its_neighbour() {
+fn nor_does_one_that_was_committed_and_its_forecast_never_counts_again() {
     let mut feeder = Feeder::after(1);
-    let old_disk = feeder.buses[5].disk.clone();
-    restart_with_limit(&mut feeder, 0..BUSES, Some(HUGE));
-    assert!(commits(&mut feeder, 50_000));
-    feeder.buses[5].disk = old_disk;
-    restart_with_limit(&mut feeder, [5], None);
-    assert!(is_refused(&mut feeder, 5, 70_000));
-    assert!(commits(&mut feeder, 50_001));
+    assert!(commits(&mut feeder, 90) && feeder.commits(3));
+    assert!(matches!(feeder.give(2, numbered(90)), Err(ForecastError::Stale { .. })));
+    assert!(feeder.commits(4));
 }
 
 #[test]
-fn a_limit_takes_a_tree_back_from_a_number_that_it_has_committed_and_can_then_be_removed() {
-    let mut feeder = Feeder::after(0);
-    assert!(commits(&mut feeder, HUGE));
-    restart_with_limit(&mut feeder, [3, 0, 5, 1, 4, 2], Some(1000));
-    feeder.offer(1, 0..BUSES);
-    restart_with_limit(&mut feeder, 0..BUSES, None);
+fn a_bus_that_restarts_as_the_numbers_go_down_joins_that_session_whatever_its_disk() {
+    for (is_empty, bus) in
+        [false, true].into_iter().flat_map(|is_empty| (0..BUSES).map(move |bus| (is_empty, bus)))
+    {
+        let mut feeder = Feeder::after(1);
+        assert!(commits(&mut feeder, 90));
+        if is_empty {
+            feeder.restart_with_empty_disk(bus)
+        } else {
+            feeder.restart(bus)
+        }
+        assert!(feeder.commits(3), "bus {bus}, {is_empty}");
+        feeder.run(70.0);
+        assert!(feeder.reported(bus, EventKind::Failed, 3).is_none(), "bus {bus}, {is_empty}");
+    }
+}
+
+#[test]
+fn a_mistake_that_comes_back_on_an_old_disk_does_not_have_a_session_committed_twice() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[5].muted = true;
+    feeder.give(5, numbered(90)).unwrap();
+    feeder.run(1.0);
+    let old_disk = feeder.buses[5].disk.clone();
+    feeder.buses[5].muted = false;
+    feeder.restart_with_empty_disk(5);
     assert!(feeder.commits(2));
-    assert!((0..BUSES).all(|bus| feeder.status(bus).corrupt_records == 0));
+
+    feeder.buses[5].disk = old_disk;
+    feeder.restart(5);
+    feeder.buses[0].disk.retain(|slot, _| *slot == Forecasts::SLOT);
+    feeder.restart(0);
+    feeder.run(1.0);
+    feeder.restart_with_empty_disk(3);
+    feeder.run(1.0);
+    (0..BUSES).for_each(|bus| _ = feeder.give(bus, forecast(2)));
+    feeder.run(5.0);
+    assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(90)));
+    assert!(feeder.commits(3));
 }

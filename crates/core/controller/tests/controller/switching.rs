@@ -91,6 +91,7 @@ fn a_session_that_began_on_the_old_network_fails_by_name() {
     feeder.run(61.0);
     let reason = feeder.reported(3, EventKind::Failed, 2).unwrap().reason.clone().unwrap();
     assert!(reason.contains("the network changed"), "{reason}");
+    feeder.named_trees = None;
     assert!(feeder.commits(3));
 }
 

@@ -33,7 +33,8 @@ pub struct NodeConfig {
     /// same throughout a tree.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub safe_but_unproved: bool,
-    /// For undoing or allowing a jump in the session numbers: all up to this are believed, and all above it forgotten.
+    /// Has no effect any more. It is still read, so that a file which has it does not keep the node from starting.
+    #[serde(default, skip_serializing)]
     pub session_limit: Option<Session>,
     /// Where the controllers' durable state is kept.
     pub data_dir: PathBuf,

@@ -38,7 +38,6 @@ impl Hosted {
                 method: bundle.config.solver,
                 safe_but_unproved: bundle.config.safe_but_unproved,
                 keys: bundle.keys.of(site)?,
-                session_limit: bundle.config.session_limit,
                 link_rate_bit_s: bundle.config.links.rate_bit_s,
                 epoch,
                 host: bundle.part.failover.as_ref().map(|plan| plan.host).unwrap_or_default(),
