@@ -8,7 +8,7 @@ use crate::response::{Response, Triple, closed_loop};
 use crate::scale::{PriceScale, Totals, TreeScaling};
 use crate::subproblem::{Point, Subproblem};
 use crate::{Message, Method};
-use feederwide_model::{DeviceRange, Estimate, Forecast, Instant, Line, Port, Power, Site};
+use feederwide_model::{BusId, DeviceRange, Estimate, Forecast, Instant, Line, Port, Power, Site, Violation};
 use nalgebra::Vector2;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -366,6 +366,11 @@ impl Solver {
             size_mva: self.totals.size(),
             price_resolution: self.prices.resolution,
         }
+    }
+
+    /// The worst limit of this `bus` that the tree's devices have failed to keep at any price.
+    pub fn violation(&self, bus: BusId) -> Option<Violation> {
+        self.limits.violation(bus)
     }
 
     /// The impedance between the source and this bus. Injecting one more MVA here moves its voltage by about this.

@@ -3,6 +3,7 @@
 use crate::Stalled;
 use clarabel::algebra::CscMatrix;
 use clarabel::solver::{DefaultSettings, DefaultSolver, IPSolver, SolverStatus, SupportedConeT};
+use feederwide_model::Limit;
 use std::ops::{Add, AddAssign, Mul, Sub};
 
 /// A constant plus a weighted sum of the solver's variables.
@@ -83,12 +84,25 @@ pub struct Program {
     zero: Vec<Affine>,
     non_negative: Vec<Affine>,
     second_order: Vec<Vec<Affine>>,
+    limits: Vec<LimitRow>,
+}
+
+/// An inequality that is a limit of the network, and so may be violated. Those of the devices cannot be.
+#[derive(Clone, Copy)]
+struct LimitRow {
+    limit: Limit,
+    /// Its place in [`Program::non_negative`].
+    row: usize,
+    /// The limit's tolerance, in the units of that row.
+    tolerance: f64,
 }
 
 /// The minimum of a [`Program`].
 pub struct Solution {
     pub cost: f64,
     values: Vec<f64>,
+    /// The kind of limit whose loosening by its tolerance would lower the cost the most.
+    pub dearest_limit: Option<Limit>,
 }
 
 impl Solution {
@@ -128,6 +142,12 @@ impl Program {
         self.non_negative.push(expression);
     }
 
+    /// Requires that a limit has `room` left. That grows by `scale` for each unit in which its tolerance is counted.
+    pub fn require_limit(&mut self, limit: Limit, room: Affine, scale: f64) {
+        self.limits.push(LimitRow { limit, row: self.non_negative.len(), tolerance: scale * limit.tolerance() });
+        self.require_non_negative(room);
+    }
+
     /// The first expression is at least the Euclidean length of the rest.
     pub fn require_cone(&mut self, expressions: Vec<Affine>) {
         self.second_order.push(expressions);
@@ -142,19 +162,21 @@ impl Program {
         })
     }
 
-    /// The program that finds by how little all the inequalities would have to be loosened.
+    /// The program that finds by how few tolerances all the limits would have to be loosened.
     pub fn least_violation(&self) -> Self {
         let mut loosened =
             Self { cost: Affine::default(), curvature: vec![0.0; self.curvature.len()], ..self.clone() };
-        let violation = loosened.variable(1.0);
-        loosened.non_negative.iter_mut().for_each(|inequality| *inequality += violation);
+        let violation = loosened.variable(Limit::VoltageLow.tolerance().recip());
+        for &LimitRow { row, tolerance, .. } in &self.limits {
+            loosened.non_negative[row] += violation * tolerance;
+        }
         loosened.add_cost(violation.into());
         loosened
     }
 
     fn attempt(&self) -> Result<Option<Solution>, Stalled> {
         if self.curvature.is_empty() {
-            return Ok(Some(Solution { cost: self.cost.constant, values: Vec::new() }));
+            return Ok(Some(Solution { cost: self.cost.constant, values: Vec::new(), dearest_limit: None }));
         }
         let (hessian, gradient, money) = self.objective();
         let (matrix, offsets, cones) = self.constraints();
@@ -173,13 +195,19 @@ impl Program {
             match status {
                 SolverStatus::Solved | SolverStatus::AlmostSolved => {
                     let cost = solver.solution.obj_val * money + self.cost.constant;
-                    return Ok(Some(Solution { cost, values: solver.solution.x }));
+                    let dearest_limit = self.dearest_limit(&solver.solution.z[self.zero.len()..]);
+                    return Ok(Some(Solution { cost, values: solver.solution.x, dearest_limit }));
                 }
                 SolverStatus::PrimalInfeasible | SolverStatus::AlmostPrimalInfeasible => return Ok(None),
                 _ => {}
             }
         }
         Err(Stalled(status.to_string()))
+    }
+
+    fn dearest_limit(&self, multipliers: &[f64]) -> Option<Limit> {
+        let price = |limit: &&LimitRow| multipliers[limit.row] * limit.tolerance;
+        self.limits.iter().max_by(|a, b| price(a).total_cmp(&price(b))).map(|row| row.limit)
     }
 
     /// The Hessian and gradient, and the unit of money that they are counted in. That unit gives them a
@@ -224,14 +252,14 @@ mod tests {
 
     #[test]
     fn the_least_violation_is_positive_only_if_the_bounds_cross() {
-        for (low, expected) in [(1.2, 0.1), (0.6, -0.2)] {
+        for (low, expected) in [(1.2, 100.0), (0.6, -200.0)] {
             let mut program = Program::default();
             let x = program.variable(10.0);
             program.add_square_cost(5.0, x, 3.0);
-            program.require_non_negative(Affine::from(x) - low);
-            program.require_non_negative(Affine::from(1.0) - x);
+            program.require_limit(Limit::VoltageLow, Affine::from(x) - low, 1.0);
+            program.require_limit(Limit::VoltageHigh, Affine::from(1.0) - x, 1.0);
             let violation = program.least_violation().solve().unwrap().unwrap().cost;
-            assert!((violation - expected).abs() < 1e-6, "{violation}");
+            assert!((violation - expected).abs() < 1e-3, "{violation}");
         }
     }
 }

@@ -20,7 +20,7 @@ mod unbalanced;
 pub use sessions::{OptimalSetpoint, OptimumRow, SolveError, solve_sessions};
 
 use feederwide_grid::{Assessment, Problem};
-use feederwide_model::{Power, tolerance};
+use feederwide_model::{Limit, Power, Violation, tolerance};
 use relaxation::{Relaxation, natural_sizes, roomy_sizes};
 
 /// The best that the relaxation allows.
@@ -56,6 +56,21 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     // Badly scaled, the solver stops short of the optimum. The lower answer is the stricter yardstick.
     let second = solve(problem, &roomy_sizes(problem)).ok().flatten();
     Ok(Some(second.filter(|second| problem.cost_gap(first.cost, second.cost) > 1e-5).unwrap_or(first)))
+}
+
+/// For a problem without an optimum: the limit that is most to blame, where the setpoints that come nearest to keeping
+/// all limits miss it most. Nothing if the voltage collapses whatever the devices do.
+pub fn violation(problem: &Problem) -> Result<Option<Violation>, Stalled> {
+    if problem.is_unbalanced() {
+        let limits = [Limit::VoltageHigh, Limit::VoltageLow, Limit::Current];
+        let nearest = unbalanced::nearest_miss(problem)?;
+        return Ok(limits.into_iter().filter_map(|limit| nearest?.violation(limit)).min());
+    }
+    // Fictitious losses are free here, so the power flow may also break limits that are not to blame. The multipliers tell.
+    let relaxation = Relaxation::of(problem, &natural_sizes(problem));
+    let Some(nearest) = relaxation.program.least_violation().solve()? else { return Ok(None) };
+    let physical = problem.assess(&relaxation.setpoints(&nearest));
+    Ok(nearest.dearest_limit.and_then(|limit| physical.violation(limit)))
 }
 
 fn solve(problem: &Problem, sizes: &[f64]) -> Result<Option<Optimum>, Stalled> {

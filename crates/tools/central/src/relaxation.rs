@@ -12,7 +12,7 @@
 
 use crate::conic::{Affine, Program, Solution, Variable};
 use feederwide_grid::Problem;
-use feederwide_model::{Device, DeviceRange, Line, Power, Site};
+use feederwide_model::{Device, DeviceRange, Limit, Line, Power, Site};
 
 /// The scale of a line that feeds nothing, in MVA.
 const LEAST_SIZE: f64 = 1e-4;
@@ -111,9 +111,12 @@ fn add_line(program: &mut Program, line: Line, site: &Site, bus: &mut Bus, paren
         bus.shortfall[part] += l * impedance - flow;
     }
     program.require_zero(parent.v.clone() - (p * r + q * x) * 2.0 + l * (r * r + x * x) - v);
-    require_between(program, v.into(), site.v_min_pu.powi(2), site.v_max_pu.powi(2));
+    // A square moves twice as far as its root, near 1 pu.
+    program.require_limit(Limit::VoltageLow, Affine::from(v) - site.v_min_pu.powi(2), 2.0);
+    program.require_limit(Limit::VoltageHigh, Affine::from(site.v_max_pu.powi(2)) - v, 2.0);
     if let Some(i_max) = line.i_max_pu {
-        program.require_non_negative((Affine::from(i_max * i_max) - l) * i_max.max(size).powi(-2));
+        let (l_max, per_size) = (i_max * i_max, i_max.max(size).powi(-2));
+        program.require_limit(Limit::Current, (Affine::from(l_max) - l) * per_size, 2.0 * l_max * per_size);
     }
     // l v >= P² + Q² is the same as (l + v)² >= (l - v)² + 4 P² + 4 Q².
     let scaled_l = || l * size.powi(-2);
@@ -123,7 +126,7 @@ fn add_line(program: &mut Program, line: Line, site: &Site, bus: &mut Bus, paren
 }
 
 /// Equal bounds become an equation, since an interior-point method needs an interior.
-pub fn require_between(program: &mut Program, value: Affine, low: f64, high: f64) {
+fn require_between(program: &mut Program, value: Affine, low: f64, high: f64) {
     if low == high {
         program.require_zero(value - low);
     } else {

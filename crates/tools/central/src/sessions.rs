@@ -1,8 +1,8 @@
 //! The optima of many sessions of a case, as tables.
 
-use crate::{Optimum, Stalled, optimum};
+use crate::{Optimum, Stalled, optimum, violation};
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress};
-use feederwide_grid::{Case, Tree};
+use feederwide_grid::{Case, Problem, Tree};
 use feederwide_model::{BusId, DeviceId, KW_PER_MW, Power, Session};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -25,6 +25,8 @@ pub struct OptimumRow {
     pub cost: Option<f64>,
     /// How long it took to solve.
     pub solve_s: f64,
+    /// If there is no optimum, the limit that cannot be kept, and where.
+    pub reason: Option<String>,
 }
 
 /// What one device injects at the optimum of one session.
@@ -77,6 +79,14 @@ pub fn solve_sessions(
     Ok((rows, setpoints.concat()))
 }
 
+fn why_infeasible(problem: &Problem) -> String {
+    match violation(problem) {
+        Ok(Some(violation)) => violation.to_string(),
+        Ok(None) => "the voltage collapses".to_owned(),
+        Err(stalled) => stalled.to_string(),
+    }
+}
+
 fn solve(
     case: &Case,
     tree: &Tree,
@@ -93,6 +103,7 @@ fn solve(
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
         cost: optimum.as_ref().map(|optimum| optimum.cost),
         solve_s: started.elapsed().as_secs_f64(),
+        reason: optimum.is_none().then(|| why_infeasible(&problem)),
     };
     let setpoints =
         problem.devices().zip(optimum.into_iter().flat_map(|Optimum { setpoints, .. }| setpoints));

@@ -5,10 +5,10 @@
 //! steps short, and grows whenever they stop shrinking. The answer keeps the limits, so the true optimum is no higher.
 
 use crate::conic::{Affine, Program, Variable};
-use crate::relaxation::{add_device, natural_sizes, require_between};
+use crate::relaxation::{add_device, natural_sizes};
 use crate::{Optimum, Stalled};
-use feederwide_grid::{PhaseState, Problem};
-use feederwide_model::{Complex, Leg, Power, Site, Wiring, rectangular, tolerance};
+use feederwide_grid::{Assessment, PhaseState, Problem};
+use feederwide_model::{Complex, Leg, Limit, Power, Site, Wiring, rectangular, tolerance};
 use nalgebra::DMatrix;
 
 const MOST_ROUNDS: usize = 60;
@@ -21,13 +21,8 @@ const INFEASIBLE_ROUNDS: usize = 6;
 
 /// The cheapest setpoints of any round that keep the limits. If there are none, the problem is taken to be infeasible.
 pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
-    let all_at =
-        |p| problem.devices().map(|(_, device, range)| device.nearest(range, Power { p, q: 0.0 })).collect();
-    let mut starts = [problem.preferred_setpoints(), all_at(0.0), all_at(f64::INFINITY)].into_iter();
-    let Some(mut setpoints) = starts.find(|start| problem.power_flow(start).is_some()) else {
-        return Ok(None);
-    };
-    let mut weight = FIRST_WEIGHT * problem.energy_price().abs().max(tolerance::LEAST_COST_SCALE_PER_MWH);
+    let Some(mut setpoints) = start(problem) else { return Ok(None) };
+    let mut weight = first_weight(problem);
     let (mut cost, mut last_step, mut infeasible_rounds) = (f64::INFINITY, f64::INFINITY, 0);
     let mut best: Option<Optimum> = None;
     for _ in 0..MOST_ROUNDS {
@@ -55,6 +50,34 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
         }
     }
     Ok(best)
+}
+
+/// What the setpoints that come nearest to keeping the limits do, for a problem that has no [`optimum`]. Nothing if the
+/// voltage collapses.
+pub fn nearest_miss(problem: &Problem) -> Result<Option<Assessment>, Stalled> {
+    let Some(mut setpoints) = start(problem) else { return Ok(None) };
+    let mut nearest = problem.assess(&setpoints);
+    for _ in 0..if setpoints.is_empty() { 0 } else { INFEASIBLE_ROUNDS } {
+        let (target, _) = solve_round(problem, &setpoints, first_weight(problem))?;
+        move_towards(problem, &mut setpoints, &target);
+        let next = problem.assess(&setpoints);
+        if next.worst_excess() < nearest.worst_excess() {
+            nearest = next;
+        }
+    }
+    Ok(Some(nearest))
+}
+
+/// Setpoints that have a power flow.
+fn start(problem: &Problem) -> Option<Vec<Power>> {
+    let all_at =
+        |p| problem.devices().map(|(_, device, range)| device.nearest(range, Power { p, q: 0.0 })).collect();
+    let starts = [problem.preferred_setpoints(), all_at(0.0), all_at(f64::INFINITY)];
+    starts.into_iter().find(|start| problem.power_flow(start).is_some())
+}
+
+fn first_weight(problem: &Problem) -> f64 {
+    FIRST_WEIGHT * problem.energy_price().abs().max(tolerance::LEAST_COST_SCALE_PER_MWH)
 }
 
 /// One round's program. If the cone solver stalls on it, another proximal weight gives a program with the same fixed points.
@@ -205,7 +228,8 @@ impl<'a> Bus<'a> {
             let direction =
                 Complex::from_polar(leg.nominal.recip(), leg.voltage(self.about.voltage.as_slice()).arg());
             let magnitude = dot([direction.re, direction.im], &self.across(leg));
-            require_between(program, magnitude, self.site.v_min_pu, self.site.v_max_pu);
+            program.require_limit(Limit::VoltageLow, magnitude.clone() - self.site.v_min_pu, 1.0);
+            program.require_limit(Limit::VoltageHigh, Affine::from(self.site.v_max_pu) - magnitude, 1.0);
         }
     }
 
@@ -241,7 +265,7 @@ impl<'a> Bus<'a> {
                 re.clone() * rating.recip(),
                 im.clone() * rating.recip(),
             ]);
-            program.require_non_negative(Affine::from(1.0) - loading);
+            program.require_limit(Limit::Current, Affine::from(1.0) - loading, 1.0);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Whether setpoints are right: their cost, and how near the AC power flow comes to each kind of limit.
 
 use crate::{PowerFlow, Problem};
-use feederwide_model::{BusId, Device, DeviceId, DeviceRange, KW_PER_MW, Power, tolerance};
+use feederwide_model::{BusId, Device, DeviceId, DeviceRange, KW_PER_MW, Limit, Power, Violation, tolerance};
 use std::fmt;
 
 /// The worst case of one kind of limit.
@@ -51,6 +51,16 @@ impl Assessment {
     pub fn worst_excess(&self) -> f64 {
         let voltage = self.voltage_high.amount.max(self.voltage_low.amount);
         (voltage / tolerance::VOLTAGE_PU).max(self.current.amount / tolerance::CURRENT_SHARE)
+    }
+
+    /// Where this kind of limit has the least room, and its excess there. Nothing if the voltage collapses.
+    pub fn violation(&self, limit: Limit) -> Option<Violation> {
+        let excess = match limit {
+            Limit::VoltageHigh => self.voltage_high,
+            Limit::VoltageLow => self.voltage_low,
+            Limit::Current => self.current,
+        };
+        Some(Violation::new(excess.at?, limit, excess.amount))
     }
 
     /// The kinds of network limit that are reached, to a tenth of their tolerance, or passed.

@@ -141,12 +141,15 @@ impl Controller {
         Some(self.tree_wide.wake())
     }
 
-    fn objection(&self, now: Instant) -> Option<Objection> {
+    pub(super) fn objection(&self, now: Instant) -> Option<Objection> {
         let neighbours = &self.site.neighbours;
         let implausible = (self.voting.held_back())
             .find(|&(_, session)| self.limit_exceeded_by(session, now).is_some())
             .map(|(port, session)| Objection::ImplausibleSession(neighbours[port], session));
         let mismatch = self.tree_wide.mismatch();
-        implausible.or(mismatch.map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port])))
+        let violation = self.iteration.solver().violation(self.site.bus);
+        implausible
+            .or(mismatch.map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port])))
+            .or(violation.filter(|_| !self.voting.agreement.is_session_over()).map(Objection::Infeasible))
     }
 }

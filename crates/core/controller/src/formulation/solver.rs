@@ -1,7 +1,7 @@
 //! The solver of either kind of feeder.
 
 use crate::devices::Sensitivity;
-use feederwide_model::{DeviceRange, Forecast, Instant, PhaseEstimate, Port, Power, Site};
+use feederwide_model::{BusId, DeviceRange, Forecast, Instant, PhaseEstimate, Port, Power, Site, Violation};
 use feederwide_solver::{self as balanced, Method, unbalanced};
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,10 @@ impl Solver {
             (Self::Unbalanced(solver), Message::Unbalanced(message)) => solver.news(port, message),
             _ => f64::INFINITY,
         }
+    }
+
+    pub(crate) fn violation(&self, bus: BusId) -> Option<Violation> {
+        either!(self, solver => solver.violation(bus))
     }
 
     pub(crate) fn residual(&self) -> f64 {

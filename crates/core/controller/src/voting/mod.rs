@@ -426,7 +426,7 @@ fn assess(
     let setpoints = || Plan { setpoints: problem.setpoints(&injections), is_provisional, tree };
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
-        Err(obstacle) => Objection::Unsound(obstacle),
+        Err(obstacle) => Objection::from(obstacle),
     };
     match (safe_but_unproved && request.towards.is_none()).then(|| own.bound_cost()) {
         Some(Ok(safe)) => {

@@ -2,7 +2,7 @@
 
 use crate::tree_wide::Parameter;
 use feederwide_certificate::Obstacle;
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, Session, Violation};
 use serde::{Deserialize, Serialize};
 
 /// Causes come before their symptoms, since the least is the one that is reported.
@@ -22,7 +22,21 @@ pub(crate) enum Objection {
     /// The bus has voted in this session on the tree as it was before.
     #[error("the network changed during the session")]
     NetworkChanged,
+    /// The solver finds that no setpoints keep this limit.
+    #[error("{0}")]
+    Infeasible(Violation),
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),
+}
+
+/// Setpoints that are not yet proved to keep a limit are no evidence against that limit: most iterates break one, and far
+/// from the answer the proof's error bounds do so by themselves. Only the solver can say that it cannot be kept.
+impl From<Obstacle> for Objection {
+    fn from(obstacle: Obstacle) -> Self {
+        Self::Unsound(match obstacle {
+            Obstacle::VoltageHigh | Obstacle::VoltageLow | Obstacle::Current => Obstacle::Residual,
+            other => other,
+        })
+    }
 }

@@ -128,9 +128,9 @@ impl From<Objection> for Cause {
             Objection::OtherNetwork | Objection::NetworkChanged => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
-            Objection::Unsound(VoltageHigh | VoltageLow | Current | DeviceRange) => Self::Limit,
-            Objection::Unsound(Residual | CostGap) => Self::Unproved,
+            Objection::Infeasible(_) | Objection::Unsound(DeviceRange) => Self::Limit,
             Objection::Unsound(Inexact { .. }) => Self::Inexact,
+            Objection::Unsound(_) => Self::Unproved,
         }
     }
 }
