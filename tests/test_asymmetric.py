@@ -35,7 +35,8 @@ def village():
     pp.create_asymmetric_load(net, street[3], p_c_mw=0.004, type="delta")
     pp.create_asymmetric_sgen(net, street[3], p_a_mw=0.004, p_b_mw=0.04, scaling=0.5)
     pp.create_asymmetric_sgen(net, street[1], p_b_mw=0.003, type="delta")
-    pp.create_sgen(net, street[1], 0.01, type="wye")
+    pp.create_sgen(net, street[1], 0.01, type="wye", controllable=True)
+    net.asymmetric_sgen["controllable"] = True
     return net
 
 

@@ -50,6 +50,8 @@ def village():
     pp.create_storage(net, 6, 0.2, max_e_mwh=1, sn_mva=0.4)
     pp.create_asymmetric_sgen(net, 4, p_a_mw=0.1, p_b_mw=0.05)
     pp.create_gen(net, 4, 0.3, vm_pu=1.045, sn_mva=0.4)
+    for table in ["sgen", "storage", "asymmetric_sgen"]:
+        net[table]["controllable"] = True
     return net
 
 

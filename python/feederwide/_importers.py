@@ -1,5 +1,6 @@
 """Cases from other tools' networks."""
 
+import warnings
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -7,7 +8,7 @@ from typing import Any
 
 import pandas as pd
 
-from . import _native, opendss
+from . import _native, _pandapower, opendss
 from ._case import Case
 from ._errors import FileError, InputError, require
 
@@ -27,8 +28,10 @@ def from_pandapower(
 ) -> Case:
     """Makes a case of a radial pandapower network. docs/import.md says what becomes of each element.
 
-    Buses keep their numbers. Each `sgen`, `gen` and `storage` becomes a device, and the columns `element_type` and
-    `element` of `Case.devices` say which. An unsupported element or a loop raises an `InputError` that names it.
+    Buses keep their numbers. Each `sgen`, `gen` and `storage` that is `controllable` becomes a device within its limits,
+    and the columns `element_type` and `element` of `Case.devices` say which. As in `runopp`, only a `gen` is controllable by
+    default. An unsupported element or a loop raises an `InputError` that names it, and an `ImportMismatch` warns if the
+    voltages differ from pandapower's.
 
     Args:
         unbalanced: Keeps the three phases apart, as `runpp_3ph` does. The network needs that function's zero-sequence data.
@@ -66,12 +69,16 @@ def from_pandapower(
         file = Path(folder, "net.json")
         pandapower.to_json(net, str(file))
         try:
-            elements, notes = _native.import_network(file, Path(folder), settings)
+            found = _native.import_network(file, Path(folder), settings)
         except FileError as error:
             raise InputError(None, None, error.problem) from None
         case = Case.read(folder)
-    origins = pd.DataFrame(elements, columns=["device", "element_type", "element"]).astype({"device": "Int64", "element": "Int64"})
-    case.devices, case.notes = case.devices.merge(origins, on="device", how="left"), notes
+    origins = pd.DataFrame(found["elements"], columns=["device", "element_type", "element"])
+    origins = origins.astype({"device": "Int64", "element": "Int64"})
+    case.devices = case.devices.merge(origins, on="device", how="left")
+    case.notes = [*found["notes"], _pandapower.compare(net, found["voltages_pu"], unbalanced)]
+    if case.devices.empty and any(len(net[table]) for table in ["sgen", "asymmetric_sgen", "storage"]):
+        warnings.warn('the case has no devices. To control the generators, set net.sgen["controllable"] = True', stacklevel=2)
     return case
 
 

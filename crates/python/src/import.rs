@@ -4,6 +4,7 @@ use crate::errors::{bad_argument, exception};
 use feederwide_grid::generate::Recipe;
 use feederwide_import::{Imported, Options, Schedule, import};
 use pyo3::prelude::*;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 /// The arguments of `from_pandapower`.
@@ -24,14 +25,23 @@ pub struct ImportSettings {
 /// A device, and the table and index of its pandapower element.
 type ElementRow = (u64, &'static str, u64);
 
-/// Imports `file` into `folder`. Returns the devices' elements, and the notes on what was approximated.
+/// What an import tells besides the case.
+#[derive(IntoPyObject)]
+pub struct Findings {
+    elements: Vec<ElementRow>,
+    notes: Vec<String>,
+    /// For each bus, the voltage of each phase in the network's own state.
+    voltages_pu: BTreeMap<u64, Vec<f64>>,
+}
+
+/// Imports `file` into `folder`.
 #[pyfunction]
 pub fn import_network(
     py: Python,
     file: PathBuf,
     folder: PathBuf,
     settings: ImportSettings,
-) -> PyResult<(Vec<ElementRow>, Vec<String>)> {
+) -> PyResult<Findings> {
     let ImportSettings {
         unbalanced,
         v_min_pu,
@@ -56,12 +66,16 @@ pub fn import_network(
         ..Options::default()
     };
     py.detach(|| {
-        let Imported { case, elements, notes, .. } = import(&file, &options).map_err(exception)?;
+        let Imported { case, elements, notes, voltages_pu } = import(&file, &options).map_err(exception)?;
         case.write(&folder)?;
-        Ok((
-            elements.iter().map(|(device, element)| (device.0, element.table, element.index)).collect(),
+        Ok(Findings {
+            elements: elements
+                .iter()
+                .map(|(device, element)| (device.0, element.table, element.index))
+                .collect(),
             notes,
-        ))
+            voltages_pu: voltages_pu.into_iter().map(|(bus, v_pu)| (bus.0, v_pu)).collect(),
+        })
     })
 }
 

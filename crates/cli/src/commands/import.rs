@@ -66,7 +66,8 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = args.fallback_kw.map(|kw| kw / KW_PER_MW).into_iter().fold(case, Case::with_solar_fallback);
     case.write(&args.out).with_context(|| format!("writing {}", args.out.display()))?;
     if let Some(path) = &args.voltages {
-        let rows: Vec<_> = voltages_pu.into_iter().map(|(bus, v_pu)| Voltage { bus, v_pu }).collect();
+        let rows: Vec<_> =
+            voltages_pu.into_iter().map(|(bus, v_pu)| Voltage { bus, v_pu: v_pu[0] }).collect();
         std::fs::write(path, output::to_csv(&rows)?)
             .with_context(|| format!("writing {}", path.display()))?;
     }

@@ -48,7 +48,9 @@ impl fmt::Display for Violation {
         match self.limit {
             Limit::VoltageHigh => write!(f, "the voltage at bus {bus} stays {excess:.3} pu above its limit"),
             Limit::VoltageLow => write!(f, "the voltage at bus {bus} stays {excess:.3} pu below its limit"),
-            Limit::Current => write!(f, "the current to bus {bus} stays {:.1}% above its limit", 100.0 * excess),
+            Limit::Current => {
+                write!(f, "the current to bus {bus} stays {:.1}% above its limit", 100.0 * excess)
+            }
         }
     }
 }

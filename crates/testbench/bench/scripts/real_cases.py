@@ -80,6 +80,8 @@ def export(make, path):
     np.random.seed(1)
     net = make()
     net.pop("profiles", None)
+    for table in ["sgen", "asymmetric_sgen", "storage"]:
+        net[table]["controllable"] = True
     pandapower.to_json(net, str(path))
     try:
         pandapower.runpp(net, numba=False)

@@ -144,7 +144,11 @@ impl Program {
 
     /// Requires that a limit has `room` left. That grows by `scale` for each unit in which its tolerance is counted.
     pub fn require_limit(&mut self, limit: Limit, room: Affine, scale: f64) {
-        self.limits.push(LimitRow { limit, row: self.non_negative.len(), tolerance: scale * limit.tolerance() });
+        self.limits.push(LimitRow {
+            limit,
+            row: self.non_negative.len(),
+            tolerance: scale * limit.tolerance(),
+        });
         self.require_non_negative(room);
     }
 

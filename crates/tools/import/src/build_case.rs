@@ -1,12 +1,13 @@
 //! Making a case of a radial network: limits, devices, prices and a forecast.
 
-use crate::circuit::Unit;
 use crate::radial::{Bus, Radial};
+use crate::unit::{Unit, usual_range};
 use crate::{Imported, three_phase};
 use feederwide_grid::generate::{Day, Sampler, draw_device};
 use feederwide_grid::{BusSpec, Case, Conditions, LARGEST_NUMBER, Network, Problem};
-use feederwide_model::{BusId, Device, DeviceId, DeviceKind, DeviceRange, Power};
+use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, PhaseLoad, Power, Session};
 use num_complex::Complex64;
+use std::collections::BTreeMap;
 
 /// The voltage limits of a bus for which neither the file nor the options give any.
 const USUAL_BAND_PU: (f64, f64) = (0.9, 1.1);
@@ -78,19 +79,22 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
     let loads: Vec<Power> = buses.iter().map(|bus| power(bus.node.load * options.load_scale)).collect();
 
     let (mut network, ranges, units) = equip(&bare, &buses, options);
+    let day = Day::new(&network, &loads, options.seed);
     let loss_price = options.loss_price;
     let mut conditions = match options.schedule {
         Schedule::Snapshot { energy_price } => {
-            vec![Conditions { energy_price, loss_price, loads, ranges, phase_loads: Default::default() }]
+            vec![Conditions {
+                energy_price,
+                loss_price,
+                loads: loads.clone(),
+                ranges,
+                phase_loads: Default::default(),
+            }]
         }
-        Schedule::Day { start_hour, sessions } => {
-            Day::new(&network, &loads, options.seed).sessions(start_hour, sessions, loss_price)
-        }
+        Schedule::Day { start_hour, sessions } => day.sessions(start_hour, sessions, loss_price),
     };
     let mut notes = radial.notes.clone();
     if options.unbalanced {
-        let connections = units.iter().map(|(device, unit)| (*device, unit.connection)).collect();
-        network = three_phase::network(&network, &buses, &connections)?;
         conditions
             .iter_mut()
             .for_each(|session| three_phase::divide_loads(session, &buses, options.load_scale));
@@ -102,11 +106,39 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
             "shunts and line charging became fixed loads, at the voltages of the file's own state".to_owned(),
         );
     }
+    for (index, session) in conditions.iter_mut().enumerate() {
+        units
+            .iter()
+            .for_each(|(&device, unit)| session.ranges[device] = unit.confine(session.ranges[device]));
+        for (bus, Bus { node, .. }) in buses.iter().enumerate() {
+            for unit in node.units.iter().filter(|unit| unit.control.is_none()) {
+                let sun = match options.schedule {
+                    Schedule::Snapshot { .. } => None,
+                    Schedule::Day { start_hour, .. } => Some(day.sun(start_hour, index, bus)),
+                };
+                inject(session, bus, unit, unit.fixed_output(sun), options.unbalanced);
+            }
+        }
+    }
+    let voltages = if options.unbalanced {
+        let connections = units.iter().map(|(&device, unit)| (DeviceId(device as u64), unit.connection));
+        network = three_phase::network(&network, &buses, &connections.collect())?;
+        phase_voltages(&three_phase::network(&bare, &buses, &BTreeMap::new())?, &buses)
+    } else {
+        voltages.into_iter().map(|v_pu| Some(vec![v_pu?])).collect()
+    };
     check_sizes(&network, &conditions)?;
 
-    let elements = units.iter().filter_map(|(device, unit)| Some((*device, unit.element?))).collect();
-    let case =
-        Case::new(network, conditions).with_coordinates(radial.coordinates).with_switches(radial.switches);
+    let elements =
+        units.iter().filter_map(|(&device, unit)| Some((DeviceId(device as u64), unit.element?))).collect();
+    let charges: BTreeMap<_, _> =
+        units.iter().filter_map(|(&device, unit)| Some((device, unit.control?.charge?))).collect();
+    let mut case = Case::new(network, conditions)
+        .with_charges(charges.clone())
+        .with_coordinates(radial.coordinates)
+        .with_switches(radial.switches);
+    // The first session's readings are known, and a central solver takes none.
+    charges.into_iter().for_each(|(device, charge)| case.narrow(Session(1), device, charge));
     if let [first, others @ ..] = &case.unrated_reactances()[..] {
         notes.push(format!(
             "unrated lines with next to no resistance got a rating that their current cannot reach: {} in all, such \
@@ -117,9 +149,19 @@ pub fn build_case(radial: Radial, options: &Options) -> Result<Imported, String>
         ));
     }
     let every_node = radial.buses.keys().map(|id| (id, id)).chain(&radial.fused);
-    let voltages_pu =
-        every_node.filter_map(|(&node, &bus)| Some((BusId(node), voltages[bare.bus_index(BusId(bus))?]?)));
+    let voltages_pu = every_node
+        .filter_map(|(&node, &bus)| Some((BusId(node), voltages[bare.bus_index(BusId(bus))?].clone()?)));
     Ok(Imported { voltages_pu: voltages_pu.collect(), case: case.with_rated_reactances(), elements, notes })
+}
+
+/// Takes a unit's `output` off the fixed load of its bus.
+fn inject(session: &mut Conditions, bus: usize, unit: &Unit, output: Complex64, is_unbalanced: bool) {
+    if is_unbalanced {
+        session.add_phase_load(bus, PhaseLoad::new(unit.connection, power(-output)));
+    } else {
+        session.loads[bus].p -= output.re;
+        session.loads[bus].q -= output.im;
+    }
 }
 
 /// Numbers that are sound one by one can still overflow or vanish when they are multiplied, and no case may hold the result.
@@ -165,13 +207,7 @@ fn base_voltages(bare: &Network, buses: &[&Bus]) -> Vec<Option<f64>> {
             let generation: Complex64 = node.units.iter().map(|unit| unit.output).sum();
             power(node.load + node.shunt * v_pu.unwrap_or(1.0).powi(2) - generation)
         });
-        let conditions = Conditions {
-            energy_price: 0.0,
-            loss_price: 0.0,
-            loads: demands.collect(),
-            ranges: Vec::new(),
-            phase_loads: Default::default(),
-        };
+        let conditions = without_devices(demands.collect());
         for tree in bare.trees() {
             let state = Problem::new(bare, tree, &conditions).power_flow(&[]);
             for (own, bus) in tree.buses.clone().enumerate() {
@@ -182,21 +218,48 @@ fn base_voltages(bare: &Network, buses: &[&Bus]) -> Vec<Option<f64>> {
     voltages
 }
 
-/// The network with the file's units and the added ones as devices, their ranges in the file's own state, and
-/// the units that they stand for.
+/// The same for each phase of an unbalanced network.
+fn phase_voltages(bare: &Network, buses: &[&Bus]) -> Vec<Option<Vec<f64>>> {
+    let mut conditions = without_devices(buses.iter().map(|bus| power(bus.node.load)).collect());
+    three_phase::divide_loads(&mut conditions, buses, 1.0);
+    for (bus, Bus { node, .. }) in buses.iter().enumerate() {
+        node.units.iter().for_each(|unit| inject(&mut conditions, bus, unit, unit.output, true));
+    }
+    let mut voltages = vec![None; buses.len()];
+    for tree in bare.trees() {
+        let Some(state) = Problem::new(bare, tree, &conditions).power_flow(&[]) else { continue };
+        for (bus, own) in tree.buses.clone().zip(state.phases) {
+            voltages[bus] =
+                Some(own.voltage.iter().map(|phasor| phasor.norm() / buses[bus].referral).collect());
+        }
+    }
+    voltages
+}
+
+fn without_devices(loads: Vec<Power>) -> Conditions {
+    Conditions {
+        energy_price: 0.0,
+        loss_price: 0.0,
+        loads,
+        ranges: Vec::new(),
+        phase_loads: Default::default(),
+    }
+}
+
+/// The network with the file's controllable units and the added ones as devices, their ranges in the file's own state,
+/// and the units that they stand for. A device's number is its index.
 fn equip(
     bare: &Network,
     buses: &[&Bus],
     options: &Options,
-) -> (Network, Vec<DeviceRange>, Vec<(DeviceId, Unit)>) {
-    let mut units = Vec::new();
+) -> (Network, Vec<DeviceRange>, BTreeMap<usize, Unit>) {
+    let mut units = BTreeMap::new();
     let (mut specs, mut ranges, mut sampler) = (bare.specs(), Vec::new(), Sampler::new(options.seed, 0));
     for (spec, bus) in specs.iter_mut().zip(buses) {
-        for unit in bus.node.units.iter().filter(|unit| unit.rating > 0.0 || unit.output != Complex64::ZERO) {
-            let device = adopt(DeviceId(ranges.len() as u64), unit);
-            ranges.push(range(&device, unit.output.re));
-            units.push((device.id, *unit));
-            spec.devices.push(device);
+        for unit in bus.node.units.iter().filter(|unit| unit.control.is_some() && unit.s_max() > 0.0) {
+            units.insert(ranges.len(), *unit);
+            spec.devices.push(unit.device(DeviceId(ranges.len() as u64)));
+            ranges.push(unit.snapshot());
         }
         // A drawn device is rated at 2.3 typical loads on average, and three loaded buses in four get one.
         let typical_mw = bus.node.load.re * options.load_scale * options.added_devices / (2.3 * 0.75);
@@ -207,36 +270,11 @@ fn equip(
                 DeviceKind::Battery => 0.0,
                 DeviceKind::Flex => -0.6,
             };
-            ranges.push(range(&device, usual_share * device.s_max_mva));
+            ranges.push(usual_range(device.kind, device.s_max_mva, usual_share * device.s_max_mva));
             spec.devices.push(device);
         }
     }
     (Network::new(specs).expect("adding devices keeps a network radial"), ranges, units)
-}
-
-/// A unit as a device, with the typical costs of its kind.
-fn adopt(id: DeviceId, unit: &Unit) -> Device {
-    let s_max_mva = unit.rating.max(unit.output.norm() / 0.95);
-    let (cost_p, wear) = if unit.kind == DeviceKind::Solar { (-15.0, 10.0) } else { (95.0, 60.0) };
-    Device {
-        id,
-        kind: unit.kind,
-        s_max_mva,
-        q_per_p: None,
-        cost_p,
-        cost_pp: wear / s_max_mva,
-        cost_qq: 2.0 / s_max_mva,
-        fallback_mw: None,
-    }
-}
-
-fn range(device: &Device, p_ref: f64) -> DeviceRange {
-    let (p_min, p_max) = match device.kind {
-        DeviceKind::Solar => (p_ref.min(0.0), p_ref),
-        DeviceKind::Battery => (-device.s_max_mva, device.s_max_mva),
-        DeviceKind::Flex => (-0.9 * device.s_max_mva, 0.3 * p_ref),
-    };
-    DeviceRange { p_ref, p_min, p_max }
 }
 
 fn power(s: Complex64) -> Power {

@@ -1,9 +1,9 @@
 //! A network as other tools describe it. Powers are in MW and Mvar; all else is per unit on 1 MVA and on each
 //! node's own nominal voltage.
 
-use crate::Element;
+use crate::unit::Unit;
 use feederwide_grid::Coordinates;
-use feederwide_model::{Connection, DeviceKind};
+use feederwide_model::Connection;
 use num_complex::Complex64;
 use std::collections::BTreeMap;
 
@@ -33,19 +33,6 @@ pub struct Node {
     /// The voltage that it is held at, if it is a source.
     pub source: Option<f64>,
     pub units: Vec<Unit>,
-}
-
-/// A generator or a store.
-#[derive(Clone, Copy)]
-pub struct Unit {
-    pub kind: DeviceKind,
-    /// Its injection in the file's state.
-    pub output: Complex64,
-    /// Its rating; 0 if the file gives none.
-    pub rating: f64,
-    pub connection: Connection,
-    /// Where a pandapower network has it.
-    pub element: Option<Element>,
 }
 
 /// An ideal transformer of `ratio` to 1 at the `from` end, followed by an impedance.

@@ -9,7 +9,9 @@ mod matpower;
 mod pandapower;
 mod radial;
 mod switches;
+mod tally;
 mod three_phase;
+mod unit;
 
 pub use build_case::{Options, Schedule};
 
@@ -23,8 +25,8 @@ pub struct Imported {
     /// The case.
     pub case: Case,
     /// The voltage of each of the file's supplied buses in the file's own state and per-unit bases, for comparing
-    /// with the other tool's power flow. A tree whose voltage collapses has none.
-    pub voltages_pu: Vec<(BusId, f64)>,
+    /// with the other tool's power flow. A tree whose voltage collapses has none. An unbalanced bus has one for each phase.
+    pub voltages_pu: Vec<(BusId, Vec<f64>)>,
     /// The element of a pandapower network that each device stands for. Added devices have none.
     pub elements: Vec<(DeviceId, Element)>,
     /// What had to be approximated or left out.

@@ -62,7 +62,7 @@ fn an_unrated_reactance_gets_a_rating_that_no_setpoints_can_reach() {
 fn a_tap_at_either_end_of_a_branch_moves_the_voltage_its_own_way() {
     let far_voltage = |branch: &str| {
         let imported = import_with(LANE, "5   7   2   2   0   0   0   0   0 ", branch, &Options::default());
-        imported.unwrap().voltages_pu.into_iter().find(|(bus, _)| *bus == BusId(7)).unwrap().1
+        imported.unwrap().voltages_pu.into_iter().find(|(bus, _)| *bus == BusId(7)).unwrap().1[0]
     };
     let untapped = far_voltage("5 7 0 0 0 0 0 0 0 ");
     assert!(is_near(far_voltage("5 7 0 0 0 0 0 0 1.05 "), untapped / 1.05));
@@ -79,7 +79,7 @@ fn the_voltages_are_those_of_pandapower() {
     for (bus, ours) in voltages {
         let row = results["index"].as_array().unwrap().iter().position(|id| *id == bus.0).unwrap();
         let theirs = results["data"][row][0].as_f64().unwrap();
-        assert!((ours - theirs).abs() < 1e-5, "bus {bus}: {ours} against {theirs}");
+        assert!((ours[0] - theirs).abs() < 1e-5, "bus {bus}: {ours:?} against {theirs}");
     }
 }
 

@@ -121,7 +121,7 @@ impl Case {
     }
 
     /// Gives batteries, by device index, their capacities and their states of charge at the start.
-    pub(crate) fn with_charges(self, charges: BTreeMap<usize, Charge>) -> Self {
+    pub fn with_charges(self, charges: BTreeMap<usize, Charge>) -> Self {
         Self { charges, ..self }
     }
 

@@ -7,6 +7,9 @@ use std::f64::consts::{PI, TAU};
 
 const SLOTS_AN_HOUR: u64 = 12;
 
+/// What a solar device has available under a clear sky at noon, as a share of its rating.
+pub const CLEAR_SKY_SHARE: f64 = 0.95;
+
 /// One day on one network. A slot's forecast depends on the seed and the slot alone.
 pub struct Day<'a> {
     network: &'a Network,
@@ -30,8 +33,13 @@ impl<'a> Day<'a> {
 
     /// The conditions of `count` sessions in a row.
     pub fn sessions(&self, start_hour: f64, count: usize, loss_price: f64) -> Vec<Conditions> {
-        let first = (start_hour * SLOTS_AN_HOUR as f64).round() as u64;
-        (first..).take(count).map(|slot| self.slot(slot, loss_price)).collect()
+        (slot_of(start_hour)..).take(count).map(|slot| self.slot(slot, loss_price)).collect()
+    }
+
+    /// The solar power available at a bus in one of those sessions, counted from 0, as a share of its rating.
+    pub fn sun(&self, start_hour: f64, session: usize, bus: usize) -> f64 {
+        let slot = slot_of(start_hour) + session as u64;
+        CLEAR_SKY_SHARE * clear_sky(hour_of(slot)) * self.through_cloud(bus, slot)
     }
 
     fn slot(&self, slot: u64, loss_price: f64) -> Conditions {
@@ -68,6 +76,10 @@ impl<'a> Day<'a> {
     }
 }
 
+fn slot_of(hour: f64) -> u64 {
+    (hour * SLOTS_AN_HOUR as f64).round() as u64
+}
+
 fn hour_of(slot: u64) -> f64 {
     (slot % (24 * SLOTS_AN_HOUR)) as f64 / SLOTS_AN_HOUR as f64
 }
@@ -90,7 +102,7 @@ fn price(hour: f64) -> f64 {
 }
 
 fn solar(device: &Device, sun: f64) -> DeviceRange {
-    let available = 0.95 * device.s_max_mva * sun;
+    let available = CLEAR_SKY_SHARE * device.s_max_mva * sun;
     DeviceRange { p_ref: available, p_min: 0.0, p_max: available }
 }
 

@@ -11,7 +11,7 @@ mod sampler;
 mod shape;
 
 pub use customers::draw_device;
-pub use day::Day;
+pub use day::{CLEAR_SKY_SHARE, Day};
 pub use sampler::Sampler;
 pub use shape::Shape;
 

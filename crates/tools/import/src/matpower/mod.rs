@@ -3,7 +3,8 @@
 mod expression;
 mod script;
 
-use crate::circuit::{Branch, Circuit, Node, Unit};
+use crate::circuit::{Branch, Circuit, Node};
+use crate::unit::{Control, Unit};
 use feederwide_model::{Connection, DeviceKind};
 use num_complex::Complex64;
 use script::Workspace;
@@ -86,6 +87,7 @@ fn read_generators(workspace: &Workspace, circuit: &mut Circuit) -> Result<(), S
                     output,
                     rating,
                     connection: Connection::Wye,
+                    control: Some(Control::FREE),
                     element: None,
                 });
                 circuit

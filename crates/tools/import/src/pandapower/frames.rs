@@ -99,8 +99,9 @@ impl<'a> Row<'a> {
         self.values.get(self.frame.columns.iter().position(|name| name == column)?)
     }
 
+    /// pandas holds a column of flags as numbers if some are missing.
     pub fn flag(self, column: &str) -> Option<bool> {
-        self.get(column)?.as_bool()
+        self.get(column)?.as_bool().or(self.optional(column).map(|number| number != 0.0))
     }
 
     pub fn text(self, column: &str) -> Option<&'a str> {

@@ -4,10 +4,12 @@ mod branches;
 mod frames;
 mod geodata;
 mod sequences;
+mod units;
 
 use crate::Element;
-use crate::circuit::{Circuit, Node, Unit};
-use feederwide_model::{Connection, DeviceKind};
+use crate::circuit::{Circuit, Node};
+use crate::tally::Tally;
+use feederwide_model::Connection;
 use frames::{Net, Row};
 use num_complex::Complex64;
 use std::collections::BTreeMap;
@@ -34,7 +36,12 @@ pub fn read(text: &str, is_unbalanced: bool) -> Result<Circuit, String> {
             return Err(format!("{} is in service, and `{table}` elements are unsupported", row.name()));
         }
     }
-    let mut reader = Reader { circuit: Circuit::default(), nominal_kv: BTreeMap::new(), is_unbalanced };
+    let mut reader = Reader {
+        circuit: Circuit::default(),
+        nominal_kv: BTreeMap::new(),
+        tally: Tally::default(),
+        is_unbalanced,
+    };
     net.frame("bus")?.all_rows().try_for_each(|row| reader.add_bus(row))?;
     for table in
         ["ext_grid", "load", "asymmetric_load", "shunt", "ward", "sgen", "asymmetric_sgen", "gen", "storage"]
@@ -49,6 +56,7 @@ pub fn read(text: &str, is_unbalanced: bool) -> Result<Circuit, String> {
         // Only balanced lines can be switched.
         reader.circuit.switches.clear();
     }
+    reader.circuit.notes.extend(reader.tally.into_notes());
     Ok(Circuit { coordinates: geodata::read(&net), ..reader.circuit })
 }
 
@@ -56,6 +64,7 @@ struct Reader {
     /// Holds only the buses that are in service.
     circuit: Circuit,
     nominal_kv: BTreeMap<u64, f64>,
+    tally: Tally,
     is_unbalanced: bool,
 }
 
@@ -97,30 +106,34 @@ impl Reader {
     fn attach(&mut self, table: &'static str, row: Row) -> Result<(), String> {
         let terminal = self.terminal(row, "bus")?;
         let Some(node) = self.circuit.nodes.get_mut(&terminal.bus) else { return Ok(()) };
-        let (rating, element) =
-            (row.optional("sn_mva").unwrap_or(0.0), Some(Element { table, index: row.id }));
-        let connection = sequences::connection(row);
-        let unit = |kind, output| Unit { kind, output, rating, connection, element };
-        let mut note = |what: &str| {
-            if !self.circuit.notes.iter().any(|earlier| earlier == what) {
-                self.circuit.notes.push(what.to_owned());
-            }
-        };
+        let (element, connection) = (Element { table, index: row.id }, sequences::connection(row));
+        let mut note = |what| self.tally.add(what, element, 0.0);
+        let is_source = table == "ext_grid" || table == "gen" && row.flag("slack") == Some(true);
         if self.is_unbalanced && sequences::is_ignored_by_runpp_3ph(table, row) {
             note(
                 "the case has elements that runpp_3ph ignores: storage, or a load or sgen whose type is neither wye nor delta",
             );
         }
         match table {
-            "ext_grid" => node.source = Some(row.number("vm_pu")?),
-            "gen" if row.flag("slack") == Some(true) => node.source = Some(row.number("vm_pu")?),
+            _ if is_source => {
+                if units::has_power_limits(row) {
+                    note(
+                        "the limits on the power of sources were left out; rate the branch that they feed instead",
+                    );
+                }
+                node.source = Some(row.number("vm_pu")?);
+            }
             "load" => {
                 let shares = ["z", "i", "z_p", "i_p", "z_q", "i_q"]
                     .map(|kind| row.optional(&format!("const_{kind}_percent")));
                 if shares.into_iter().flatten().any(|share| share != 0.0) {
                     note("loads that depend on the voltage became constant powers");
                 }
-                node.add_load(connection, power(row, "p_mw", "q_mvar")?);
+                let load = power(row, "p_mw", "q_mvar")?;
+                if row.flag("controllable") == Some(true) {
+                    self.tally.add("{} MW of `controllable` loads became fixed", element, load.re);
+                }
+                node.add_load(connection, load);
             }
             "asymmetric_load" => {
                 if !self.is_unbalanced {
@@ -143,20 +156,7 @@ impl Reader {
                 node.add_load(Connection::Wye, power(row, "ps_mw", "qs_mvar")?);
                 node.add_grounded_shunt(power(row, "pz_mw", "qz_mvar")?);
             }
-            "sgen" => node.units.push(unit(DeviceKind::Solar, power(row, "p_mw", "q_mvar")?)),
-            "asymmetric_sgen" if self.is_unbalanced => {
-                let phases = sequences::phase_powers(row)?;
-                let rating = rating / phases.len() as f64;
-                let of_phase =
-                    |(connection, output)| Unit { connection, rating, ..unit(DeviceKind::Solar, output) };
-                node.units.extend(phases.into_iter().map(of_phase));
-            }
-            "asymmetric_sgen" => node.units.push(unit(DeviceKind::Solar, sum_of_phases(row)?)),
-            "gen" => {
-                note("generators became curtailable devices, which do not hold their voltage");
-                node.units.push(unit(DeviceKind::Solar, (row.number("p_mw")? * scaling(row)).into()));
-            }
-            _ => node.units.push(unit(DeviceKind::Battery, -power(row, "p_mw", "q_mvar")?)),
+            _ => node.units.extend(units::read(element, row, self.is_unbalanced, &mut self.tally)?),
         }
         Ok(())
     }
@@ -168,8 +168,4 @@ fn scaling(row: Row) -> f64 {
 
 fn power(row: Row, p: &str, q: &str) -> Result<Complex64, String> {
     Ok(Complex64::new(row.number(p)?, row.number(q)?) * scaling(row))
-}
-
-fn sum_of_phases(row: Row) -> Result<Complex64, String> {
-    Ok(sequences::phase_powers(row)?.into_iter().map(|(_, power)| power).sum())
 }

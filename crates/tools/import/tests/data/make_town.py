@@ -20,8 +20,8 @@ pp.create_transformer_from_parameters(net, 12, 20, 0.4, 20.5, 0.42, 1.4, 6, 1.2,
 pp.create_line(net, 20, 21, 0.3, "NAYY 4x150 SE")
 pp.create_loads(net, [12, 13, 21], [6, 3, 0.12], [2, 1, 0.03], scaling=0.9)
 pp.create_load(net, 13, 50, in_service=False)
-pp.create_sgen(net, 13, 1.5, -0.2, sn_mva=2)
-pp.create_storage(net, 21, 0.02, 0.1, sn_mva=0.05)
+pp.create_sgen(net, 13, 1.5, -0.2, sn_mva=2, controllable=True)
+pp.create_storage(net, 21, 0.02, 0.1, sn_mva=0.05, controllable=True)
 pp.create_shunt(net, 12, -0.5, step=2, max_step=2)
 pp.runpp(net, numba=False)
 

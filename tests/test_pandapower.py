@@ -1,0 +1,164 @@
+"""What pandapower's `controllable`, limits and energy become, checked in pandapower itself."""
+
+import feederwide
+import numpy as np
+import pandapower as pp
+import pytest
+from feederwide import InputError
+
+pytestmark = pytest.mark.filterwarnings("error::feederwide.ImportMismatch", "ignore:the case has no devices")
+
+
+def lane(load_mw=0.5):
+    """A source, a load, and at bus 2 room for generators."""
+    net = pp.create_empty_network()
+    pp.create_buses(net, 3, 20, min_vm_pu=0.97, max_vm_pu=1.03)
+    pp.create_ext_grid(net, 0, s_sc_max_mva=1000, rx_max=0.1, x0x_max=1, r0x0_max=0.1)
+    for bus in [1, 2]:
+        pp.create_line_from_parameters(net, bus - 1, bus, 8, 0.3, 0.4, 0, 1, r0_ohm_per_km=1, x0_ohm_per_km=1, c0_nf_per_km=0)
+    pp.create_load(net, 1, load_mw, 0.1)
+    return net
+
+
+def solved(net, **options):
+    """Puts the controllers' setpoints into `net`, and checks the voltages there."""
+    case = feederwide.from_pandapower(net, **options)
+    record = case.simulate()
+    assert record.verify().ok
+    record.to_pandapower(net)
+    pp.runpp(net, numba=False)
+    assert net.res_bus["vm_pu"].between(0.969, 1.031).all()
+    return case
+
+
+def note(case, words):
+    [found] = [note for note in case.notes if words in note]
+    return found
+
+
+@pytest.mark.parametrize("unbalanced", [False, True])
+@pytest.mark.parametrize("flag", [False, np.nan, "absent"])
+def test_what_is_not_controllable_keeps_its_power(flag, unbalanced):
+    net = lane()
+    pp.create_sgen(net, 2, 3.0, 0.2, sn_mva=4, scaling=0.5)
+    pp.create_storage(net, 2, -0.3, 1, sn_mva=1)
+    pp.create_gen(net, 2, 2.0, sn_mva=2.0, min_q_mvar=0, max_q_mvar=0)
+    for table in ["sgen", "storage"]:
+        net[table] = net[table].assign(controllable=flag).drop(columns=["controllable"] * (flag == "absent"))
+    before = net.sgen.iloc[0][["p_mw", "q_mvar", "scaling"]].tolist()
+    case = solved(net, unbalanced=unbalanced)
+    assert case.devices["element_type"].tolist() == ["gen"]
+    assert note(case, "not `controllable`").endswith("of 1.800 MW (2 in all, such as sgen 0)")
+    assert net.sgen.iloc[0][["p_mw", "q_mvar", "scaling"]].tolist() == before
+    # The limit binds, so the case has their power too.
+    assert net.res_bus["vm_pu"].max() == pytest.approx(1.03, abs=0.001)
+
+
+def test_a_fixed_generator_follows_the_sun_and_not_the_load():
+    net = lane()
+    pp.create_sgen(net, 2, 1.0, -0.25)
+    with pytest.warns(UserWarning, match="no devices.*controllable"):
+        forecast = feederwide.from_pandapower(net, sessions=150, start_hour=0).forecast
+    loads = forecast[forecast["bus"] == 2].set_index("session").reindex([1, 150]).fillna(0)
+    assert loads.at[1, "p_kw"] == 0 and loads.at[150, "p_kw"] < -250
+    assert loads.at[150, "q_kvar"] == pytest.approx(-0.25 * loads.at[150, "p_kw"])
+
+
+@pytest.mark.parametrize("unbalanced", [False, True])
+def test_limits_on_reactive_power_give_the_optimum_of_runopp(unbalanced):
+    net = lane()
+    pp.create_sgen(net, 2, 1.0, controllable=True, min_p_mw=0, max_p_mw=5, min_q_mvar=-0.3, max_q_mvar=0.3)
+    pp.create_poly_cost(net, 0, "ext_grid", 70)
+    pp.runopp(net, numba=False)
+    theirs = net.res_sgen.loc[0].tolist()
+    assert theirs[1] == pytest.approx(-0.3, abs=1e-3)
+    solved(net, unbalanced=unbalanced)
+    assert net.res_sgen.loc[0].tolist() == pytest.approx(theirs, rel=0.04)
+    assert net.sgen.at[0, "q_mvar"] >= -0.3 - 1e-6
+
+
+@pytest.mark.parametrize(
+    "limits, least_q_mvar, narrowed_by",
+    [
+        ({"min_q_mvar": 0, "max_q_mvar": 0}, 0, None),
+        ({"min_q_mvar": -0.1, "max_q_mvar": 0.4}, -0.1, "0.300"),
+        ({"min_q_mvar": -0.1}, -0.1, "4.900"),
+        ({"min_q_mvar": -4, "max_q_mvar": 4}, -1.4, "2.600"),
+        ({"reactive_capability_curve": True}, 0, None),
+    ],
+)
+def test_reactive_power_stays_within_limits_and_rating(limits, least_q_mvar, narrowed_by):
+    net = lane()
+    pp.create_sgen(net, 2, 4.8, sn_mva=5, controllable=True, **limits)
+    case = solved(net)
+    assert net.sgen.at[0, "q_mvar"] == pytest.approx(least_q_mvar, abs=1e-3)
+    assert narrowed_by is None or f"by {narrowed_by} Mvar" in note(case, "narrowed")
+
+
+def test_a_generator_at_full_power_has_no_more_than_its_rating():
+    net = lane()
+    pp.create_sgen(net, 2, 4.0, sn_mva=4, controllable=True)
+    solved(net)
+    assert np.hypot(*net.res_sgen.loc[0]) <= 4 + 1e-6
+
+
+@pytest.mark.parametrize("day", [{}, {"sessions": 288, "start_hour": 0}])
+def test_limits_on_real_power_hold_in_every_session(day):
+    net = lane()
+    pp.create_sgen(net, 2, 1.0, sn_mva=2, controllable=True, min_p_mw=0.4, max_p_mw=1.1)
+    pp.create_storage(net, 2, 0, 100, sn_mva=1, controllable=True, min_p_mw=-0.2, max_p_mw=0.7)
+    ranges = feederwide.from_pandapower(net, **day).forecast.groupby("device").agg({"p_min_kw": "min", "p_max_kw": "max"})
+    assert ranges.values == pytest.approx(np.array([[400, 1100], [-700, 200]]))
+
+
+def test_storage_is_never_charged_beyond_its_capacity():
+    net = lane()
+    pp.create_storage(net, 2, 0, 0.5, min_e_mwh=0.1, soc_percent=80, sn_mva=0.7, controllable=True)
+    case = feederwide.from_pandapower(net, sessions=24, start_hour=12)
+    assert case.devices.loc[0, ["capacity_kwh", "soc"]].tolist() == pytest.approx([400, 0.75])
+    charged_kwh = -case.simulate().setpoints["p_kw"].sum() / 12
+    assert 50 < charged_kwh <= 100
+    # `solve` takes no readings, and must not need them for the network's own state.
+    assert -100 <= feederwide.from_pandapower(net).solve().setpoints.at[0, "p_kw"] < -50
+
+
+def test_notes_say_what_was_assumed_or_left_out():
+    net = lane()
+    pp.create_storage(net, 2, 0, 0.5, sn_mva=0.1, max_p_mw=0.25, controllable=True)
+    pp.create_storage(net, 2, 0, np.nan, sn_mva=0.1, controllable=True)
+    net.load["controllable"], net.ext_grid["max_p_mw"] = True, 3.0
+    case = feederwide.from_pandapower(net)
+    for words in ["0.500 MWh of storage without `soc", "without `max_e_mwh`", "0.150 MW beyond", "0.500 MW of `controllable` loads", "sources"]:
+        assert note(case, words)
+
+
+@pytest.mark.parametrize(
+    "create, arguments, message",
+    [
+        (pp.create_gen, {"controllable": False}, "gen 0: controllable is `false`, so it holds its voltage"),
+        (pp.create_sgen, {"min_q_mvar": 0.1}, "sgen 0: limits on reactive power that exclude 0"),
+        (pp.create_sgen, {"min_p_mw": 2, "max_p_mw": 1}, "sgen 0: min_p_mw is `2.0`, which is above max_p_mw"),
+        (pp.create_storage, {"max_e_mwh": 1, "min_e_mwh": 1}, "storage 0: max_e_mwh is `1.0`"),
+        (pp.create_storage, {"max_e_mwh": 1, "soc_percent": 120}, "storage 0: soc_percent is `120.0`"),
+    ],
+)
+def test_what_a_case_cannot_express_is_refused_by_name(create, arguments, message):
+    net = lane()
+    create(net, 2, 0.5, **{"controllable": True} | arguments)
+    with pytest.raises(InputError, match=message):
+        feederwide.from_pandapower(net)
+
+
+@pytest.mark.parametrize("unbalanced", [False, True])
+def test_an_import_is_compared_with_pandapowers_power_flow(unbalanced):
+    net = lane(load_mw=8)
+    assert float(note(feederwide.from_pandapower(net, unbalanced=unbalanced), "voltages differ").split("up to ")[1].split()[0]) < 1e-5
+    with pytest.warns(feederwide.ImportMismatch, match="could not be compared"):
+        feederwide.from_pandapower(lane(load_mw=800), unbalanced=unbalanced)
+
+
+def test_a_load_that_depends_on_the_voltage_is_warned_of_with_the_error():
+    net = lane(load_mw=8)
+    net.load["const_z_p_percent"] = 100.0
+    with pytest.warns(feederwide.ImportMismatch, match=r"by up to 0\.00\d+ pu, at bus [12]"):
+        feederwide.from_pandapower(net)
