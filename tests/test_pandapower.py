@@ -15,7 +15,7 @@ def lane(load_mw=0.5):
     pp.create_buses(net, 3, 20, min_vm_pu=0.97, max_vm_pu=1.03)
     pp.create_ext_grid(net, 0, s_sc_max_mva=1000, rx_max=0.1, x0x_max=1, r0x0_max=0.1)
     for bus in [1, 2]:
-        pp.create_line_from_parameters(net, bus - 1, bus, 8, 0.3, 0.4, 0, 1, r0_ohm_per_km=1, x0_ohm_per_km=1, c0_nf_per_km=0)
+        pp.create_line_from_parameters(net, bus - 1, bus, 8, 0.4, 0.12, 0, 1, r0_ohm_per_km=1, x0_ohm_per_km=1, c0_nf_per_km=0)
     pp.create_load(net, 1, load_mw, 0.1)
     return net
 

@@ -25,7 +25,7 @@ def compare(net: Any, voltages_pu: dict[int, list[float]], unbalanced: bool) -> 
 
 
 def by_place(voltages_pu: dict[int, list[float]]) -> "pd.Series[float]":
-    places = {}
+    places: dict[str, float] = {}
     for bus, phases in voltages_pu.items():
         places |= {f"bus {bus}" + (f", phase {phase}" if len(phases) > 1 else ""): v_pu for phase, v_pu in zip("abc", phases)}
     return pd.Series(places, dtype=float)
@@ -50,7 +50,7 @@ def power_flow(net: Any, unbalanced: bool) -> pd.DataFrame | None:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
         try:
-            (pandapower.runpp_3ph if unbalanced else pandapower.runpp)(net, numba=False)  # type: ignore[operator]
+            (pandapower.runpp_3ph if unbalanced else pandapower.runpp)(net, numba=False)
         except Exception:  # It has many ways to fail, and none of them is a reason to refuse the import.
             return None
     results: pd.DataFrame = net.res_bus_3ph[["vm_a_pu", "vm_b_pu", "vm_c_pu"]] if unbalanced else net.res_bus[["vm_pu"]]

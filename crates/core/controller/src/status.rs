@@ -104,7 +104,7 @@ pub enum Cause {
     DifferentPrices,
     /// Two buses were given forecasts with different times of issue.
     DifferentIssueTimes,
-    /// A voltage, a current or a setpoint stayed outside its limits.
+    /// The devices could not keep a limit at any price.
     Limit,
     /// The iteration did not converge, or its cost was not proved.
     Unproved,
