@@ -16,12 +16,13 @@ from pathlib import Path
 import pandas as pd
 
 QUIRKS = ["narrow", "nested", "mixed", "few", "bands", "fixedpf"]
-# For each kind of trial: the buses, the depth, further quirks, and the links.
+# For each kind of trial: the buses, the depth, further quirks, and the seconds that are added to each hop.
 TRIALS = {
-    "edge": (100, 20, "justfits,infeasible", "field"),
-    "spoiled": (100, 20, "cloud", "field"),
-    "slow": (150, 60, "swings,justfits,infeasible", "uniform"),
-    "deep": (200, 150, "swings,jumps,cloud", "uniform"),
+    "edge": (60, 15, "justfits,infeasible", 0),
+    "spoiled": (60, 15, "cloud", 0),
+    "slow": (60, 20, "swings,justfits,infeasible", 0.5),
+    "slower": (60, 20, "swings,jumps,justfits", 1),
+    "slowest": (40, 12, "swings,cloud,justfits", 2),
 }
 LIMITS = {"v_min": "voltage.*below its limit", "v_max": "voltage.*above its limit", "i_max": "current.*above its limit"}
 
@@ -44,7 +45,7 @@ def named_limit(reason):
 
 
 def trial(out, programs, name, feeder, seed):
-    buses, depth, quirks, links = TRIALS[name]
+    buses, depth, quirks, delay_s = TRIALS[name]
     case = out / f"{name}-{feeder}-{seed}"
     if not (case / "solved.json").exists():
         shape = ["--buses", buses, "--depth", depth, "--with", f"{QUIRKS[seed % len(QUIRKS)]},{quirks}"]
@@ -53,14 +54,17 @@ def trial(out, programs, name, feeder, seed):
             spoil(case, seed)
         (case / "solved.json").write_text(run(programs[0], "solve", case, "--format", "json") or "[]")
     solved = {row["session"]: row for row in json.loads((case / "solved.json").read_text())}
+    faults = case / "faults.toml"
+    faults.write_text(f'[[fault]]\nwho = "all"\nfor_s = 290\ndo = {{ kind = "delay", by_s = {delay_s}, jitter_s = 0 }}\n')
     rows = []
     for program in programs:
-        run(program, "sim", case, "--out", case / "record", "--links", links, "--seed", seed, "--threads", 1)
+        run(program, "sim", case, "--out", case / "record", "--faults", faults, "--seed", seed, "--threads", 1)
         events = pd.read_csv(case / "record/events.csv").query("event == 'failed'")
         for session, reason in events.groupby("session")["reason"].agg(lambda reasons: reasons.mode()[0]).items():
             if session in solved:
                 truth = solved[session]
-                facts = {"feasible": truth["feasible"], "solve": truth["reason"], "reason": reason}
+                kind = "infeasible" if not truth["feasible"] else "feasible" if truth["exact"] else "inexact"
+                facts = {"kind": kind, "solve": truth["reason"], "reason": reason}
                 rows.append({"program": program, "feeder": feeder, "case": case.name, "session": session} | facts)
     return rows
 
@@ -73,7 +77,8 @@ def main(out, first_seed, seeds, *programs):
     failed.to_csv(Path(out, "sessions.csv"), index=False)
     ours, theirs = (failed[column].fillna("").map(named_limit) for column in ["reason", "solve"])
     counts = failed.assign(failed=1, blames_a_limit=ours.notna(), as_solve_does=ours.notna() & (ours == theirs))
-    print(counts.groupby(["program", "feeder", "feasible"])[["failed", "blames_a_limit", "as_solve_does"]].sum().to_string())
+    counts["solve_names_one"] = theirs.notna()
+    print(counts.groupby(["program", "feeder", "kind"])[["failed", "blames_a_limit", "solve_names_one", "as_solve_does"]].sum().to_string())
 
 
 if __name__ == "__main__":

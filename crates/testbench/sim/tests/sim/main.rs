@@ -2,6 +2,7 @@
 
 mod awkward;
 mod batteries;
+mod blame;
 mod calm;
 mod devices;
 mod failover;
