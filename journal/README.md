@@ -64,6 +64,8 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Switching](switching.md): changing the network while the controllers run.
 - [The Python package](python.md): using the project from a notebook.
 - [Importing from OpenDSS](opendss.md): reading the solved circuit, and checking every import.
+- [pandapower's limits](pandapower-limits.md): what is controllable, and a rectangle of power made of circles.
+- [Blaming a limit](blame.md): telling an infeasible session from a late one.
 - [Standard words](words.md): the renaming of the project's private terms.
 
 ## Testing and measuring
