@@ -51,9 +51,20 @@ place, long paths can do with four deviations. The same chains, 200 sessions eac
 In all 3,178 commits, on every profile and length, the least spare was 2.95 s. On `--twin` (300 hops, `field`, five
 deviations) the lead was 21.7 s for a wave of 18.2 s.
 
-About half of the spare on `field` is a bias, and not margin. The likely cause is that links are timed mostly on votes, which are several times the size of a
-commit and so get fewer copies a second. Timing them on commits alone would give one sample a session. The bias
-errs on the safe side, and it stays.
+About half of that spare on `field` was a bias, and not margin. Links are timed mostly on votes, which are several times the size of a
+commit and so get fewer copies a second. Timing them on commits alone would give one sample a session. With three phases the bias cost
+too much: on `field`, values of 800 bytes took 97 ms and foretold 90 ms for a commit that took 61 ms.
+
+So a link now takes off 85% of the delay that a value's length explains (`link/src/pacing.rs`), and a train may last 54 ms in place of 30.
+Those values now take 87 ms and foretell 63 ms (`cargo test -p feederwide-link long_votes -- --nocapture`). We subtract, and do not scale
+by the square root of the length, because a spell of congestion delays short and long values alike. The chain of 225 hops again, 40 sessions each:
+
+| links | mean lead | wave: mean, worst | least spare |
+| --- | --- | --- | --- |
+| `field` | 15.4 s | 13.8, 14.1 s | 1.3 s |
+| `uniform` | 17.6 s | 14.8, 15.1 s | 2.5 s |
+| `bursty` | 24.9 s | 16.0, 18.9 s | 6.0 s |
+| `radio` (39 commits) | 28.5 s | 19.3, 24.0 s | 4.3 s |
 
 ## No sync on the way out
 A bus passes a commit on before saving it, and the centre syncs only once, for its vote. This is safe because recovery

@@ -68,7 +68,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Step::Wait { millis } => now = now + Duration::from_millis(millis.into()),
         }
         if let Some(train) = link.poll(now) {
-            assert!(train.copies > 0 && train.gap * train.copies.into() <= Duration::from_millis(30));
+            assert!(train.copies > 0 && train.gap * train.copies.into() <= Duration::from_millis(54));
         }
         assert!(link.wake() > now, "the link would spin");
         assert!(

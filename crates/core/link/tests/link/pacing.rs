@@ -6,12 +6,16 @@ use std::time::Duration;
 
 /// The mean crossing in milliseconds and the bytes spent, for each of many 100-byte values.
 fn cost_of_news(pair: &mut Pair, latency_budget: Duration) -> (f64, u64) {
+    cost_of_values(pair, &[0; 100], latency_budget)
+}
+
+fn cost_of_values(pair: &mut Pair, value: &[u8], latency_budget: Duration) -> (f64, u64) {
     const VALUES: u32 = 1000;
     let (bytes_before, mut total) = (pair.bytes_sent(), Duration::ZERO);
     for _ in 0..VALUES {
         let offered = pair.now;
         pair.ends[1].deliveries.clear();
-        pair.offer(0, 0, &[0; 100], latency_budget);
+        pair.offer(0, 0, value, latency_budget);
         while pair.ends[0].link.unanswered_since(0).is_some() {
             pair.run(millis(1000));
         }
@@ -40,6 +44,26 @@ fn urgent_news_crosses_near_the_minimum_delay_and_copies_go_only_where_they_help
         assert!(
             (crossing.mean_s * 1e3 - mean_ms).abs() < allowed_ms,
             "{profile}: {crossing:?}, {mean_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn long_votes_get_their_copies_and_foretell_a_short_commit_without_flattering_it() {
+    use Profile::*;
+    let limits = [(Field, 90.0, 10.0), (Uniform, 102.0, 22.0), (Bursty, 80.0, 30.0), (Radio, 150.0, 30.0)];
+    for (profile, most_vote_ms, most_caution_ms) in limits {
+        let mut pair = Pair::settled(profile);
+        let (vote_ms, _) = cost_of_values(&mut pair, &[0; 800], URGENT);
+        let foretold = pair.ends[1].link.one_way_delay().unwrap();
+        let (commit_ms, _) = cost_of_values(&mut pair, &[0; 40], URGENT);
+        // The estimate weighs about 128 values, so this is three of its own standard deviations.
+        let noise_ms = foretold.variance_s2.sqrt() * 1e3 / 5.0;
+        let caution_ms = foretold.mean_s * 1e3 - commit_ms;
+        println!("{profile}: vote {vote_ms} ms, commit {commit_ms} ms, {foretold:?}");
+        assert!(
+            vote_ms < most_vote_ms && (-noise_ms..most_caution_ms).contains(&caution_ms),
+            "{profile}: vote {vote_ms} ms, commit {commit_ms} ms, {foretold:?}"
         );
     }
 }
