@@ -35,6 +35,10 @@ Deciding at the source would have spared us the summaries that travel away from 
 **What failed.** On one European case nothing was ever proved. The source of that feeder has a zero-sequence impedance of about 90 pu, above a delta winding that can draw no such current. The region
 allowed for it anyway, and shrank to 0.0002 pu of current. The parent now projects that current out.
 
+On EPRI's ckt7 with added solar, every session failed with "a voltage is below its limit", although none was. It was the test for voltage collapse, at one service with 200 kW of solar on each phase and
+a zero-sequence impedance of 5.4 pu, against 0.7 pu in the other sequences. The test multiplied the power by the greater impedance. But constant power answers a zero-sequence voltage with a negative-sequence current, and the reverse, so the
+loop's real gain goes with the geometric mean of the two. The test now takes two passes round the loop, and that case applies all six sessions.
+
 ## 3. The lower bound
 We derived the study's inequality again, and found it right. Three things differ from the study. The energy price is paid bus by bus, so the multipliers are small wherever no limit binds. Kirchhoff's
 voltage law is a weighted square, like the current law, which makes the form the same in both directions. And every rounding goes the safe way. At rest on the 8500 the bounds on the cost are less than 0.06% apart.

@@ -2,6 +2,7 @@
 
 mod frozen_tree;
 mod search;
+mod weak_service;
 
 use feederwide_certificate::unbalanced::{Summary, bound_cost, summarise};
 use feederwide_certificate::{Certificate, Obstacle};
