@@ -144,6 +144,18 @@ fn a_bus_that_is_far_from_its_true_voltage_cannot_vote_through() {
     assert_eq!(tree.certify_at(5), Err(Obstacle::Residual));
 }
 
+/// Buses vote at different times, so along a feeder their estimates err now one way and now the other.
+#[test]
+fn errors_in_the_estimates_do_not_add_up_along_a_feeder() {
+    let mut tree = FrozenTree::settled(random_case(0));
+    for (bus, own) in tree.estimates.iter_mut().enumerate() {
+        let error = if tree.case.network().depth(bus) % 2 == 0 { 0.004 } else { -0.004 };
+        own.voltage *= Complex::from(1.0 + error);
+        own.parent_voltage *= Complex::from(1.0 + error);
+    }
+    assert_limits_and_cost(&tree, &tree.certify_at(0).unwrap());
+}
+
 #[test]
 fn a_summary_is_read_only_if_it_is_whole() {
     let tree = FrozenTree::settled(random_case(0));

@@ -136,6 +136,23 @@ fn no_search_certifies_a_broken_limit() {
     assert_approached(excesses.collect(), 0.95 + 1e-6, 0.05);
 }
 
+/// Neighbours whose estimates differ move their regions' centres, which must not carry a region away from its bus's estimate.
+#[test]
+fn no_search_certifies_an_estimate_that_is_far_from_its_true_voltage() {
+    let share_of_radius = |tree: &FrozenTree, _| {
+        let flow = tree.problem().power_flow(&tree.setpoints).expect("certified setpoints have a power flow");
+        let of_bus = |bus: usize| {
+            let has_loads = !tree.case.forecast_at(Session(1), bus).phase_loads.is_empty();
+            let radius_pu = if has_loads || !tree.sites[bus].devices.is_empty() { 0.012 } else { 0.018 };
+            let (estimate, truth) = (&tree.estimates[bus].voltage, &flow.phases[bus].voltage);
+            estimate.zip_map(truth, |estimate, truth| estimate.norm() - truth.norm()).amax() / radius_pu
+        };
+        (0..tree.sites.len()).map(of_bus).fold(0.0, f64::max)
+    };
+    let shares = trees().filter_map(|(tree, mut sampler)| climb(tree, &mut sampler, share_of_radius));
+    assert_approached(shares.collect(), 1.0 + 1e-4, 0.1);
+}
+
 #[test]
 fn no_search_certifies_less_than_the_true_cost() {
     let understated = |tree: &FrozenTree, certificate: Certificate| {

@@ -1,7 +1,7 @@
 //! Phasors that are affine in some other phasors, give or take a bounded error.
 
 use feederwide_model::{Complex, Phasors, rectangular};
-use nalgebra::{DMatrix, DVector};
+use nalgebra::{DMatrix, DVector, Vector2};
 use std::ops::Add;
 
 pub type Vector = DVector<f64>;
@@ -31,6 +31,18 @@ impl Region {
             slope: Matrix::identity(size, size),
             error: Vector::zeros(size / 2),
         }
+    }
+
+    /// Replaces the disc of one phasor by the largest that lies both in it and in another. Fails if they do not meet.
+    ///
+    /// Wherever the centre moves to, the triangle inequality keeps the new disc within both.
+    pub fn narrow(&mut self, phasor: usize, other_centre: Vector2<f64>, other_radius: f64) -> Option<()> {
+        let (mut centre, radius) = (self.centre.fixed_rows_mut::<2>(2 * phasor), &mut self.radii[phasor]);
+        let apart = other_centre - &centre;
+        let shift = apart.cap_magnitude(((apart.norm() + *radius - other_radius) / 2.0).max(0.0));
+        centre += shift;
+        *radius = (*radius - shift.norm()).min(other_radius - (apart - shift).norm());
+        (*radius > 0.0).then_some(())
     }
 
     /// Shrinks the discs until `image`, a function of this variable, stays within `target`. Fails if it does not do
