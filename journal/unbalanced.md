@@ -30,6 +30,11 @@ Only the last was built. Its price is that the legs' error is charged for the wh
 that error was 0.0004 pu at the centre, and the tightest conditions there had only 0.0006 pu of room. So the centre refused most votes even after the solver
 had settled. With 0.007 and 0.010 all five evening sessions were proved, after 279 hops on average with either. We kept 0.009.
 
+**Regions shrank along a feeder.** Each was centred on its bus's estimate, so it lost the distance between two estimates at every hop, and the proof refused good setpoints as "not converged".
+A region is now centred on what its children's regions and its own estimate have in common. Its radius is 0.012 pu, or 0.018 pu at a bus without legs. On ten warm sessions of the 8500, with a margin and hinges in the solver,
+the mean hop of the proof fell from 331 to 300, while the setpoints were right at 288. We also tried stating the region of a summary that travels away from the source as discs of voltage
+as well as of current. That cost 36 bytes and 50 lines of proof, and changed none of those ten sessions, so it was left out.
+
 Deciding at the source would have spared us the summaries that travel away from it. It would have cost 179 more hops on the 8500 and 153 on the European feeder, and was not needed.
 
 **What failed.** On one European case nothing was ever proved. The source of that feeder has a zero-sequence impedance of about 90 pu, above a delta winding that can draw no such current. The region
@@ -99,15 +104,17 @@ change that brings the certificate nearer to being false. Its feeders have 5 to 
 
 | what the search raises | searches | false above | the greatest found |
 | --- | --- | --- | --- |
-| the true excess over a limit, as a share of its tolerance | 474 | 0.95 | 0.945 |
+| the true excess over a limit, as a share of its tolerance | 474 | 0.95 | 0.947 |
+| the distance of an estimated voltage from the true one, as a share of its bus's radius | 474 | 1 | 0.9995 |
 | the true cost less the certified one, as a share of the cost | 474 | 0 | 0 |
 | the lower bound less the cost of the central solver's feasible setpoints, likewise | 454 | 0 | -1.3e-12 |
 
 The other feeders were not certified at the start, or had no feasible setpoints to compare with. We had expected a quarter of the first row's searches to come within 0.01 of 0.95, and they come only within 0.03. Without the tangents' error bound they
 do come within 0.001, so the rest is what that bound costs.
 
-Four bugs were planted, and the 24 feeders caught each: no error in the tangents (0.952 in the first row), half the curvature in a substitution (0.3% in the second), a quarter of `α` (5% in the third), and no `|du|²` term
-in inequality (2) (0.0009% in the third). The last two overstate a leg's curvature, which the random tests on whole trees could not see.
+Four bugs were planted, and the 24 feeders caught each: no error in the tangents (0.952 in the first row), half the curvature in a substitution (0.3% in the third), a quarter of `α` (5% in the last), and no `|du|²` term
+in inequality (2) (0.0009% in the last). The last two overstate a leg's curvature, which the random tests on whole trees could not see. A region that follows a child's
+out of its own bus's disc was planted later, and gave 3.1 in the second row.
 
 The search uses the project's own power flow, which builds its legs with the same code as the certificate. It therefore cannot find a mistake in how connections are read. Feeders of hundreds of buses were not searched.
 
