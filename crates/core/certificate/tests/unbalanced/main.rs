@@ -149,7 +149,7 @@ fn a_bus_that_is_far_from_its_true_voltage_cannot_vote_through() {
 fn errors_in_the_estimates_do_not_add_up_along_a_feeder() {
     let mut tree = FrozenTree::settled(random_case(0));
     for (bus, own) in tree.estimates.iter_mut().enumerate() {
-        let error = if tree.case.network().depth(bus) % 2 == 0 { 0.004 } else { -0.004 };
+        let error = if tree.case.network().depth(bus).is_multiple_of(2) { 0.004 } else { -0.004 };
         own.voltage *= Complex::from(1.0 + error);
         own.parent_voltage *= Complex::from(1.0 + error);
     }

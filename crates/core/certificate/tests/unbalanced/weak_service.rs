@@ -5,6 +5,7 @@ use feederwide_certificate::Obstacle;
 use feederwide_grid::Case;
 
 /// Three single-phase inverters export `kw` each, over a line with this reactance on each phase and between phases.
+#[expect(clippy::disallowed_methods, reason = "a case is most easily written as its files")]
 fn service(kw: f64, own_x_pu: f64, mutual_x_pu: f64) -> FrozenTree {
     let matrix = |own: f64, mutual: f64| {
         format!("{own} {mutual} {mutual} {mutual} {own} {mutual} {mutual} {mutual} {own}")
