@@ -1,12 +1,12 @@
 //! The harness: a chain of buses from a source, whose links, disks and devices each take one tick.
 
 use feederwide_controller::{
-    Action, ClockId, Config, Controller, Event, EventKind, ForecastError, Key, Method, Phase, Slot, Status,
-    Ticket,
+    Action, ClockId, Config, Controller, Event, EventKind, ForecastError, ForecastKind, ForecastRecord,
+    Forecasts, Key, Method, Phase, Slot, Status, Ticket,
 };
 use feederwide_model::{
-    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Forecast, HostId, Instant, Line, Port, Power,
-    Session, Site, UnixTime,
+    BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line,
+    Port, Power, Session, Site, UnixTime,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +32,8 @@ pub struct Feeder {
     pub now: Instant,
     pub buses: Vec<Bus>,
     pub tick: Duration,
+    /// The trees that forecasts name, if not that of the sites which the buses have been given.
+    pub named_trees: Option<Vec<Fingerprint>>,
     boots: u128,
     /// When each session's forecast was first offered.
     issued: BTreeMap<Session, UnixTime>,
@@ -98,7 +100,8 @@ pub fn boot(bus: usize, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Inst
 
 fn boot_with(config: &Config, disk: &BTreeMap<Slot, Vec<u8>>, entropy: u128, now: Instant) -> Controller {
     let config = Config { epoch: Epoch(entropy as u64), ..config.clone() };
-    Controller::boot(config, disk.clone().into_iter().collect(), entropy.to_le_bytes(), now)
+    let saved = disk.clone().into_iter().filter(|(slot, _)| *slot != Forecasts::SLOT).collect();
+    Controller::boot(config, saved, entropy.to_le_bytes(), now)
 }
 
 /// What a wall clock that is `ahead_s` wrong shows.
@@ -107,6 +110,14 @@ pub fn wall_clock(now: Instant, ahead_s: f64) -> UnixTime {
 }
 
 impl Bus {
+    /// What its host keeps for it.
+    pub fn forecasts(&self) -> Forecasts {
+        self.disk
+            .get(&Forecasts::SLOT)
+            .and_then(|record| Forecasts::open(self.config.site.bus, record))
+            .unwrap_or_default()
+    }
+
     fn read_wall_clock(&mut self, now: Instant) -> &mut Controller {
         let (host, ahead_s) = &self.clock;
         self.controller.set_wall_clock(now, ClockId::of_host(host), wall_clock(now, *ahead_s));
@@ -134,6 +145,7 @@ impl Feeder {
             now,
             buses: (0..BUSES).map(new_bus).collect(),
             tick: TICK,
+            named_trees: None,
             boots: 0,
             issued: BTreeMap::new(),
         };
@@ -155,7 +167,29 @@ impl Feeder {
     /// Gives one bus any forecast, with the time at which its session was first offered.
     pub fn give(&mut self, bus: usize, forecast: Forecast) -> Result<(), ForecastError> {
         let issued = self.issue(forecast.session);
-        self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, forecast, issued)
+        self.give_issued(bus, ForecastKind::Real, forecast, issued)
+    }
+
+    pub fn give_issued(
+        &mut self,
+        bus: usize,
+        kind: ForecastKind,
+        forecast: Forecast,
+        issued: UnixTime,
+    ) -> Result<(), ForecastError> {
+        let (trees, bus) =
+            (self.named_trees.clone().unwrap_or(vec![self.provisioned()]), &mut self.buses[bus]);
+        let record = ForecastRecord::new(&bus.config.site, kind, issued, trees, forecast);
+        bus.read_wall_clock(self.now).on_forecast(self.now, record.clone())?;
+        let mut kept = bus.forecasts();
+        kept.keep(record, wall_clock(self.now, 0.0));
+        bus.disk.insert(Forecasts::SLOT, kept.seal(bus.config.site.bus));
+        Ok(())
+    }
+
+    /// Of the sites that the buses have been given, whether they have started with them or not.
+    pub fn provisioned(&self) -> Fingerprint {
+        self.buses.iter().map(|bus| Fingerprint::of(&bus.config.site)).reduce(Fingerprint::plus).unwrap()
     }
 
     /// When `session` was issued, which is now unless it was earlier.
@@ -183,6 +217,9 @@ impl Feeder {
         self.boots += 1;
         self.buses[bus].controller =
             boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, self.now);
+        for record in self.buses[bus].forecasts().iter() {
+            let _ = self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, record.clone());
+        }
     }
 
     pub fn is_applying(&self, session: u32) -> bool {
