@@ -154,8 +154,12 @@ impl Controller {
         Some(self.tree_wide.wake())
     }
 
-    fn objection(&self) -> Option<Objection> {
-        let (parameter, port) = self.tree_wide.mismatch()?;
-        Some(Objection::Mismatch(parameter, self.site.neighbours[port]))
+    pub(super) fn objection(&self) -> Option<Objection> {
+        let neighbours = &self.site.neighbours;
+        let mismatch = self.tree_wide.mismatch();
+        let violation = self.iteration.solver().violation(self.site.bus);
+        mismatch
+            .map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port]))
+            .or(violation.filter(|_| !self.voting.agreement.is_session_over()).map(Objection::Infeasible))
     }
 }
