@@ -82,7 +82,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     };
     let bundles = division.provision(&args.out, &settings)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
-    fit_for_bench(&bundles, plant, emulation)?;
+    fit_for_bench(&bundles, plant, feederwide_node::default_revert_s(), emulation)?;
     let sizes = || bundles.iter().map(|bundle| bundle.part.home_buses().len());
     let (least, most) = (sizes().min().unwrap_or(0), sizes().max().unwrap_or(0));
     let (count, out) = (bundles.len(), args.out.display());

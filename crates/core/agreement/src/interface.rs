@@ -165,6 +165,8 @@ pub enum Event<V, O> {
         commit: Commit,
         /// This bus's vote in it.
         vote: VoteId,
+        /// What that is for.
+        setpoints: V,
     },
     /// The session's deadline has passed, and it will never be committed.
     Failed(Failure<O>),

@@ -63,7 +63,11 @@ impl Switch {
             && neighbours.all(|released| released == session)
         {
             self.ordered = session;
-            out.push(Output::Report(Event::Applied { commit, vote: vote.id }));
+            out.push(Output::Report(Event::Applied {
+                commit,
+                vote: vote.id,
+                setpoints: vote.setpoints.clone(),
+            }));
             let order = Order::Apply { session, setpoints: vote.setpoints.clone() };
             out.push(Output::Command { receipt: Receipt::Applied(session), order });
         }

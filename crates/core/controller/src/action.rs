@@ -104,7 +104,7 @@ pub struct Event {
     /// of the optimum. All four then have a `gap_share`, unless there is no bound at all.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unproved: bool,
-    /// With `Converged`, the setpoints that the vote is for. A device that it leaves out has none.
+    /// With `Converged` and `Apply`, the setpoints that the vote is for. A device that it leaves out has none.
     pub setpoints: Vec<Option<Power>>,
     /// With `Converged`, whether the vote rests on a provisional forecast.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -27,7 +27,7 @@ mod wire;
 pub use bundle::{
     BUNDLE_VERSION, BadEndpoint, BrokerConfig, Bundle, BundleError, CONFIG_FILE, DEFAULT_PORT, DevicesConfig,
     Endpoint, FailoverPlan, HttpConfig, Keyring, LinksConfig, NodeConfig, Part, SunSpecConfig, SunSpecUnit,
-    TlsConfig, files,
+    TlsConfig, default_revert_s, files,
 };
 pub use clock::unix_micros;
 pub use daemon::{NodeError, die_with_parent, run, validate};

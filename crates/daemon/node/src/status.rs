@@ -1,6 +1,6 @@
 //! What the HTTP API says of a node and its buses.
 
-use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
+use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
 use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
 use feederwide_failover::Status as FailoverStatus;
@@ -145,7 +145,7 @@ impl AppliedSetpoints {
 }
 
 impl BusStatus {
-    pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: &DeviceStatuses) -> Self {
+    pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: Vec<DeviceStatus>) -> Self {
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,
             age_s: applied.age_s,
@@ -165,7 +165,7 @@ impl BusStatus {
                 .filter_map(|(&device, power)| power.is_none().then_some(device))
                 .collect(),
         });
-        let (has_devices, devices) = (!devices.is_empty(), statuses.of(devices));
+        let (has_devices, devices) = (!devices.is_empty(), statuses);
         let deviating = applied.as_ref().and_then(|applied| applied.deviating_device(&devices));
         let proof_void =
             status.held_up_by.filter(|_| has_devices).map(|hold_up| hold_up.to_string()).or(deviating);

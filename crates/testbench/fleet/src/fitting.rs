@@ -20,20 +20,18 @@ pub enum PlantPlace {
     OnEachHost,
     /// One plant at this address simulates them all.
     Shared(SocketAddr),
-    /// The same, and faults will put some of them out of reach.
-    SharedAndFaulty(SocketAddr),
 }
 
 /// Has the nodes of these bundles drive a plant, emulate their links, or both.
 pub fn fit_for_bench(
     bundles: &[Bundle],
     plant: Option<PlantPlace>,
+    revert_s: u16,
     emulation: Option<EmulationConfig>,
 ) -> Result<()> {
     bundles.par_iter().try_for_each(|bundle| {
-        let loses_devices = matches!(plant, Some(PlantPlace::SharedAndFaulty(_)));
         let plant = plant.map(|place| place.address_for(bundle)).transpose()?;
-        let plant = plant.map(|address| PlantConfig { address, checks_epochs: true, loses_devices });
+        let plant = plant.map(|address| PlantConfig { address, revert_s });
         let config = BenchConfig { record_dir: plant.map(|_| RECORD_DIR.into()), plant, emulation };
         Ok(config.add_to(&bundle.dir)?)
     })
@@ -47,7 +45,7 @@ pub(crate) fn is_own_plant(bundle: &Bundle, address: SocketAddr) -> bool {
 impl PlantPlace {
     fn address_for(self, bundle: &Bundle) -> Result<SocketAddr> {
         match self {
-            Self::Shared(address) | Self::SharedAndFaulty(address) => Ok(address),
+            Self::Shared(address) => Ok(address),
             Self::OnEachHost => {
                 let http = bundle.config.http.listen;
                 let port = http.port().checked_add(PLANT_PORT_OFFSET);

@@ -9,6 +9,7 @@ use crate::store::Store;
 use feederwide_grid::Case;
 use feederwide_model::{Device, DeviceId, DeviceKind, DeviceRange, Power, Session};
 use feederwide_record::What;
+use serde::{Deserialize, Serialize};
 
 /// The time constant of local control.
 const LOCAL_LAG_S: f64 = 5.0;
@@ -20,7 +21,8 @@ const VOLT_VAR_SHARE: f64 = 0.44;
 const AT_REST_SHARE: f64 = 1e-3;
 
 /// What a device is steering by.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Mode {
     /// Local control, as between one session's setpoint and the next.
     Local,

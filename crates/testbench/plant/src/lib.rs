@@ -14,12 +14,14 @@ mod device;
 mod excursion;
 mod feeder;
 mod meter;
+mod registers;
 mod replay;
 mod store;
 
 pub use device::Mode;
 pub use excursion::{Excursion, Stage, StageTotal, totals, write_excursions};
 pub use meter::Meter;
+pub use registers::Registers;
 pub use replay::Replay;
 pub use store::BatteryTotal;
 

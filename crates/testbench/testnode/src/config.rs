@@ -76,11 +76,10 @@ impl BenchConfig {
         if let Some(dir) = &self.record_dir {
             settings["record_dir"] = value(dir.display().to_string());
         }
-        if let Some(PlantConfig { address, checks_epochs, loses_devices }) = self.plant {
+        if let Some(PlantConfig { address, revert_s }) = self.plant {
             settings["devices"]["driver"] = value("plant");
             settings["devices"]["address"] = value(address.to_string());
-            settings["devices"]["checks_epochs"] = value(checks_epochs);
-            settings["devices"]["loses_devices"] = value(loses_devices);
+            settings["devices"]["revert_s"] = value(i64::from(revert_s));
         }
         let emulation = self.emulation.map(|emulation| toml::to_string(&emulation)).transpose()?;
         Ok(emulation
@@ -98,11 +97,7 @@ mod tests {
     fn what_is_added_can_be_taken_out_again() {
         let config = BenchConfig {
             record_dir: Some("record".into()),
-            plant: Some(PlantConfig {
-                address: "127.0.0.1:8400".parse().unwrap(),
-                checks_epochs: true,
-                loses_devices: true,
-            }),
+            plant: Some(PlantConfig { address: "127.0.0.1:8400".parse().unwrap(), revert_s: 40 }),
             emulation: Some(EmulationConfig { profile: Profile::Field, seed: 7 }),
         };
         for config in [config, BenchConfig::default()] {

@@ -6,9 +6,9 @@
 
 use feederwide_controller::Event;
 use feederwide_model::{BusId, DeviceId, HostId, Session};
-use feederwide_node::devices::Command;
 use feederwide_node::extensions::Observer;
 use feederwide_node::{Bundle, unix_micros};
+use feederwide_plant::Mode;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -36,10 +36,8 @@ pub enum Happening {
     },
     /// A controller reported an event.
     Reported(BusId, Event),
-    /// Simulated devices took an order. Those that it could not reach are missing from it.
-    Told(Command),
-    /// A simulated device of this bus was out of reach, and its revert timer ran out.
-    FellBack(BusId, DeviceId),
+    /// A simulated device of this bus took up a mode.
+    Steered(BusId, DeviceId, Mode),
     /// A simulated battery gave its state of charge for a forecast.
     Metered {
         /// Its bus.

@@ -38,7 +38,9 @@ pub(super) fn event(
             Event { gap_share, ..committed(EventKind::Decide, commit, Some(commit.candidate)) }
         }
         Released { commit, vote } => committed(EventKind::Release, commit, vote),
-        Applied { commit, vote } => committed(EventKind::Apply, commit, Some(vote)),
+        Applied { commit, vote, setpoints: Plan { setpoints, .. } } => {
+            Event { setpoints, ..committed(EventKind::Apply, commit, Some(vote)) }
+        }
         Failed(failure) => Event {
             reason: Some(failure.reason.to_string()),
             ..Event::new(EventKind::Failed, failure.session)

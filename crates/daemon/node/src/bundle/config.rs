@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::time::Duration;
 
 /// The port that a node uses unless told otherwise, for datagrams and for HTTP alike.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -118,7 +117,8 @@ pub struct SunSpecConfig {
     pub units: Vec<SunSpecUnit>,
 }
 
-fn default_revert_s() -> u16 {
+/// The `revert_s` of a bundle that gives none.
+pub fn default_revert_s() -> u16 {
     DeviceTiming::default().revert.as_secs() as u16
 }
 
@@ -139,12 +139,6 @@ pub struct SunSpecUnit {
 }
 
 impl SunSpecConfig {
-    pub(crate) fn timing(&self) -> DeviceTiming {
-        let [revert, write_delay] =
-            [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
-        DeviceTiming { revert, write_delay }
-    }
-
     pub(crate) fn unit_of(&self, device: DeviceId) -> Option<SunSpecUnit> {
         self.units.iter().find(|unit| unit.device == device).copied()
     }

@@ -16,11 +16,13 @@
 //!
 //! That reasoning holds for buses that are connected within the node. Each such *component* has a lease of its own.
 
+use super::devices::Devices;
 use super::hosted::Hosted;
 use crate::clock;
-use crate::devices::{Devices, Driver, Terms};
+use crate::devices::Driver;
 use feederwide_controller::{Controller, Rival, Sole};
-use feederwide_model::{BusId, Epoch, Instant, Port, Site};
+use feederwide_model::{Epoch, Instant, Port, Site};
+use feederwide_supervisor::Terms;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -74,20 +76,17 @@ struct Component {
 
 impl Fence {
     /// Also starts the driver, with a lease for each component.
-    pub fn start(lineage: Lineage, sites: &[Site], driver: &dyn Driver) -> (Self, Devices) {
+    pub fn start(lineage: Lineage, sites: &[Site], driver: Option<&dyn Driver>) -> (Self, Devices) {
         let components = components(sites);
         let mut component_of = vec![0; sites.len()];
         for (index, component) in components.iter().enumerate() {
             component.places.iter().for_each(|&place| component_of[place] = index);
         }
-        let buses = |component: &Component| component.places.iter().map(|&place| sites[place].bus).collect();
-        let groups: Vec<Vec<BusId>> = components.iter().map(buses).collect();
-        let write_delay = driver.write_delay();
-        let terms = if write_delay.is_some() { Terms::RENEW_ONLY } else { Terms::UNLIMITED };
+        let write_delay = driver.map(|driver| driver.timing().write_delay);
         let next_probes = lineage.has_seen_second_copy.then(clock::now);
         let fence =
             Self { lineage, write_delay, components, component_of, rivals: BTreeMap::new(), next_probes };
-        (fence, Devices::start(driver, sites, &groups, terms))
+        (fence, Devices::start(driver, sites, Terms::RENEW_ONLY))
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -133,7 +132,7 @@ impl Fence {
     }
 
     /// Tells a component's driver and controllers how far they are confirmed.
-    fn publish(&self, index: usize, hosted: &mut Hosted, devices: &Devices) {
+    fn publish(&self, index: usize, hosted: &mut Hosted, devices: &mut Devices) {
         let component = &self.components[index];
         if self.lineage.has_seen_second_copy {
             component.places.iter().for_each(|&place| hosted.mark_dirty(place).set_sole(component.sole));
@@ -143,22 +142,18 @@ impl Fence {
             let confirmed_at = component.sole.until;
             let terms =
                 Terms { change_until: confirmed_at + LEASE, confirmed_at, former_until, ..Terms::RENEW_ONLY };
-            devices.lease(hosted.hosted_bus(component.places[0]).bus).set(terms);
+            component.places.iter().for_each(|&place| devices.set_terms(place, terms));
         }
     }
 
     /// Tells all components, as is needed once the controllers have booted.
-    pub fn publish_all(&self, hosted: &mut Hosted, devices: &Devices) {
+    pub fn publish_all(&self, hosted: &mut Hosted, devices: &mut Devices) {
         (0..self.components.len()).for_each(|index| self.publish(index, hosted, devices));
     }
 
-    /// Extends the leases that the driver is waiting for.
-    pub fn probe_wanted(&self, hosted: &mut Hosted, devices: &Devices) {
-        for component in &self.components {
-            if devices.lease(hosted.hosted_bus(component.places[0]).bus).take_wanted() {
-                component.probe(hosted);
-            }
-        }
+    /// Extends the lease that the supervisor at `place` is waiting for.
+    pub fn probe_for(&self, place: usize, hosted: &mut Hosted) {
+        self.components[self.component_of[place]].probe(hosted);
     }
 
     pub fn probe_if_due(&mut self, now: Instant, hosted: &mut Hosted) {
@@ -250,8 +245,7 @@ fn components(sites: &[Site]) -> Vec<Component> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::DevicesConfig;
-    use crate::devices::configured;
+    use feederwide_model::BusId;
 
     /// These buses of a chain, and a fence that the neighbours have refused for epoch `u64::MAX - 1`.
     fn refused(buses: &[u64], lineage: Lineage, is_silent: bool) -> Fence {
@@ -265,7 +259,7 @@ mod tests {
             devices: Vec::new(),
         };
         let sites: Vec<_> = buses.iter().map(site).collect();
-        let (mut fence, _) = Fence::start(lineage, &sites, &*configured(&DevicesConfig::Advisory {}));
+        let (mut fence, _) = Fence::start(lineage, &sites, None);
         fence.rivals.insert(0, Rival { epoch: Epoch(u64::MAX - 1), is_silent });
         fence
     }

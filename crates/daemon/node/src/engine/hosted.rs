@@ -1,11 +1,11 @@
 //! The controllers of one shard, and which of them are due to be polled.
 
-use crate::devices::DeviceStatuses;
+use super::devices::Devices;
 use crate::forecast::ForecastKind;
 use crate::{Bundle, BusStatus, NodeError, clock, store::Saved};
-use feederwide_controller::{Action, ClockId, Config, Controller, DeviceCondition, ForecastError};
+use feederwide_controller::{Action, ClockId, Config, Controller, ForecastError};
 use feederwide_model::{BusId, DeviceId, Epoch, Forecast, Instant, Site};
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 pub(super) struct HostedBus {
     pub bus: BusId,
@@ -18,9 +18,6 @@ pub(super) struct HostedBus {
 /// Controllers are known by their place among the shard's sites.
 pub(super) struct Hosted {
     hosted_buses: Vec<HostedBus>,
-    places: HashMap<BusId, usize>,
-    /// The place of each device's controller, and its position among that one's devices.
-    devices: HashMap<DeviceId, (usize, usize)>,
     /// Those that have had an input since they were last polled.
     dirty: VecDeque<usize>,
     timers: BTreeSet<(Instant, usize)>,
@@ -52,31 +49,12 @@ impl Hosted {
                 is_dirty: true,
             });
         }
-        let devices = hosted_buses.iter().enumerate().flat_map(|(place, hosted_bus)| {
-            hosted_bus.devices.iter().enumerate().map(move |(position, &device)| (device, (place, position)))
-        });
         Ok(Self {
-            devices: devices.collect(),
-            places: hosted_buses
-                .iter()
-                .enumerate()
-                .map(|(place, hosted_bus)| (hosted_bus.bus, place))
-                .collect(),
             dirty: (0..hosted_buses.len()).collect(),
             hosted_buses,
             timers: BTreeSet::new(),
             clock_id: ClockId::of_host(&bundle.config.name),
         })
-    }
-
-    pub fn place_of(&self, bus: BusId) -> usize {
-        self.places[&bus]
-    }
-
-    pub fn set_condition(&mut self, device: DeviceId, condition: DeviceCondition) {
-        if let Some(&(place, position)) = self.devices.get(&device) {
-            self.mark_dirty(place).on_device_condition(clock::now(), position, condition);
-        }
     }
 
     /// Lends a controller for an input, after which it will be polled.
@@ -141,13 +119,20 @@ impl Hosted {
     }
 
     /// The status of one bus, if it is here, or of all.
-    pub fn statuses(&self, only: Option<BusId>, statuses: &DeviceStatuses) -> Vec<BusStatus> {
+    pub fn statuses(&self, only: Option<BusId>, devices: &Devices) -> Vec<BusStatus> {
         let now = clock::now();
-        let chosen =
-            self.hosted_buses.iter().filter(|hosted_bus| only.is_none_or(|bus| bus == hosted_bus.bus));
+        let chosen = self
+            .hosted_buses
+            .iter()
+            .enumerate()
+            .filter(|(_, hosted_bus)| only.is_none_or(|bus| bus == hosted_bus.bus));
         chosen
-            .map(|hosted_bus| {
-                BusStatus::new(hosted_bus.controller.status(now), &hosted_bus.devices, statuses)
+            .map(|(place, hosted_bus)| {
+                BusStatus::new(
+                    hosted_bus.controller.status(now),
+                    &hosted_bus.devices,
+                    devices.statuses(place),
+                )
             })
             .collect()
     }

@@ -1,5 +1,6 @@
 //! The event loop: gives the controllers their inputs, and carries out what they ask for.
 
+mod devices;
 mod event_log;
 mod fence;
 mod handle;
@@ -13,7 +14,7 @@ mod status;
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Timer};
-use crate::devices::{self, Command, Driver, Notice};
+use crate::devices::{Driver, configured};
 use crate::extensions::{Extensions, Observer};
 use crate::forecast::ForecastKind;
 use crate::store::Store;
@@ -54,7 +55,7 @@ pub(crate) struct Engine {
     standby: Option<Standby>,
     wire: Wire,
     store: Store<Receipt>,
-    driver: Box<dyn Driver>,
+    driver: Option<Box<dyn Driver>>,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -68,12 +69,13 @@ impl Engine {
         let wire = Wire::bind(bundle, extensions.scheduler)?;
         let (store, mut saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
         let (handle, requests) = Handle::new();
-        let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
+        let driver = extensions.driver.or_else(|| configured(&bundle.config.devices));
         let standby =
             bundle.part.failover.as_ref().map(|plan| Standby::new(bundle, plan, &mut saved)).transpose()?;
         let mut shards = Shards::new(&bundle.part);
         if standby.is_none() {
-            shards.all[0].running = Some(Shard::alone(bundle, &mut saved, Lineage::new(), &*driver)?);
+            shards.all[0].running =
+                Some(Shard::alone(bundle, &mut saved, Lineage::new(), driver.as_deref())?);
         }
         let mut engine = Self {
             bundle: bundle.clone(),
@@ -122,7 +124,7 @@ impl Engine {
                 readable = self.wire.readable() => readable.map(|()| self.receive())?,
                 outcome = timer.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
                 receipts = self.store.receipts() => receipts.into_iter().for_each(|receipt| self.saved(receipt)),
-                (shard, notice) = shards::next_notice(&mut self.shards.all) => self.take_notice(shard, notice),
+                () = shards::take_answers(&mut self.shards.all) => {}
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
@@ -165,7 +167,8 @@ impl Engine {
         let Some(lineage) = successor else { return Ok(false) };
         let Some(mut saved) = self.store.contents(self.store.written()) else { return Ok(false) };
         tracing::warn!(epoch = lineage.epoch.0, "starting the controllers again with a higher epoch");
-        self.shards.all[0].running = Some(Shard::alone(&self.bundle, &mut saved, lineage, &*self.driver)?);
+        self.shards.all[0].running =
+            Some(Shard::alone(&self.bundle, &mut saved, lineage, self.driver.as_deref())?);
         Ok(true)
     }
 
@@ -186,10 +189,9 @@ impl Engine {
     }
 
     fn carry_out(&mut self, at: Location, action: Action) {
-        let candidacy = &self.shards.all[at.shard];
-        let shard = candidacy.running.as_ref().expect("only running controllers are polled");
-        let (hosted_bus, epoch) = (shard.hosted.hosted_bus(at.place), shard.epoch());
-        let bus = hosted_bus.bus;
+        let candidacy = &mut self.shards.all[at.shard];
+        let shard = candidacy.running.as_mut().expect("only running controllers are polled");
+        let (bus, epoch) = (shard.hosted.hosted_bus(at.place).bus, shard.epoch());
         match action {
             Action::Transmit { port, host, datagram, copies, gap } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
@@ -202,16 +204,9 @@ impl Engine {
                 self.store.ask_receipt(Receipt::Controller(at, epoch, ticket));
             }
             Action::Command { ticket, order, already_released } => {
-                shard.devices.command(Command {
-                    bus,
-                    devices: hosted_bus.devices.clone(),
-                    order,
-                    already_released: already_released.iter().map(|&at| hosted_bus.devices[at]).collect(),
-                    ticket,
-                    epoch,
-                });
+                shard.devices.command(at.place, ticket, &order, &already_released)
             }
-            Action::ProbeDevices => shard.devices.probe(&hosted_bus.devices),
+            Action::ProbeDevices => shard.devices.probe(at.place),
             Action::Report(event) => {
                 self.event_log.note(bus, &event);
                 if let Some(observer) = &mut self.observer {
@@ -249,11 +244,6 @@ impl Engine {
         } else {
             self.store.ask_receipt(Receipt::Client(post));
         }
-    }
-
-    fn take_notice(&mut self, shard: usize, notice: Notice) {
-        let shard = self.shards.all[shard].running.as_mut().expect("only running shards have a driver");
-        shard.take_notice(notice);
     }
 
     fn answer(&mut self, request: Request) {

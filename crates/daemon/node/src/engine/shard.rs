@@ -3,14 +3,17 @@
 //! A *shard* is the set of buses provisioned on one host. A node without standbys has one, its own, and always runs
 //! it. A node with standbys runs each of its few shards only while it holds that shard's lease.
 
+use super::devices::{Devices, Notice};
 use super::fence::{Fence, Lineage, connected_places};
 use super::hosted::Hosted;
-use crate::devices::{Devices, Driver, Notice, Terms};
+use crate::devices::Driver;
 use crate::store::Saved;
 use crate::{Bundle, BusStatus, NodeError, clock};
 use feederwide_controller::Action;
 use feederwide_failover::Lease;
+use feederwide_failover::lease::Timing;
 use feederwide_model::{BusId, Epoch, Instant, Site};
+use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
 
 pub(super) struct Shard {
@@ -31,9 +34,9 @@ struct Leased {
     lease: Lease,
     /// All former leases had ended by this time.
     began: Instant,
-    /// Buses that are connected within the shard share a lease on their devices. Each such component is given by one of
-    /// its buses, and the places of its controllers that have not caught up. A shard can hold parts of several trees.
-    components: Vec<(BusId, BTreeSet<usize>)>,
+    /// Buses that are connected within the shard share a lease on their devices. Each such component is given by its
+    /// places, and those of its controllers that have not caught up. A shard can hold parts of several trees.
+    components: Vec<(Vec<usize>, BTreeSet<usize>)>,
     /// A higher epoch that some neighbour follows.
     rival: Option<Epoch>,
 }
@@ -44,11 +47,11 @@ impl Shard {
         bundle: &Bundle,
         saved: &mut Saved,
         lineage: Lineage,
-        driver: &dyn Driver,
+        driver: Option<&dyn Driver>,
     ) -> Result<Self, NodeError> {
-        let (fence, devices) = Fence::start(lineage, &bundle.part.sites, driver);
+        let (fence, mut devices) = Fence::start(lineage, &bundle.part.sites, driver);
         let mut hosted = Hosted::boot(bundle, &bundle.part.sites, saved, lineage.epoch)?;
-        fence.publish_all(&mut hosted, &devices);
+        fence.publish_all(&mut hosted, &mut devices);
         Ok(Self::new(hosted, devices, Guard::Neighbours(fence)))
     }
 
@@ -58,24 +61,20 @@ impl Shard {
         sites: &[Site],
         saved: &mut Saved,
         lease: Lease,
-        driver: &dyn Driver,
+        driver: Option<&dyn Driver>,
     ) -> Result<Self, NodeError> {
-        let places = connected_places(sites);
-        let groups: Vec<Vec<BusId>> =
-            places.iter().map(|places| places.iter().map(|&place| sites[place].bus).collect()).collect();
-        let components = groups
-            .iter()
-            .zip(places)
-            .map(|(buses, places)| (buses[0], BTreeSet::from_iter(places)))
+        let components = connected_places(sites)
+            .into_iter()
+            .map(|places| (places.clone(), BTreeSet::from_iter(places)))
             .collect();
         let leased = Leased { lease, began: clock::now(), components, rival: None };
-        let devices = Devices::start(driver, sites, &groups, leased.terms(false));
+        let devices = Devices::start(driver, sites, leased.terms(false));
         Ok(Self::new(Hosted::boot(bundle, sites, saved, lease.epoch)?, devices, Guard::Group(leased)))
     }
 
     fn new(hosted: Hosted, devices: Devices, guard: Guard) -> Self {
         let mut shard = Self { hosted, devices, guard };
-        shard.take_notice(shard.devices.conditions());
+        shard.take_notices();
         shard
     }
 
@@ -107,12 +106,14 @@ impl Shard {
         if let Guard::Group(leased) = &mut self.guard
             && std::mem::replace(&mut leased.lease, lease) != lease
         {
-            leased.publish(&self.devices);
+            leased.publish(&mut self.devices);
         }
     }
 
     /// Marks dirty the controllers whose timers have run out.
     pub fn wake(&mut self, now: Instant) {
+        self.devices.poll(now);
+        self.take_notices();
         self.hosted.wake(now);
         if let Guard::Neighbours(fence) = &mut self.guard {
             fence.probe_if_due(now, &mut self.hosted);
@@ -120,7 +121,10 @@ impl Shard {
     }
 
     pub fn next_timer(&self) -> Option<Instant> {
-        self.hosted.next_timer().into_iter().chain(self.fence().and_then(Fence::next_timer)).min()
+        [self.hosted.next_timer(), self.devices.next_timer(), self.fence().and_then(Fence::next_timer)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Polls the next dirty controller, unless the lease has ended meanwhile, as it may have during a pause.
@@ -143,55 +147,47 @@ impl Shard {
                 if controller.is_caught_up()
                     && leased.components.iter_mut().any(|(_, joining)| joining.remove(&place))
                 {
-                    leased.publish(&self.devices);
+                    leased.publish(&mut self.devices);
                 }
             }
         }
     }
 
-    pub fn take_notice(&mut self, notice: Notice) {
-        match (notice, &self.guard) {
-            (Notice::Confirmed(commands), _) => {
-                for command in commands {
-                    let place = self.hosted.place_of(command.bus);
-                    self.hosted.mark_dirty(place).on_devices_confirmed(clock::now(), command.ticket);
+    fn take_notices(&mut self) {
+        for (place, notice) in std::mem::take(&mut self.devices.notices) {
+            let (controller, now) = (self.hosted.mark_dirty(place), clock::now());
+            match (notice, &self.guard) {
+                (Notice::Confirmed(ticket), _) => controller.on_devices_confirmed(now, ticket),
+                (Notice::Condition(device, condition), _) => {
+                    controller.on_device_condition(now, device, condition)
                 }
+                (Notice::LeaseWanted, Guard::Neighbours(fence)) => fence.probe_for(place, &mut self.hosted),
+                // A group's lease is renewed all the time anyway.
+                (Notice::LeaseWanted, Guard::Group(_)) => {}
             }
-            (Notice::Conditions(conditions), _) => {
-                conditions
-                    .into_iter()
-                    .for_each(|(device, condition)| self.hosted.set_condition(device, condition));
-            }
-            (Notice::LeaseWanted, Guard::Neighbours(fence)) => {
-                fence.probe_wanted(&mut self.hosted, &self.devices)
-            }
-            // A group's lease is renewed all the time anyway.
-            (Notice::LeaseWanted, Guard::Group(_)) => {}
         }
     }
 
     /// Whether it could confirm a release without waiting for a former incarnation's writes.
-    pub fn is_ready(&self, driver: &dyn Driver, now: Instant) -> bool {
+    pub fn is_ready(&self, driver: Option<&dyn Driver>, now: Instant) -> bool {
         match &self.guard {
             Guard::Neighbours(fence) => fence.is_ready(now),
-            Guard::Group(leased) => leased.began + driver.write_delay().unwrap_or_default() <= now,
+            Guard::Group(leased) => {
+                driver.is_none_or(|driver| leased.began + driver.timing().write_delay <= now)
+            }
         }
     }
 
     /// The status of one bus, if it is here, or of all.
     pub fn statuses(&self, only: Option<BusId>) -> Vec<BusStatus> {
-        if self.may_act(clock::now()) {
-            self.hosted.statuses(only, self.devices.statuses())
-        } else {
-            Vec::new()
-        }
+        if self.may_act(clock::now()) { self.hosted.statuses(only, &self.devices) } else { Vec::new() }
     }
 }
 
 impl Leased {
-    fn publish(&self, devices: &Devices) {
-        for (bus, joining) in &self.components {
-            devices.lease(*bus).set(self.terms(joining.is_empty()));
+    fn publish(&self, devices: &mut Devices) {
+        for (places, joining) in &self.components {
+            places.iter().for_each(|&place| devices.set_terms(place, self.terms(joining.is_empty())));
         }
     }
 
@@ -204,8 +200,11 @@ impl Leased {
         Terms {
             change_until: expires,
             renew_until: expires,
-            confirmed_at: expires,
+            confirmed_at: Instant::from_micros(
+                (expires - (Instant::default() + Timing::STANDARD.lease)).as_micros() as u64,
+            ),
             former_until: Some(self.began),
+            ..Terms::RENEW_ONLY
         }
     }
 }
@@ -213,8 +212,7 @@ impl Leased {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::devices::configured;
-    use crate::{DevicesConfig, Part};
+    use crate::Part;
     use feederwide_controller::{Key, LinkKeys};
     use std::time::Duration;
 
@@ -235,15 +233,14 @@ mod tests {
         let keys = LinkKeys { current: Key([7; 32]), also_accepted: None };
         bundle.keys.0.insert(BusId(2), [(BusId(3), keys)].into());
         let lease = Lease { epoch: Epoch(1), expires: clock::now() + Duration::from_secs(1000) };
-        let driver = configured(&DevicesConfig::Advisory {});
-        let mut shard = Shard::leased(&bundle, &sites, &mut Saved::default(), lease, &*driver).unwrap();
+        let mut shard = Shard::leased(&bundle, &sites, &mut Saved::default(), lease, None).unwrap();
         while let Some(place) = shard.poll_next(&mut Vec::new()) {
             shard.review(place);
         }
-        assert_eq!([1, 2].map(|bus| shard.devices.lease(BusId(bus)).check()), [true, false]);
-
-        let expires = lease.expires + Duration::from_secs(1);
-        shard.renew(Lease { expires, ..lease });
-        assert_eq!([1, 2].map(|bus| shard.devices.lease(BusId(bus)).terms().renew_until), [expires; 2]);
+        let Guard::Group(leased) = &shard.guard else { panic!("it has a lease") };
+        assert_eq!(
+            Vec::from_iter(leased.components.iter().map(|(_, joining)| joining.is_empty())),
+            [true, false]
+        );
     }
 }

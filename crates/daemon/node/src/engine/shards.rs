@@ -2,7 +2,6 @@
 
 use super::shard::Shard;
 use crate::Part;
-use crate::devices::Notice;
 use feederwide_controller::Controller;
 use feederwide_model::{BusId, HostId, Site};
 use std::collections::{BTreeSet, HashMap};
@@ -80,17 +79,12 @@ impl Shards {
     }
 }
 
-/// Waits until the driver of any running shard has something to tell. Returns it with the shard's index.
-pub(super) async fn next_notice(shards: &mut [Candidacy]) -> (usize, Notice) {
-    let running =
-        shards.iter_mut().enumerate().filter_map(|(index, own)| Some((index, own.running.as_mut()?)));
-    let mut notices: Vec<_> =
-        running.map(|(index, shard)| (index, Box::pin(shard.devices.notice()))).collect();
+/// Waits until the driver of any running shard has answered.
+pub(super) async fn take_answers(shards: &mut [Candidacy]) {
+    let running = shards.iter_mut().filter_map(|own| own.running.as_mut());
+    let mut waits: Vec<_> = running.map(|shard| Box::pin(shard.devices.take_answers())).collect();
     std::future::poll_fn(|context| {
-        let mut ready = notices
-            .iter_mut()
-            .map(|(index, notice)| notice.as_mut().poll(context).map(|told| (*index, told)));
-        ready.find(Poll::is_ready).unwrap_or(Poll::Pending)
+        waits.iter_mut().map(|wait| wait.as_mut().poll(context)).find(Poll::is_ready).unwrap_or(Poll::Pending)
     })
     .await
 }

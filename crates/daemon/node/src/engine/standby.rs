@@ -116,8 +116,7 @@ impl Engine {
         let Some(candidacy) = self.shards.all.iter_mut().find(|candidacy| candidacy.home == home) else {
             return;
         };
-        let Some(mut shard) = candidacy.running.take() else { return };
-        shard.devices.stop();
+        let Some(shard) = candidacy.running.take() else { return };
         tracing::warn!(
             shard = home.0,
             epoch = shard.epoch().0,
@@ -150,7 +149,7 @@ impl Engine {
         let Some(lease) = standby.failover.lease(candidacy.home, clock::now()) else { return Ok(()) };
         let buses: Vec<BusId> = candidacy.sites.iter().map(|site| site.bus).collect();
         let records: Vec<_> = buses.iter().map(|bus| saved.get(bus).cloned().unwrap_or_default()).collect();
-        let mut shard = Shard::leased(&self.bundle, &candidacy.sites, saved, lease, &*self.driver)?;
+        let mut shard = Shard::leased(&self.bundle, &candidacy.sites, saved, lease, self.driver.as_deref())?;
         for (place, &bus) in buses.iter().enumerate() {
             for (forecast, kind) in standby.forecasts.of(bus) {
                 // The controller refuses one that is outdated, and nobody is waiting for that answer.

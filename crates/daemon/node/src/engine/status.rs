@@ -30,7 +30,7 @@ impl Engine {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             uptime_s: (clock::now() - self.started).as_secs_f64(),
             ready: !phases.contains_key(&Phase::Joining)
-                && self.shards.running().all(|shard| shard.is_ready(&*self.driver, now))
+                && self.shards.running().all(|shard| shard.is_ready(self.driver.as_deref(), now))
                 && failover.as_ref().is_none_or(|failover| failover.stopped().next().is_none()),
             epoch: self.shards.running().map(Shard::epoch).max().unwrap_or_default(),
             has_seen_second_copy: self

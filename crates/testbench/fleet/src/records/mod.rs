@@ -5,11 +5,10 @@ mod leases;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use crate::gateway;
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::EventKind;
 use feederwide_grid::Case;
-use feederwide_plant::{Plant, StageTotal, totals, write_excursions};
+use feederwide_plant::{Mode, Plant, StageTotal, totals, write_excursions};
 use feederwide_record::{ChargeRow, Files, Recorder, What};
 use feederwide_testnode::logbook::{Disturbance, Entry, Happening};
 use flate2::write::GzEncoder;
@@ -121,11 +120,7 @@ fn write_record(case: &Case, timed: &[(f64, Happening)], out: &Path) -> std::io:
         let mut push = |bus, what| recorder.push(feederwide_record::Entry { time_s, bus, what });
         match happening {
             Happening::Reported(bus, event) => push(*bus, What::Report(event.clone()))?,
-            Happening::Told(_) | Happening::FellBack(..) => {
-                for (bus, device, mode) in gateway::changes(happening) {
-                    push(bus, mode.observed_at(device))?;
-                }
-            }
+            &Happening::Steered(bus, device, mode) => push(bus, mode.observed_at(device))?,
             &Happening::Metered { bus, session, device, soc } => {
                 push(bus, What::Metered(ChargeRow { session, device, soc }))?
             }
@@ -155,21 +150,23 @@ fn as_recorded(disturbance: Disturbance) -> What {
 
 /// The conditions of a session begin when its first forecast arrives anywhere.
 fn run_plant(case: &Case, timed: &[(f64, Happening)]) -> Vec<feederwide_plant::Excursion> {
-    let (mut plant, mut newest) = (Plant::new(case), Default::default());
+    let (network, mut plant, mut newest) = (case.network(), Plant::new(case), Default::default());
     for &(time_s, ref happening) in timed {
         match happening {
-            Happening::Reported(_, event) if event.session > newest && case.has_session(event.session) => {
-                newest = event.session;
-                plant.forecast(time_s, newest);
-            }
-            _ => {
-                for (_, device, mode) in gateway::changes(happening) {
-                    case.network()
-                        .device_index(device)
-                        .into_iter()
-                        .for_each(|at| plant.steer(time_s, at, mode));
+            Happening::Reported(bus, event) => {
+                if event.session > newest && case.has_session(event.session) {
+                    newest = event.session;
+                    plant.forecast(time_s, newest);
                 }
+                let bus = network.bus_index(*bus).filter(|_| event.kind == EventKind::Apply);
+                let devices = bus.into_iter().flat_map(|bus| network.devices_at(bus)).zip(&event.setpoints);
+                let left_out = devices.filter(|(_, setpoint)| setpoint.is_none());
+                left_out.for_each(|(device, _)| plant.steer(time_s, device, Mode::Fallback));
             }
+            &Happening::Steered(_, device, mode) => {
+                network.device_index(device).into_iter().for_each(|at| plant.steer(time_s, at, mode));
+            }
+            _ => {}
         }
     }
     plant.finish(timed.last().map_or(0.0, |(time_s, _)| time_s + SETTLING_S))

@@ -1,6 +1,5 @@
 //! The readings that batteries add to each forecast, from what the plant's logbook says they were told.
 
-use crate::gateway;
 use feederwide_grid::Case;
 use feederwide_model::{Charge, DeviceId, Session};
 use feederwide_node::{Submission, unix_micros};
@@ -25,11 +24,10 @@ impl<'a> Meters<'a> {
 
     pub fn take(&mut self, entry: &Entry) {
         let network = self.case.network();
-        for (_, device, mode) in gateway::changes(&entry.what) {
-            let Some(index) = network.device_index(device) else { continue };
-            let bus = network.devices()[index].0;
-            self.meters[bus].steer(entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start, mode);
-        }
+        let Happening::Steered(_, device, mode) = entry.what else { return };
+        let Some(index) = network.device_index(device) else { return };
+        let bus = network.devices()[index].0;
+        self.meters[bus].steer(entry.unix_us as f64 / 1e6, index - network.devices_at(bus).start, mode);
     }
 
     /// Reads every battery, as a session begins.

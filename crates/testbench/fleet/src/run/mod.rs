@@ -178,14 +178,16 @@ impl<'a> Run<'a> {
         let (Options { links, solver, safe_but_unproved, period, seed, .. }, division) =
             (self.options.clone(), &self.division);
         let (gateway, address) = gateway::start((Ipv4Addr::LOCALHOST, 0).into(), dir, "plant")?;
-        let loses_devices = scheduled_faults.iter().any(|scheduled| scheduled.device.is_some());
-        let plant =
-            if loses_devices { PlantPlace::SharedAndFaulty(address) } else { PlantPlace::Shared(address) };
         let bundles = division.write_bundles(
             dir,
             &Settings { solver, safe_but_unproved, rate_bit_s: links.rate_bit_s(), broker: None },
         )?;
-        fit_for_bench(&bundles, Some(plant), Some(EmulationConfig { profile: links, seed }))?;
+        fit_for_bench(
+            &bundles,
+            Some(PlantPlace::Shared(address)),
+            self.options.revert.as_secs() as u16,
+            Some(EmulationConfig { profile: links, seed }),
+        )?;
         let logbooks =
             bundles.iter().map(|bundle| logbook::path(&bundle.dir.join(RECORD_DIR), &bundle.config.name));
         let faults = Logbook::open(dir, "faults", Vec::new())?;
@@ -193,7 +195,6 @@ impl<'a> Run<'a> {
             division,
             nodes: Nodes::new(division, &bundles, self.options.program.clone(), faults, seed),
             gateway,
-            revert: self.options.revert,
             tails: logbooks.chain([logbook::path(dir, "plant")]).map(Tail::new).collect(),
             steps: StepQueue::new(division.case().sessions(), period, scheduled_faults),
             tracker: ProgressTracker::new(division.case().network()),

@@ -35,8 +35,6 @@ pub(super) struct Orchestrator<'a> {
     pub division: &'a Division<'a>,
     pub nodes: Nodes<'a>,
     pub gateway: Gateway,
-    /// How long a device that is out of reach keeps its setpoint.
-    pub revert: Duration,
     /// One for each node, and then the plant's.
     pub tails: Vec<Tail>,
     pub steps: StepQueue,
@@ -118,7 +116,6 @@ impl Orchestrator<'_> {
 
     fn carry_out(&mut self, step: Step) -> Result<()> {
         let host_of = self.division.host_of();
-        let device = |bus: usize, nth: usize| self.division.case().sites()[bus].devices[nth].id;
         match step {
             Step::Forecast(session) => {
                 self.meters.read(session);
@@ -134,11 +131,10 @@ impl Orchestrator<'_> {
                 }
             }
             Step::BackUp(bus) => self.nodes.processes()[host_of[bus]].back_up_disk()?,
-            Step::Begin(ScheduledFault { bus, device: Some(nth), .. }) => {
-                self.gateway.cut_off(device(bus, nth), self.revert)
-            }
-            Step::End(ScheduledFault { bus, device: Some(nth), .. }) => {
-                self.gateway.reconnect(device(bus, nth))
+            Step::Begin(ScheduledFault { bus, device: Some(nth), .. })
+            | Step::End(ScheduledFault { bus, device: Some(nth), .. }) => {
+                let site = &self.division.case().sites()[bus];
+                self.gateway.cut_off(site.bus, site.devices[nth].id, matches!(step, Step::Begin(_)))
             }
             Step::Begin(scheduled) | Step::End(scheduled) => {
                 if let Some(revived) = self.nodes.inject(scheduled, matches!(step, Step::Begin(_)))? {

@@ -1,13 +1,13 @@
 //! How far each session has come, as the logbooks tell it.
 
-use feederwide_controller::{EventKind, Order};
+use feederwide_controller::EventKind;
 use feederwide_grid::Network;
-use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_node::devices::Command;
+use feederwide_model::{DeviceId, Session};
+use feederwide_plant::Mode;
 use feederwide_testnode::logbook::{Entry, Happening};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ pub(super) struct Progress {
     /// By bus index.
     stages: Vec<Stage>,
     counts: BTreeMap<Stage, usize>,
+    /// By bus index: how many setpoints it has given, once it has, and the devices that have taken theirs.
+    setpoints: Vec<(Option<usize>, BTreeSet<DeviceId>)>,
     first_us: u64,
     last_forecast_us: u64,
     last_applied_us: u64,
@@ -66,29 +68,15 @@ impl<'a> ProgressTracker<'a> {
 
     /// A bus with devices has applied a session once they say so. Returns the session that this entry completes.
     pub fn take(&mut self, entry: &Entry) -> Option<&Progress> {
-        let (bus, session, stage, reason) = match &entry.what {
-            Happening::Told(Command { bus, order: Order::Apply { session, .. }, .. }) => {
-                (self.network.bus_index(*bus)?, *session, Stage::Applied, None)
-            }
-            Happening::Reported(bus, event) => {
-                let bus = self.network.bus_index(*bus)?;
-                let stage = match event.kind {
-                    EventKind::Forecast => Stage::Solving,
-                    EventKind::Converged | EventKind::Decide => Stage::Voted,
-                    EventKind::InDoubt => Stage::InDoubt,
-                    EventKind::Apply if self.network.devices_at(bus).is_empty() => Stage::Applied,
-                    EventKind::Release | EventKind::Apply => Stage::Released,
-                    EventKind::Failed => Stage::Failed,
-                };
-                (bus, event.session, stage, event.reason.as_ref().filter(|_| stage == Stage::Failed))
-            }
+        let (bus, session) = match entry.what {
+            Happening::Steered(bus, _, Mode::Setpoint(session, _)) => (bus, session),
+            Happening::Reported(bus, ref event) => (bus, event.session),
             _ => return None,
         };
-        let buses = self.network.sites().len();
+        let (bus, buses) = (self.network.bus_index(bus)?, self.network.sites().len());
         let progress = self.sessions.entry(session).or_insert_with(|| Progress::new(session, buses));
         let was_over = progress.is_over();
-        progress.reason = progress.reason.take().or_else(|| reason.cloned());
-        progress.advance(bus, stage, entry.unix_us);
+        progress.take(bus, entry);
         (progress.is_over() && !was_over).then_some(progress)
     }
 
@@ -115,11 +103,40 @@ impl Progress {
             session,
             stages,
             counts,
+            setpoints: vec![Default::default(); buses],
             first_us: u64::MAX,
             last_forecast_us: 0,
             last_applied_us: 0,
             reason: None,
         }
+    }
+
+    fn take(&mut self, bus: usize, entry: &Entry) {
+        let (given, taken) = &mut self.setpoints[bus];
+        let stage = match &entry.what {
+            &Happening::Steered(_, device, _) => {
+                self.last_applied_us =
+                    self.last_applied_us.max(if taken.insert(device) { entry.unix_us } else { 0 });
+                Stage::Released
+            }
+            Happening::Reported(_, event) => match event.kind {
+                EventKind::Forecast => Stage::Solving,
+                EventKind::Converged | EventKind::Decide => Stage::Voted,
+                EventKind::InDoubt => Stage::InDoubt,
+                EventKind::Release => Stage::Released,
+                EventKind::Apply => {
+                    *given = Some(event.setpoints.iter().flatten().count());
+                    Stage::Released
+                }
+                EventKind::Failed => {
+                    self.reason = self.reason.take().or_else(|| event.reason.clone());
+                    Stage::Failed
+                }
+            },
+            _ => return,
+        };
+        let stage = if *given == Some(taken.len()) { Stage::Applied } else { stage };
+        self.advance(bus, stage, entry.unix_us);
     }
 
     fn advance(&mut self, bus: usize, stage: Stage, unix_us: u64) {

@@ -1,7 +1,7 @@
 //! Things that are due to happen at a bus, and the one order in which they do.
 
 use super::EventQueue;
-use crate::host::{DriverNews, Notice, Remote};
+use crate::host::{Notice, Remote};
 use feederwide_model::{Forecast, Instant};
 use std::cmp::Ordering;
 
@@ -35,7 +35,7 @@ pub(crate) enum Input {
     /// The device driver of this incarnation of the controller has news for it.
     Driver {
         incarnation: u32,
-        news: DriverNews,
+        news: Box<feederwide_supervisor::Output>,
     },
     /// Something passes between a standby and its bus's devices.
     Remote(Box<Remote>),

@@ -38,8 +38,12 @@ impl Expiry {
         self.0.store(time.as_micros(), Relaxed);
     }
 
+    pub fn time(&self) -> Instant {
+        Instant::from_micros(self.0.load(Relaxed))
+    }
+
     fn is_after(&self, now: Instant) -> bool {
-        now.as_micros() < self.0.load(Relaxed)
+        now < self.time()
     }
 }
 

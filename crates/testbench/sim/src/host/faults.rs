@@ -282,7 +282,7 @@ impl Host {
     }
 
     pub(super) fn kill(&mut self, damage: DiskDamage) {
-        (self.controller, self.driver) = (None, None);
+        (self.controller, self.supervisor) = (None, None);
         self.incarnation += 1;
         self.timer = None;
         self.backlog.clear();

@@ -2,9 +2,7 @@
 
 mod candidacy;
 mod clock;
-mod devices;
 mod disk;
-mod driver;
 mod faults;
 mod inspector;
 mod machine;
@@ -12,7 +10,6 @@ mod visits;
 mod wire;
 
 pub(crate) use candidacy::{Candidacy, Notice};
-pub(crate) use driver::DriverNews;
 pub(crate) use inspector::IterateDigest;
 pub(crate) use machine::Machine;
 pub(crate) use visits::Remote;
@@ -22,17 +19,16 @@ use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{Entry, HostEvent};
 use crate::{Bug, DeviceOptions};
 use clock::{Clock, unix_time};
-use devices::Devices;
 use disk::Disk;
-use driver::Driver;
 use faults::Faults;
 use feederwide_channel::Profile;
 use feederwide_controller::{
     Action, ClockId, Config, Controller, DeviceCondition, EventKind, ProvisionalForecasts, Status,
 };
 use feederwide_model::{Epoch, Forecast, HostId, Instant, Port, Session, Train};
-use feederwide_plant::Meter;
+use feederwide_plant::{Meter, Registers};
 use feederwide_record::ChargeRow;
+use feederwide_supervisor::{Output, Supervisor};
 use inspector::{Inspector, SavedIterates};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
@@ -52,7 +48,9 @@ pub(crate) struct Host {
     /// `None` while it is dead.
     controller: Option<Controller>,
     /// It lives and dies with the controller.
-    driver: Option<Driver>,
+    supervisor: Option<Supervisor>,
+    /// When the former incarnation, if there was one, ended at the latest.
+    former_until: Instant,
     /// Counts the controller's deaths.
     incarnation: u32,
     clock: Clock,
@@ -74,7 +72,7 @@ pub(crate) struct Host {
     wires: Vec<Wire>,
     disk: Disk,
     /// Only those of the host on the home machine are used.
-    devices: Devices,
+    devices: Vec<Registers>,
     meter: Meter,
     faults: Faults,
     /// Only runs with faults have one, since it costs time.
@@ -111,7 +109,8 @@ impl Host {
         Self {
             place,
             controller: None,
-            driver: None,
+            supervisor: None,
+            former_until: Instant::default(),
             incarnation: 0,
             clock: Clock::showing(Instant::default(), Instant::default()),
             clock_id: ClockId::of_host(&place.bus.to_string()),
@@ -124,7 +123,7 @@ impl Host {
             sped_up: (Session(0), 1),
             wires,
             disk: Disk::default(),
-            devices: Devices::new(config.site.devices.len(), place.devices.timing.revert),
+            devices: vec![Registers::new(place.devices.resolution); config.site.devices.len()],
             meter,
             faults: Faults::default(),
             inspector: place.is_inspected.then(Box::default),
@@ -185,7 +184,10 @@ impl Host {
             controller.on_device_condition(self.clock.read(now), device, DeviceCondition::Unknown);
         }
         self.controller = Some(controller);
-        self.driver = Some(Driver::new(devices, self.place.devices, now));
+        let ids = self.config.site.devices.iter().map(|device| device.id);
+        self.supervisor = Some(Supervisor::new(ids, self.place.devices.timing, self.clock.read(now)));
+        let is_first = self.incarnation == 0 && self.is_home();
+        self.former_until = if is_first { Instant::default() } else { self.clock.read(now) };
         self.dirty = true;
         self.set_alarm(now, queue);
         if let Some((forecast, issued)) = self.forecast.clone() {
@@ -309,12 +311,13 @@ impl Host {
                 // Refusing a forecast that comes out of order is the controller's job, and no error of the run.
                 let _ = controller.on_forecast(reading, *forecast, unix_time(issued, 0.0));
             }
-            Input::Driver { news: DriverNews::Confirmed(ticket), .. } => {
-                controller.on_devices_confirmed(reading, ticket)
-            }
-            Input::Driver { news: DriverNews::Condition(device, condition), .. } => {
-                controller.on_device_condition(reading, device, condition)
-            }
+            Input::Driver { news, .. } => match *news {
+                Output::Confirmed(ticket) => controller.on_devices_confirmed(reading, ticket),
+                Output::Condition(device, condition) => {
+                    controller.on_device_condition(reading, device, condition)
+                }
+                other => unreachable!("{other:?} is for the host"),
+            },
             Input::Synced { .. } => {
                 self.disk.finish_sync(&mut self.random, |ticket| controller.on_saved(reading, ticket));
                 self.begin_sync(now, queue);
@@ -371,7 +374,7 @@ impl Host {
             Action::Command { ticket, order, already_released } => {
                 self.command((order, already_released), ticket, now, queue)
             }
-            Action::ProbeDevices => self.driver.iter_mut().for_each(|driver| driver.probe(now)),
+            Action::ProbeDevices => self.supervisor.iter_mut().for_each(Supervisor::probe),
             Action::Report(event) => {
                 let (kind, session) = (event.kind, event.session);
                 queue.work.votes += u64::from(kind == EventKind::Converged);

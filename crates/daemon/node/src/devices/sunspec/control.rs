@@ -1,9 +1,8 @@
 //! One controlled quantity of one device, real or reactive power, whichever model it comes from.
 
 use super::Fault;
-use super::modbus::{Connection, Permit, Register};
-use crate::clock;
-use feederwide_model::{Instant, Levels};
+use super::modbus::{Connection, Register, Writer};
+use feederwide_model::Levels;
 
 const WATTS_PER_MEGAWATT: f64 = 1e6;
 
@@ -23,6 +22,17 @@ pub(super) struct Control {
     /// For a limit that also keeps the device's fallback cap: that cap, in counts. Such a control is never switched
     /// off. It is released by going back to this value, as it does by itself when its timer runs out.
     pub cap: Option<i32>,
+}
+
+/// How one control was found.
+pub(super) struct Found {
+    pub timer_s: i32,
+    /// In MW or Mvar.
+    pub value: f64,
+    /// Whether it holds a setpoint, rather than nothing or its cap.
+    pub is_in_force: bool,
+    /// Whether it is switched on, with the settings that we give it.
+    pub is_set_up: bool,
 }
 
 /// The levels of a 32-bit register of W or var, times ten to the `factor`.
@@ -57,75 +67,52 @@ impl Control {
     }
 
     /// Sets everything but the switch. The timer goes first, so that no value of ours is ever in force without it.
-    pub async fn prepare(&self, device: &Connection, counts: i32, revert_s: i32) -> Result<(), Fault> {
-        self.set_timer(device, revert_s).await?;
+    pub async fn prepare(&self, writer: &mut Writer<'_>, counts: i32) -> Result<(), Fault> {
+        writer.ensure(self.timer, writer.mark.1).await?;
         for &(register, setting) in &self.settings {
-            device.set(register, setting, Permit::Change).await?;
+            writer.ensure(register, setting).await?;
         }
         if self.cap.is_some() {
             // Its switch is on already, so the value takes effect at once. Writing the switch starts the timer.
-            if !self.is_enabled(device).await? {
-                self.release(device).await?;
+            if writer.device.read(self.enable).await? == DISABLED {
+                self.release(writer).await?;
             }
-            self.enable(device, Permit::Change).await?;
+            self.enable(writer).await?;
         }
-        device.set(self.value, counts, Permit::Change).await
+        writer.ensure(self.value, counts).await
     }
 
-    pub async fn timer_s(&self, device: &Connection) -> Result<i32, Fault> {
-        device.read(self.timer).await
+    pub async fn enable(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        writer.set(self.enable, ENABLED).await
     }
 
-    pub async fn set_timer(&self, device: &Connection, timer_s: i32) -> Result<(), Fault> {
-        device.set(self.timer, timer_s, Permit::Change).await
-    }
-
-    pub async fn enable(&self, device: &Connection, permit: Permit) -> Result<(), Fault> {
-        device.set(self.enable, ENABLED, permit).await
-    }
-
-    pub async fn release(&self, device: &Connection) -> Result<(), Fault> {
+    pub async fn release(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         let (register, value) = self.cap.map_or((self.enable, DISABLED), |cap| (self.value, cap));
-        device.set(register, value, Permit::Change).await
-    }
-
-    /// Whether it holds a setpoint, rather than nothing or its cap.
-    pub async fn is_in_force(&self, device: &Connection) -> Result<bool, Fault> {
-        Ok(self.is_enabled(device).await?
-            && (self.cap.is_none() || Some(device.read(self.value).await?) != self.cap))
+        writer.set(register, value).await
     }
 
     /// Sees that a control with a cap, and with no setpoint in force, holds that cap and would revert to it.
-    pub async fn keep_cap(&self, device: &Connection) -> Result<(), Fault> {
+    pub async fn keep_cap(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
         let Some(cap) = self.cap else { return Ok(()) };
         for &(register, value) in self.settings.iter().chain(&[(self.value, cap), (self.enable, ENABLED)]) {
-            if device.read(register).await? != value {
-                device.set(register, value, Permit::Change).await?;
-            }
+            writer.ensure(register, value).await?;
         }
         Ok(())
     }
 
-    async fn is_enabled(&self, device: &Connection) -> Result<bool, Fault> {
-        Ok(device.read(self.enable).await? != DISABLED)
-    }
-
-    /// The MW or Mvar in force, if it is set up as we would have left it, and when the switch was asked for. That is read
-    /// last, so that a renewal can follow at once.
-    pub async fn held(&self, device: &Connection, timer_s: i32) -> Result<Option<(f64, Instant)>, Fault> {
-        for &(register, setting) in [(self.timer, timer_s)].iter().chain(&self.settings) {
-            if device.read(register).await? != setting {
-                return Ok(None);
-            }
+    pub async fn read(&self, device: &Connection) -> Result<Found, Fault> {
+        let mut has_settings = true;
+        for &(register, setting) in &self.settings {
+            has_settings &= device.read(register).await? == setting;
         }
-        let quantity = f64::from(device.read(self.value).await?) * self.levels.step;
-        let read_at = clock::now();
-        Ok(self.is_enabled(device).await?.then_some((quantity, read_at)))
-    }
-
-    /// Whether writing `wanted` would leave the register as it is with `held`.
-    pub fn is_same(&self, held: f64, wanted: f64) -> bool {
-        self.levels.count(wanted) == Some((held / self.levels.step).round())
+        let (timer_s, counts) = (device.read(self.timer).await?, device.read(self.value).await?);
+        let is_enabled = device.read(self.enable).await? != DISABLED;
+        Ok(Found {
+            timer_s,
+            value: f64::from(counts) * self.levels.step,
+            is_in_force: is_enabled && Some(counts) != self.cap,
+            is_set_up: is_enabled && has_settings,
+        })
     }
 }
 

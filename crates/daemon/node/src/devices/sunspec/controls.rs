@@ -2,8 +2,9 @@
 
 use super::Fault;
 use super::control::Control;
-use super::modbus::Connection;
+use super::modbus::{Connection, Writer};
 use feederwide_model::{Power, Resolution};
+use feederwide_supervisor::{Change, Contents, Reading};
 
 /// How to drive one device.
 pub(super) struct Controls {
@@ -25,37 +26,87 @@ pub(super) enum CapProblem {
 }
 
 impl Controls {
-    pub fn resolution(&self) -> Resolution {
-        Resolution { p: Some(self.real.levels), q: self.reactive.as_ref().map(|control| control.levels) }
+    pub async fn read(&self, device: &Connection) -> Result<Reading, Fault> {
+        let real = self.real.read(device).await?;
+        let (mut q, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
+        let mut lacks_cap = self.real.cap.is_some() && !real.is_set_up;
+        if let Some(control) = &self.reactive {
+            let found = control.read(device).await?;
+            is_whole &= found.is_set_up && found.timer_s == real.timer_s;
+            is_in_force |= found.is_in_force;
+            q = Some(found.value);
+        }
+        if let Some(control) = &self.separate_cap {
+            let found = control.read(device).await?;
+            let is_lifted =
+                control.counts_of(found.value).ok() == control.counts_of(control.levels.most).ok();
+            is_whole &= found.is_set_up && found.timer_s == real.timer_s && is_lifted;
+            is_in_force |= found.is_in_force;
+            lacks_cap = !found.is_set_up;
+        }
+        Ok(Reading {
+            contents: Contents { timer_s: real.timer_s, p: real.value, q, is_in_force, is_whole },
+            resolution: Resolution {
+                p: Some(self.real.levels),
+                q: self.reactive.as_ref().map(|control| control.levels),
+            },
+            lacks_cap,
+            fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
+        })
+    }
+
+    pub async fn write(&self, writer: &mut Writer<'_>, change: Change) -> Result<(), Fault> {
+        match change {
+            Change::Mark(timer_s) => {
+                // The timer of real power guards every write, so it goes last.
+                for control in self.separate_cap.iter().chain(&self.reactive).chain([&self.real]) {
+                    writer.ensure(control.timer, timer_s).await?;
+                }
+                Ok(())
+            }
+            Change::Hold(_, setpoint) => self.hold(writer, setpoint).await,
+            Change::Renew => {
+                for control in self.of_setpoint().chain(&self.separate_cap) {
+                    control.enable(writer).await?;
+                }
+                Ok(())
+            }
+            Change::Release => self.release(writer).await,
+            Change::Cap => self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await,
+        }
     }
 
     /// Those of real and of reactive power.
-    pub fn of_setpoint(&self) -> impl Iterator<Item = &Control> {
+    fn of_setpoint(&self) -> impl Iterator<Item = &Control> {
         std::iter::once(&self.real).chain(&self.reactive)
     }
 
-    /// In the order in which to release them: the cap comes back before the setpoint goes.
-    pub fn all(&self) -> impl Iterator<Item = &Control> {
-        self.separate_cap.iter().chain(self.of_setpoint())
+    async fn hold(&self, writer: &mut Writer<'_>, setpoint: Power) -> Result<(), Fault> {
+        let counts =
+            self.of_setpoint().zip([setpoint.p, setpoint.q]).map(|(control, value)| control.counts_of(value));
+        let counts: Vec<i32> = counts.collect::<Result<_, _>>()?;
+        for (control, counts) in self.of_setpoint().zip(counts) {
+            control.prepare(writer, counts).await?;
+        }
+        for control in self.of_setpoint() {
+            control.enable(writer).await?;
+        }
+        // A separate cap is lifted only once the setpoint is in force.
+        if let Some(control) = &self.separate_cap {
+            control.prepare(writer, control.counts_of(control.levels.most)?).await?;
+            control.enable(writer).await?;
+        }
+        Ok(())
     }
 
-    /// Each control with its MW or Mvar while `setpoint` is in force. The cap is lifted last.
-    pub fn holding(&self, setpoint: Power) -> impl Iterator<Item = (&Control, f64)> {
-        let lifted = self.separate_cap.iter().map(|control| (control, control.levels.most));
-        self.of_setpoint().zip([setpoint.p, setpoint.q]).chain(lifted)
-    }
-
-    pub async fn is_any_in_force(&self, device: &Connection) -> Result<bool, Fault> {
-        for control in self.all() {
-            if control.is_in_force(device).await? {
-                return Ok(true);
+    /// The cap comes back before the setpoint goes. A control that fails does not keep the others in force.
+    async fn release(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        let mut outcome = Ok(());
+        for control in self.separate_cap.iter().chain(self.of_setpoint()) {
+            if control.read(writer.device).await?.is_in_force {
+                outcome = outcome.and(control.release(writer).await);
             }
         }
-        Ok(false)
-    }
-
-    /// Sees that a device without a setpoint is held to its cap, if it has one.
-    pub async fn keep_cap(&self, device: &Connection) -> Result<(), Fault> {
-        self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(device).await
+        outcome
     }
 }

@@ -2,121 +2,110 @@
 //!
 //! | module | concern |
 //! | --- | --- |
-//! | `modbus` | one connection, and writes that are read back |
+//! | `modbus` | one connection, and writes that are guarded and read back |
 //! | `discovery` | which registers control a device, from its own list of models |
 //! | `control` | setting, reading and releasing one quantity |
 //! | `controls` | all the quantities of one device, and its fallback cap |
-//! | `supervisor` | holding one device to its newest order, through every failure |
 
 mod control;
 mod controls;
 mod discovery;
 mod modbus;
-mod supervisor;
 
-use super::{Command, Driver, Inbox};
-use crate::SunSpecConfig;
-use feederwide_controller::{Order, Ticket};
-use feederwide_model::{BusId, DeviceId, Site};
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use super::{Answers, Driver, Requests};
+use crate::{SunSpecConfig, SunSpecUnit};
+use controls::Controls;
+use feederwide_model::{Device, DeviceTiming, Site};
+use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
+use modbus::{Connection, Writer};
+use std::collections::HashMap;
 use std::time::Duration;
-use supervisor::{Goal, Supervisor};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
-/// What a device is to do, and the order that says so.
-#[derive(Clone, Copy)]
-struct Assignment {
-    bus: BusId,
-    ticket: Ticket,
-    goal: Goal,
-}
+/// One request: connecting, discovery, and all its reads and writes.
+const REQUEST_TIME: Duration = Duration::from_secs(20);
+
+/// How long a connection is kept for the next request of the same visit. Some devices take only one at a time.
+const LINGER: Duration = Duration::from_millis(100);
 
 impl Driver for SunSpecConfig {
-    fn write_delay(&self) -> Option<Duration> {
-        Some(self.timing().write_delay)
+    fn timing(&self) -> DeviceTiming {
+        let [revert, write_delay] =
+            [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
+        DeviceTiming { revert, write_delay }
     }
 
-    /// Starts a supervisor for each device, so that one that is slow holds up no other.
-    fn start(&self, sites: &[Site], inbox: Inbox, tasks: &mut JoinSet<()>) {
-        let (report, done) = mpsc::unbounded_channel();
-        let mut supervisors = BTreeMap::new();
-        for site in sites {
-            for device in &site.devices {
-                let ((order, assignments), probe) = (watch::channel(None), Arc::new(Notify::new()));
-                let supervisor = Supervisor::new(*device, self, site.bus, inbox.clone());
-                tasks.spawn(supervisor.run(assignments, Arc::clone(&probe), report.clone()));
-                supervisors.insert(device.id, Remote { order, probe });
+    /// Each device has a task, so that one that is slow holds up no other.
+    fn start(&self, sites: &[Site], mut requests: Requests, answers: Answers, tasks: &mut JoinSet<()>) {
+        let mut queues = HashMap::new();
+        for &device in sites.iter().flat_map(|site| &site.devices) {
+            let unit = self.unit_of(device.id).expect("a checked bundle has a unit for each device");
+            let (queue, requests) = mpsc::channel(1);
+            tasks.spawn(serve(device, unit, requests, answers.clone()));
+            queues.insert(device.id, queue);
+        }
+        tasks.spawn(async move {
+            while let Some((device, request)) = requests.recv().await {
+                queues[&device].try_send(request).expect("a device has one request at a time");
             }
-        }
-        tasks.spawn(Dispatcher { inbox, supervisors, done, open: BTreeMap::new() }.run());
-    }
-}
-
-/// The dispatcher's hold on one supervisor.
-struct Remote {
-    order: watch::Sender<Option<Assignment>>,
-    /// Brings its next visit forward.
-    probe: Arc<Notify>,
-}
-
-/// Hands each bus's orders to the supervisors of its devices, and confirms those that all of them have met.
-struct Dispatcher {
-    inbox: Inbox,
-    supervisors: BTreeMap<DeviceId, Remote>,
-    done: mpsc::UnboundedReceiver<(DeviceId, Assignment)>,
-    /// Each bus's newest order, with the devices that have yet to meet it.
-    open: BTreeMap<BusId, (Command, BTreeSet<DeviceId>)>,
-}
-
-impl Dispatcher {
-    async fn run(mut self) {
-        loop {
-            tokio::select! {
-                commands = self.inbox.take() => commands.into_iter().for_each(|command| self.hand_out(command)),
-                devices = self.inbox.take_probes() => self.probe(&devices),
-                Some((device, assignment)) = self.done.recv() => self.tick_off(device, assignment),
-            }
-        }
-    }
-
-    fn probe(&self, devices: &[DeviceId]) {
-        devices.iter().for_each(|device| self.supervisors[device].probe.notify_one());
-    }
-
-    fn hand_out(&mut self, command: Command) {
-        // If the lease must be extended, that can happen while the supervisors connect.
-        self.inbox.lease(command.bus).check();
-        for (device, setpoint) in command.setpoints() {
-            let goal = setpoint.map_or(Goal::Release, |(_, setpoint)| Goal::Hold(setpoint));
-            self.supervisors[&device].order.send_replace(Some(Assignment {
-                bus: command.bus,
-                ticket: command.ticket,
-                goal,
-            }));
-        }
-        // A device that an apply leaves out has met the release before it.
-        let awaited = command.setpoints().filter(|(device, setpoint)| match command.order {
-            Order::Release => !command.already_released.contains(device),
-            Order::Apply { .. } => setpoint.is_some(),
         });
-        let awaited: BTreeSet<_> = awaited.map(|(device, _)| device).collect();
-        if awaited.is_empty() {
-            self.inbox.confirm(vec![command.clone()]);
-        }
-        self.open.insert(command.bus, (command, awaited));
+    }
+}
+
+async fn serve(device: Device, unit: SunSpecUnit, mut requests: mpsc::Receiver<Request>, answers: Answers) {
+    let mut open = None;
+    loop {
+        let request = tokio::select! {
+            biased;
+            request = requests.recv() => request,
+            () = tokio::time::sleep(LINGER), if open.is_some() => {
+                open = None;
+                continue;
+            }
+        };
+        let Some(request) = request else { return };
+        answers.send(device.id, answer(&mut open, unit, &device, request).await);
+    }
+}
+
+async fn answer(open: &mut Option<Opened>, unit: SunSpecUnit, device: &Device, request: Request) -> Answer {
+    let mut writes = Writes::None;
+    let work = async {
+        // Each visit discovers afresh: scale factors can change, and so can the device behind an address.
+        let opened = match open.take().filter(|_| request != Request::Read) {
+            Some(opened) => opened,
+            None => Opened::new(unit, device).await?,
+        };
+        // After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
+        let reading = opened.carry_out(request, &mut writes).await?;
+        *open = Some(opened);
+        Ok(reading)
+    };
+    let outcome = timeout(REQUEST_TIME, work).await.unwrap_or(Err(Fault::Silent));
+    outcome.map_err(|fault| Failure { cause: fault.cause(), writes })
+}
+
+struct Opened {
+    connection: Connection,
+    controls: Controls,
+}
+
+impl Opened {
+    async fn new(unit: SunSpecUnit, device: &Device) -> Result<Self, Fault> {
+        let connection = Connection::open(unit).await?;
+        Ok(Self { controls: discovery::discover(&connection, unit.unit, device).await?, connection })
     }
 
-    fn tick_off(&mut self, device: DeviceId, assignment: Assignment) {
-        let open =
-            self.open.get_mut(&assignment.bus).filter(|(command, _)| command.ticket == assignment.ticket);
-        if let Some((command, devices)) = open
-            && devices.remove(&device)
-            && devices.is_empty()
-        {
-            self.inbox.confirm(vec![command.clone()]);
+    async fn carry_out(&self, request: Request, writes: &mut Writes) -> Result<Reading, Fault> {
+        if let Request::Write { change, timer_s, until } = request {
+            let mark = (self.controls.real.timer, timer_s);
+            self.controls
+                .write(&mut Writer { device: &self.connection, mark, until, writes }, change)
+                .await?;
         }
+        self.controls.read(&self.connection).await
     }
 }
 
@@ -127,12 +116,8 @@ enum Fault {
     Unreachable(#[from] std::io::Error),
     #[error("no answer in time")]
     Silent,
-    #[error("this node may not change it, since no neighbouring node confirms that it has not been replaced")]
-    NoLease,
-    #[error(
-        "it no longer did as it was told: it has restarted or reverted, or something else has written to it"
-    )]
-    Changed,
+    #[error("the write is no longer permitted")]
+    Outdated,
     #[error("cannot read its SunSpec models: {0}")]
     Discovery(String),
     #[error("cannot be driven safely: it lacks {0}")]
@@ -145,44 +130,12 @@ enum Fault {
     Inexpressible { point: &'static str, wanted: f64 },
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::SunSpecUnit;
-    use crate::devices::{Devices, Notice, Terms};
-    use feederwide_model::{Device, DeviceKind, Epoch, Session};
-
-    /// An apply is saved, and copied to the standbys, only once it is confirmed. Until then a successor would release it.
-    #[tokio::test]
-    async fn an_apply_does_not_wait_for_a_silent_device_that_it_leaves_out() {
-        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let (bus, id) = (BusId(1), DeviceId(1));
-        let units = vec![SunSpecUnit { device: id, address: silent.local_addr().unwrap(), unit: 1 }];
-        let device = Device {
-            id,
-            kind: DeviceKind::Solar,
-            s_max_mva: 1.0,
-            q_per_p: None,
-            cost_p: 0.0,
-            cost_pp: 0.0,
-            cost_qq: 0.0,
-            fallback_mw: None,
-        };
-        let (devices, neighbours) = (vec![device], Vec::new());
-        let site = Site { bus, line: None, wiring: None, neighbours, v_min_pu: 1.0, v_max_pu: 1.0, devices };
-        let config = SunSpecConfig { revert_s: 30, write_delay_s: 10, units };
-        let mut driver = Devices::start(&config, &[site], &[vec![bus]], Terms::UNLIMITED);
-        let order = Order::Apply { session: Session(1), setpoints: vec![None] };
-        let (ticket, epoch) = (Ticket(1), Epoch(1));
-        driver.command(Command {
-            bus,
-            devices: vec![id],
-            order,
-            already_released: Vec::new(),
-            ticket,
-            epoch,
-        });
-        let confirmed = async { while !matches!(driver.notice().await, Notice::Confirmed(_)) {} };
-        tokio::time::timeout(Duration::from_secs(5), confirmed).await.expect("it waited for the device");
+impl Fault {
+    fn cause(self) -> Cause {
+        match self {
+            Self::Outdated => Cause::Outdated,
+            Self::Inexpressible { .. } => Cause::Inexpressible(self.to_string()),
+            _ => Cause::Faulty(self.to_string()),
+        }
     }
 }

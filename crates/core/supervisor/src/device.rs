@@ -1,0 +1,395 @@
+//! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
+
+use crate::lapse::Lapse;
+use crate::permit::Permit;
+use crate::{
+    Answer, Cause, Change, Contents, DeviceState, DeviceStatus, Failure, Output, Reading, Request, Terms,
+    Writes,
+};
+use feederwide_controller::DeviceCondition;
+use feederwide_model::{DeviceId, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session};
+use std::time::Duration;
+
+/// A write can land later than the write delay allows for, and a paused host can wake with one in hand. So while there
+/// is cause to expect one the device is read every second, and then after this share of the time since.
+const WATCH_SHARE: f64 = 0.125;
+const CLOSEST_WATCH: Duration = Duration::from_secs(1);
+
+/// A write that has waited this long for the lease is reported. It is more than the slowest round trip.
+const LEASE_WAIT: Duration = Duration::from_secs(5);
+
+/// A renewal must be sent within this time of the reading that it rests on.
+const READING_LASTS: Duration = Duration::from_secs(10);
+
+const CHANGED: &str =
+    "it no longer did as it was told: it has restarted or reverted, or something else has written to it";
+const NO_LEASE: &str =
+    "this node may not change it, since no other node confirms that it has not been replaced";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Goal {
+    /// Find what a former incarnation left in force. The device knows that better than a disk that may be old.
+    Adopt,
+    /// Renew what was found, for as long as the device holds it. It is never written, since it may be stale.
+    Keep(Power),
+    /// There is nothing to keep, and no order yet.
+    Leave,
+    Hold(Session, Power),
+    Release,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    /// The last visit went well. An order, a probe or a lease that it waits for brings the next forward.
+    Resting { until: Instant },
+    /// The last visit failed.
+    Retrying { at: Instant },
+    /// The driver has a request, which is a read unless there is a `change`.
+    Asking { since: Instant, change: Option<Change> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Progress {
+    /// The order waits for this device.
+    Unmet,
+    /// It does not, though the device may not have been seen to meet the goal.
+    Met,
+    /// The device was last seen to meet the goal, so a difference is someone else's doing.
+    Held,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Device {
+    position: usize,
+    timing: DeviceTiming,
+    goal: Goal,
+    progress: Progress,
+    stage: Stage,
+    answer: Option<Answer>,
+    /// Whether an order or a probe has come since the device was last asked for a reading.
+    needs_reading: bool,
+    permit: Permit,
+    lapse: Lapse,
+    /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
+    timer_s: i32,
+    mark_s: Option<i32>,
+    renewal_due: Instant,
+    /// When a write last went unanswered, or the start.
+    doubted_at: Instant,
+    /// Since when a write has been waiting for the lease.
+    blocked_since: Option<Instant>,
+    resolution: Resolution,
+    /// What the controller was last told, unless it has asked again since.
+    told: Option<DeviceCondition>,
+    status: DeviceStatus,
+    visited_at: Instant,
+}
+
+/// One call of `poll`.
+struct Turn<'a> {
+    now: Instant,
+    terms: Terms,
+    out: &'a mut Vec<Output>,
+}
+
+impl Device {
+    pub fn new(position: usize, id: DeviceId, timing: DeviceTiming, now: Instant) -> Self {
+        Self {
+            position,
+            timing,
+            goal: Goal::Adopt,
+            progress: Progress::Unmet,
+            stage: Stage::Resting { until: now },
+            answer: None,
+            needs_reading: false,
+            permit: Permit::default(),
+            lapse: Lapse::new(timing, now),
+            timer_s: 0,
+            mark_s: None,
+            renewal_due: now,
+            doubted_at: now,
+            blocked_since: None,
+            resolution: Resolution::default(),
+            told: None,
+            status: DeviceStatus::unvisited(id),
+            visited_at: now,
+        }
+    }
+
+    pub fn assign(&mut self, goal: Goal, is_met: bool) {
+        // A write that is under way may yet give it the former setpoint.
+        let is_idle = self.answer.is_none() && !matches!(self.stage, Stage::Asking { change: Some(_), .. });
+        let has_lapsed = goal == Goal::Release && self.status.state == DeviceState::Lapsed && is_idle;
+        self.progress = if is_met || has_lapsed { Progress::Met } else { Progress::Unmet };
+        (self.goal, self.needs_reading) = (goal, true);
+    }
+
+    pub fn probe(&mut self) {
+        (self.told, self.needs_reading) = (None, true);
+    }
+
+    pub fn on_answer(&mut self, answer: Answer) {
+        assert!(
+            matches!(self.stage, Stage::Asking { .. }) && self.answer.is_none(),
+            "a request has one answer"
+        );
+        self.answer = Some(answer);
+    }
+
+    pub fn has_met_goal(&self) -> bool {
+        self.progress != Progress::Unmet
+    }
+
+    pub fn awaits_lease(&self) -> bool {
+        self.blocked_since.is_some()
+    }
+
+    pub fn status(&self, now: Instant) -> DeviceStatus {
+        DeviceStatus { age_s: (now - self.visited_at).as_secs_f64(), ..self.status.clone() }
+    }
+
+    pub fn poll(&mut self, now: Instant, terms: Terms, out: &mut Vec<Output>) -> Option<Instant> {
+        let turn = &mut Turn { now, terms, out };
+        if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
+            match answer {
+                Ok(reading) => self.take_reading(reading, since, change, turn),
+                Err(failure) => self.take_failure(failure, since, change, turn),
+            }
+        }
+        let is_unblocked = self.awaits_lease() && self.permit.allows_change(terms, now);
+        match self.stage {
+            Stage::Resting { until } if now < until && !self.needs_reading && !is_unblocked => Some(until),
+            Stage::Retrying { at } if now < at => Some(at),
+            Stage::Asking { .. } => None,
+            Stage::Resting { .. } | Stage::Retrying { .. } => {
+                (self.stage, self.needs_reading) = (Stage::Asking { since: now, change: None }, false);
+                turn.out.push(Output::Request(self.position, Request::Read));
+                None
+            }
+        }
+    }
+
+    fn take_reading(&mut self, reading: Reading, asked: Instant, change: Option<Change>, turn: &mut Turn) {
+        let contents = reading.contents;
+        if let Some(change) = change {
+            self.note_writes(change, Writes::Settled, turn);
+            if self.is_effect_of(change, &reading) {
+                self.permit.left(contents);
+            }
+            if matches!(change, Change::Hold(..) | Change::Renew) {
+                self.renewal_due = asked + self.timing.renewal_interval();
+            }
+        }
+        self.permit.found(contents, turn.now);
+        if contents.is_in_force {
+            self.lapse.note_in_force(asked, turn.terms);
+        }
+        self.recognise(&reading, turn);
+        self.resolution = reading.resolution;
+        self.status.fallback_problem.clone_from(&reading.fallback_problem);
+        if self.needs_reading {
+            // A reading from before an order is no evidence for it.
+            self.stage = Stage::Resting { until: turn.now };
+            return;
+        }
+        self.pursue_goal(&reading, asked, change, turn);
+    }
+
+    /// Whether a write has done what it should, and nothing else has happened to the device meanwhile.
+    fn is_effect_of(&self, change: Change, reading: &Reading) -> bool {
+        let (Some(before), after) = (self.permit.contents(), reading.contents) else { return false };
+        match change {
+            Change::Mark(timer_s) => after == Contents { timer_s, ..before },
+            Change::Hold(_, setpoint) => after.timer_s == before.timer_s && reading.holds(setpoint),
+            Change::Release | Change::Cap => after.timer_s == before.timer_s && !after.is_in_force,
+            Change::Renew => false,
+        }
+    }
+
+    /// Notes whose setpoint the device holds.
+    fn recognise(&mut self, reading: &Reading, turn: &mut Turn) {
+        let Contents { timer_s, p, q, .. } = reading.contents;
+        if self.goal == Goal::Adopt && timer_s > 0 {
+            (self.goal, self.timer_s) = (Goal::Keep(Power { p, q: q.unwrap_or(0.0) }), timer_s);
+        }
+        if self.mark_s == Some(timer_s) && self.timer_s != timer_s {
+            self.timer_s = timer_s;
+            // A former incarnation that renews without a lease may have read the device just before.
+            if reading.contents.is_in_force && turn.terms.renew_until > turn.terms.change_until {
+                self.lapse.expect_write(turn.now + DeviceTiming::ANSWER_TIME);
+            }
+        }
+        let is_met = self.follows(reading) || (self.goal == Goal::Release && !reading.contents.is_in_force);
+        match self.goal {
+            _ if is_met => {}
+            Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,
+            Goal::Hold(..) | Goal::Release if self.progress == Progress::Held => {
+                self.progress = Progress::Met;
+                self.report(DeviceState::Unconfirmed, Some(CHANGED.into()), turn);
+            }
+            Goal::Hold(..) | Goal::Release => {}
+        }
+    }
+
+    fn follows(&self, reading: &Reading) -> bool {
+        let (Goal::Keep(setpoint) | Goal::Hold(_, setpoint)) = self.goal else { return false };
+        reading.holds(setpoint) && reading.contents.timer_s == self.timer_s
+    }
+
+    /// The first of the changes that the device needs. Only what is in force is released, so a device that refuses
+    /// writes meets a release once it has reverted.
+    fn needed_change(&self, reading: &Reading) -> Option<Change> {
+        let Contents { timer_s, is_in_force, .. } = reading.contents;
+        let revert_s = self.timing.revert.as_secs() as i32;
+        match self.goal {
+            Goal::Release if is_in_force => Some(Change::Release),
+            _ if self.mark_s != Some(timer_s) => {
+                Some(Change::Mark(self.mark_s.unwrap_or(revert_s - i32::from(timer_s == revert_s))))
+            }
+            Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(session, setpoint)),
+            _ => (!is_in_force && reading.lacks_cap).then_some(Change::Cap),
+        }
+    }
+
+    /// Writes, or ends the visit. `done` is the write that `reading` came from.
+    fn pursue_goal(&mut self, reading: &Reading, asked: Instant, done: Option<Change>, turn: &mut Turn) {
+        let (now, terms) = (turn.now, turn.terms);
+        let (needed, follows) = (self.needed_change(reading), self.follows(reading));
+        let is_permitted = self.permit.allows_change(terms, now);
+        self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
+        let renew_until = terms.renew_until.min(asked + READING_LASTS);
+        match needed {
+            Some(_) if needed == done => {
+                self.tell(DeviceCondition::OutOfReach, turn);
+                self.fail("it does not keep what is written to it".into(), asked, turn)
+            }
+            Some(change) if is_permitted => self.write(change, reading, terms.change_until, turn),
+            _ if follows && done != Some(Change::Renew) && self.renewal_due <= now && now < renew_until => {
+                self.write(Change::Renew, reading, renew_until, turn)
+            }
+            _ if follows => self.rest(DeviceState::Following, asked, turn),
+            _ if !reading.contents.is_in_force => {
+                let state = self.state_when_released(asked, terms);
+                self.rest(state, asked, turn)
+            }
+            _ => self.rest(DeviceState::Unconfirmed, asked, turn),
+        }
+    }
+
+    fn state_when_released(&mut self, asked: Instant, terms: Terms) -> DeviceState {
+        let is_settled = self.lapse.note_released(asked, terms);
+        match self.goal {
+            Goal::Hold(..) => DeviceState::Unconfirmed,
+            Goal::Release if !is_settled => DeviceState::Unconfirmed,
+            _ => DeviceState::Released,
+        }
+    }
+
+    fn write(&mut self, change: Change, reading: &Reading, until: Instant, turn: &mut Turn) {
+        if let Change::Mark(timer_s) = change {
+            self.mark_s = Some(timer_s);
+        }
+        self.stage = Stage::Asking { since: turn.now, change: Some(change) };
+        let request = Request::Write { change, timer_s: reading.contents.timer_s, until };
+        turn.out.push(Output::Request(self.position, request));
+    }
+
+    fn note_writes(&mut self, change: Change, writes: Writes, turn: &Turn) {
+        if writes == Writes::None || self.is_mark_of_released(change) {
+            return;
+        }
+        if writes == Writes::InDoubt {
+            self.doubted_at = turn.now;
+            self.lapse.expect_write(turn.now);
+        }
+        if !matches!(change, Change::Release | Change::Cap) {
+            self.lapse.note_timer_started(turn.now);
+        }
+    }
+
+    /// Such a write puts nothing in force, however late it lands.
+    fn is_mark_of_released(&self, change: Change) -> bool {
+        let was_released = self.permit.contents().is_some_and(|contents| !contents.is_in_force);
+        matches!(change, Change::Mark(_)) && was_released
+    }
+
+    fn take_failure(&mut self, failure: Failure, asked: Instant, change: Option<Change>, turn: &mut Turn) {
+        if let Some(change) = change {
+            self.note_writes(change, failure.writes, turn);
+            if self.is_mark_of_released(change) {
+                self.lapse.note_released(asked, turn.terms);
+            }
+        }
+        match failure.cause {
+            Cause::Outdated => self.stage = Stage::Resting { until: turn.now },
+            Cause::Inexpressible(problem) => {
+                self.tell(DeviceCondition::Ready(self.resolution), turn);
+                self.fail(problem, asked, turn);
+            }
+            // It can still take setpoints.
+            Cause::Faulty(problem) if change == Some(Change::Cap) && !self.needs_reading => {
+                self.status.fallback_problem = Some(format!("its cap is not in force: {problem}"));
+                let state = self.state_when_released(asked, turn.terms);
+                self.rest(state, asked, turn);
+            }
+            Cause::Faulty(problem) => {
+                self.tell(DeviceCondition::OutOfReach, turn);
+                self.fail(problem, asked, turn);
+            }
+        }
+    }
+
+    /// Ends a visit that has failed.
+    fn fail(&mut self, problem: String, asked: Instant, turn: &mut Turn) {
+        let has_lapsed = self.lapse.has_lapsed(asked, turn.terms);
+        let is_met = self.has_met_goal() || (has_lapsed && self.goal == Goal::Release);
+        self.progress = if is_met { Progress::Met } else { Progress::Unmet };
+        (self.stage, self.blocked_since) =
+            (Stage::Retrying { at: turn.now + DeviceTiming::RETRY_AFTER }, None);
+        self.report(
+            if has_lapsed { DeviceState::Lapsed } else { DeviceState::Unconfirmed },
+            Some(problem),
+            turn,
+        );
+    }
+
+    /// Ends a visit in which the device has answered.
+    fn rest(&mut self, state: DeviceState, asked: Instant, turn: &mut Turn) {
+        let now = turn.now;
+        if matches!(
+            (self.goal, state),
+            (Goal::Hold(..), DeviceState::Following) | (Goal::Release, DeviceState::Released)
+        ) {
+            self.progress = Progress::Held;
+        }
+        let is_stuck = state == DeviceState::Unconfirmed
+            && matches!(self.goal, Goal::Hold(..) | Goal::Release)
+            && self.blocked_since.is_some_and(|since| since + LEASE_WAIT <= now);
+        self.tell(DeviceCondition::Ready(self.resolution), turn);
+        self.report(state, is_stuck.then(|| NO_LEASE.into()), turn);
+
+        let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
+        let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.timing.renewal_interval());
+        let renewal = Some(self.renewal_due).filter(|&due| state == DeviceState::Following && due > now);
+        let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);
+        self.stage =
+            Stage::Resting { until: renewal.into_iter().chain(settled).fold(now + watch, Instant::min) };
+    }
+
+    fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {
+        let levels = self.resolution.p.filter(|_| condition != DeviceCondition::OutOfReach);
+        self.status.step_kw = levels.map(|levels| levels.step * KW_PER_MW);
+        if self.told.replace(condition) != Some(condition) {
+            turn.out.push(Output::Condition(self.position, condition));
+        }
+    }
+
+    /// Only a change is put out, so that a dead device cannot fill a log.
+    fn report(&mut self, state: DeviceState, problem: Option<String>, turn: &mut Turn) {
+        if problem.is_some() != self.status.problem.is_some() {
+            turn.out.push(Output::Problem(self.position, problem.clone()));
+        }
+        self.status.failures += u64::from(problem.is_some());
+        (self.status.state, self.status.problem, self.visited_at) = (state, problem, turn.now);
+    }
+}

@@ -1,0 +1,78 @@
+//! When a device has surely dropped its setpoint.
+//!
+//! Every setpoint is written with a revert timer. So a release is met when the device reads back as released, or when it
+//! cannot be read and its timer has run out. Three things could undo a release after it was confirmed:
+//!
+//! | what could write | defence |
+//! | --- | --- |
+//! | a write of ours that got no answer, as in a gateway's queue | it counts as under way for the write delay |
+//! | a former incarnation that changes the device | it needs a lease, which we wait out, with the write delay |
+//! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops at our mark |
+
+use crate::Terms;
+use feederwide_model::{DeviceTiming, Instant};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lapse {
+    timing: DeviceTiming,
+    /// Until when a write that was not seen to land may be under way.
+    unsettled_until: Instant,
+    /// The latest time at which our writes may have started the timer, unless the device has been released since.
+    timer_started_by: Option<Instant>,
+    /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
+    has_outstayed: bool,
+}
+
+impl Lapse {
+    pub fn new(timing: DeviceTiming, now: Instant) -> Self {
+        Self { timing, unsettled_until: now, timer_started_by: Some(now), has_outstayed: false }
+    }
+
+    /// A write may be sent until this time, and not be seen to land.
+    pub fn expect_write(&mut self, sent_by: Instant) {
+        self.unsettled_until = self.unsettled_until.max(sent_by + self.timing.write_delay);
+    }
+
+    /// A write that has landed, or is expected, may have restarted the timer.
+    pub fn note_timer_started(&mut self, now: Instant) {
+        self.timer_started_by = Some(now.max(self.unsettled_until));
+    }
+
+    /// The device was asked at this time, and had a setpoint in force.
+    pub fn note_in_force(&mut self, asked: Instant, terms: Terms) {
+        self.has_outstayed |= self.is_timer_out(asked, terms);
+    }
+
+    /// The device was asked at this time, and had none. Returns whether it will stay so.
+    pub fn note_released(&mut self, asked: Instant, terms: Terms) -> bool {
+        let is_settled = self.is_settled(asked, terms);
+        if is_settled {
+            (self.timer_started_by, self.has_outstayed) = (None, false);
+        }
+        is_settled
+    }
+
+    /// Whether the device had no setpoint at this time, and will get none, whether or not it can be read.
+    pub fn has_lapsed(&self, at: Instant, terms: Terms) -> bool {
+        self.is_settled(at, terms) && self.is_timer_out(at, terms) && !self.has_outstayed
+    }
+
+    /// From when a reading can be relied on, because no write is under way.
+    pub fn settled_at(&self, terms: Terms) -> Option<Instant> {
+        self.formers_settled_at(terms).map(|formers| formers.max(self.unsettled_until))
+    }
+
+    fn is_settled(&self, at: Instant, terms: Terms) -> bool {
+        self.settled_at(terms).is_some_and(|settled_at| settled_at <= at)
+    }
+
+    fn formers_settled_at(&self, terms: Terms) -> Option<Instant> {
+        terms.former_until.map(|until| until + self.timing.write_delay)
+    }
+
+    fn is_timer_out(&self, at: Instant, terms: Terms) -> bool {
+        let Some(ours) = self.timer_started_by else { return true };
+        let started_by = self.formers_settled_at(terms).map(|formers| formers.max(ours));
+        started_by.is_some_and(|started_by| started_by + self.timing.longest_hold() <= at)
+    }
+}

@@ -1,0 +1,103 @@
+//! Holds a bus's devices to their newest order. `docs/devices.md` tells the whole story.
+//!
+//! A [`Supervisor`] is pure: orders, answers and the time go in, and [`Request`]s and confirmations come out. The daemon
+//! carries the requests out over Modbus, and the test bench on simulated devices. An order is confirmed only once *all*
+//! of the bus's devices have met it, because a neighbour applies a new session on the strength of a confirmed release.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `registers` | what a driver is asked, and what it answers |
+//! | `permit` | whether a device may be written to: the lease, and the evidence that no successor has begun |
+//! | `lapse` | when a device has surely dropped its setpoint |
+//! | `device` | the visits to one device |
+//! | `status` | what operators are shown |
+
+mod device;
+mod lapse;
+mod permit;
+mod registers;
+mod status;
+
+pub use permit::Terms;
+pub use registers::{Answer, Cause, Change, Contents, Failure, Reading, Request, Writes};
+pub use status::{DeviceState, DeviceStatus};
+
+use device::{Device, Goal};
+use feederwide_controller::{DeviceCondition, Order, Ticket};
+use feederwide_model::{DeviceId, DeviceTiming, Instant};
+
+/// Something for the host to do. Devices are named by their position among the bus's own.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Have the driver carry this out, and hand its answer to [`Supervisor::on_answer`]. It must answer every request.
+    Request(usize, Request),
+    /// Tell the controller that the devices have met this order.
+    Confirmed(Ticket),
+    /// Tell the controller what it can count on. Until then, that is [`DeviceCondition::Unknown`].
+    Condition(usize, DeviceCondition),
+    /// Log that a device has begun to have a problem, or is well again.
+    Problem(usize, Option<String>),
+}
+
+/// The supervisor of one bus's devices, for one incarnation of its controller.
+///
+/// Call [`poll`](Self::poll) after the start, after any batch of inputs, at the time that it last returned, and when the
+/// lease is renewed while it [`awaits_lease`](Self::awaits_lease).
+#[derive(Clone, Debug)]
+pub struct Supervisor {
+    devices: Vec<Device>,
+    /// The newest order, until every device has met it.
+    open: Option<Ticket>,
+}
+
+impl Supervisor {
+    /// Until the first order, it keeps up whatever setpoints it finds in force.
+    pub fn new(devices: impl IntoIterator<Item = DeviceId>, timing: DeviceTiming, now: Instant) -> Self {
+        let devices = devices.into_iter().enumerate();
+        Self {
+            devices: devices.map(|(position, id)| Device::new(position, id, timing, now)).collect(),
+            open: None,
+        }
+    }
+
+    /// Takes an order in place of any earlier one. A release does not wait for devices that are `already_released`.
+    pub fn command(&mut self, ticket: Ticket, order: &Order, already_released: &[usize]) {
+        for (position, device) in self.devices.iter_mut().enumerate() {
+            match order.setpoints().map(|(session, setpoints)| (session, setpoints[position])) {
+                Some((session, Some(setpoint))) => device.assign(Goal::Hold(session, setpoint), false),
+                // A device that an apply leaves out has met the release before it.
+                Some((_, None)) => device.assign(Goal::Release, true),
+                None => device.assign(Goal::Release, already_released.contains(&position)),
+            }
+        }
+        self.open = Some(ticket);
+    }
+
+    /// Visits every device now, and tells its condition even if that has not changed.
+    pub fn probe(&mut self) {
+        self.devices.iter_mut().for_each(Device::probe);
+    }
+
+    /// Takes the answer to the last request for the device at `position`.
+    pub fn on_answer(&mut self, position: usize, answer: Answer) {
+        self.devices[position].on_answer(answer);
+    }
+
+    /// Appends what is to be done now, and returns when to be polled again if no input comes first.
+    pub fn poll(&mut self, now: Instant, terms: Terms, out: &mut Vec<Output>) -> Option<Instant> {
+        let due = self.devices.iter_mut().filter_map(|device| device.poll(now, terms, out)).min();
+        let are_met = self.devices.iter().all(Device::has_met_goal);
+        out.extend(self.open.take_if(|_| are_met).map(Output::Confirmed));
+        due
+    }
+
+    /// Whether some write is waiting for better [`Terms`].
+    pub fn awaits_lease(&self) -> bool {
+        self.devices.iter().any(Device::awaits_lease)
+    }
+
+    /// What is known of each device.
+    pub fn statuses(&self, now: Instant) -> Vec<DeviceStatus> {
+        self.devices.iter().map(|device| device.status(now)).collect()
+    }
+}

@@ -1,0 +1,81 @@
+//! Whether a device may be written to.
+//!
+//! Modbus devices obey anyone, so a former incarnation must stop by itself. Its *lease* tells it when, by its own clock.
+//! But the clock of a paused virtual machine stands still, so it wakes with a lease that looks live. A change therefore
+//! also needs evidence that no successor has begun, and that evidence must have been asked for *after* the need arose.
+//! There are two kinds, and neither rests on a clock's rate:
+//!
+//! - **The device is just as this incarnation left it.** Every incarnation begins by *marking* the device: it gives the
+//!   revert timer another length. So a successor shows in the registers. This costs no message to any other host.
+//! - **The lease has been confirmed since the device was found otherwise.** Then whatever changed it was no successor.
+//!   The device is read again before the write, in case the confirmation has itself waited out a pause.
+//!
+//! A pause between the evidence and the write still lets that one write through. The true holder watches for it.
+
+use crate::Contents;
+use feederwide_model::Instant;
+
+/// What the lease allows. All times are on the host's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Terms {
+    /// Until when a device may be changed.
+    pub change_until: Instant,
+    /// Until when the timer may be restarted, of a device that has just been found to hold its setpoint.
+    pub renew_until: Instant,
+    /// When the newest question was *asked* whose answer showed that no successor had begun.
+    pub confirmed_at: Instant,
+    /// When the leases of all former incarnations end, once that is known.
+    pub former_until: Option<Instant>,
+    /// Since when every host that can have held the lease before has been heard. One that is silent may be paused.
+    pub all_heard_since: Instant,
+}
+
+const PAST: Instant = Instant::from_micros(0);
+const NEVER: Instant = Instant::from_micros(u64::MAX);
+
+impl Terms {
+    /// For the only incarnation that there has ever been.
+    pub const UNLIMITED: Self =
+        Self { change_until: NEVER, confirmed_at: NEVER, former_until: Some(PAST), ..Self::RENEW_ONLY };
+
+    /// For controllers that have not caught up yet. They keep up the setpoints in force, and change nothing.
+    pub const RENEW_ONLY: Self = Self {
+        change_until: PAST,
+        renew_until: NEVER,
+        confirmed_at: PAST,
+        former_until: None,
+        all_heard_since: PAST,
+    };
+}
+
+/// The evidence that no successor has touched one device.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Permit {
+    /// What the device last held, and since when that has been known. `None` if this incarnation has left it so.
+    seen: Option<(Contents, Option<Instant>)>,
+}
+
+impl Permit {
+    /// The device has been found to hold `contents`.
+    pub fn found(&mut self, contents: Contents, now: Instant) {
+        if self.contents() != Some(contents) {
+            self.seen = Some((contents, Some(now)));
+        }
+    }
+
+    /// A write that was permitted has had just the effect that it should.
+    pub fn left(&mut self, contents: Contents) {
+        self.seen = Some((contents, None));
+    }
+
+    pub fn contents(&self) -> Option<Contents> {
+        self.seen.map(|(contents, _)| contents)
+    }
+
+    /// Whether the device may be changed, if it has only just been read.
+    pub fn allows_change(&self, terms: Terms, now: Instant) -> bool {
+        let is_explained =
+            |(_, found_at): (_, Option<Instant>)| found_at.is_none_or(|at| at < terms.confirmed_at);
+        now < terms.change_until && self.seen.is_some_and(is_explained)
+    }
+}

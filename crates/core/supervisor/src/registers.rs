@@ -1,0 +1,119 @@
+//! What a driver is asked to do with a device's registers, and what it answers. A device has one request at a time.
+
+use feederwide_model::{Instant, Levels, Power, Resolution, Session};
+use serde::{Deserialize, Serialize};
+
+/// One request to a driver.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Read the registers.
+    Read,
+    /// Write those that `change` needs, and read them back.
+    Write {
+        /// What to achieve.
+        change: Change,
+        /// Write no register unless the revert timer has just been found to have this length.
+        timer_s: i32,
+        /// Write none from this time on.
+        until: Instant,
+    },
+}
+
+/// What a write is to achieve.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// Give the revert timer this length in seconds, which marks the device as this incarnation's.
+    Mark(i32),
+    /// Put this session's setpoint in force, and start the timer.
+    Hold(Session, Power),
+    /// Restart the timer of the setpoint that is in force.
+    Renew,
+    /// Go back to local control.
+    Release,
+    /// Put the fallback cap in force.
+    Cap,
+}
+
+/// How the device was found, or was left.
+pub type Answer = Result<Reading, Failure>;
+
+/// All that a driver can tell of a device.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// What its registers hold.
+    pub contents: Contents,
+    /// What they can express.
+    pub resolution: Resolution,
+    /// Whether it has a fallback cap that is not set up.
+    pub lacks_cap: bool,
+    /// Why it cannot keep the cap that the case gives it.
+    pub fallback_problem: Option<String>,
+}
+
+/// What a device's registers hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The length of the revert timer.
+    pub timer_s: i32,
+    /// The real power in MW. It stays in its register when it is not in force.
+    pub p: f64,
+    /// The reactive power in Mvar, unless the device has a fixed power factor.
+    pub q: Option<f64>,
+    /// Whether anything but its cap overrides its local control.
+    pub is_in_force: bool,
+    /// Whether all its controls are as a [`Change::Hold`] leaves them.
+    pub is_whole: bool,
+}
+
+/// Why a request was not carried out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// What went wrong.
+    pub cause: Cause,
+    /// What became of the registers that were written before.
+    pub writes: Writes,
+}
+
+/// What made a request fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A write ran out of time, or found another timer. Nothing is wrong with the device.
+    Outdated,
+    /// The registers cannot express this setpoint, though they may the next.
+    Inexpressible(String),
+    /// The device does not answer, or cannot be driven.
+    Faulty(String),
+}
+
+/// What has become of a request's writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Writes {
+    /// None was sent.
+    #[default]
+    None,
+    /// Each was read back, or refused for good.
+    Settled,
+    /// One may yet be carried out.
+    InDoubt,
+}
+
+impl Failure {
+    /// The device did not answer `request` in time.
+    pub fn silence(request: Request) -> Self {
+        let writes = if request == Request::Read { Writes::None } else { Writes::InDoubt };
+        Self { cause: Cause::Faulty("no answer in time".into()), writes }
+    }
+}
+
+impl Reading {
+    /// Whether all of `setpoint` is in force.
+    pub(crate) fn holds(&self, setpoint: Power) -> bool {
+        let is_same = |levels: Option<Levels>, held: f64, wanted: f64| match levels {
+            Some(levels) => levels.count(wanted) == Some((held / levels.step).round()),
+            None => held == wanted,
+        };
+        self.contents.is_whole
+            && is_same(self.resolution.p, self.contents.p, setpoint.p)
+            && self.contents.q.is_none_or(|q| is_same(self.resolution.q, q, setpoint.q))
+    }
+}
