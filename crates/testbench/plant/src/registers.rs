@@ -3,7 +3,7 @@
 //! Each setpoint comes with a revert timer. A device that is not written to again in time goes to its fallback.
 
 use crate::Mode;
-use feederwide_model::{Instant, Power, Resolution, Session};
+use feederwide_model::{Device, Instant, Power, Resolution, Session};
 use feederwide_supervisor::{Answer, Cause, Change, Contents, Failure, Reading, Request, Writes};
 use std::time::Duration;
 
@@ -23,7 +23,8 @@ pub struct Registers {
 
 impl Registers {
     /// A device under local control, whose registers have these steps.
-    pub fn new(resolution: Resolution) -> Self {
+    pub fn new(device: &Device, mut resolution: Resolution) -> Self {
+        resolution.q.take_if(|_| device.q_per_p.is_some());
         Self { resolution, ..Self::default() }
     }
 

@@ -123,7 +123,12 @@ impl Host {
             sped_up: (Session(0), 1),
             wires,
             disk: Disk::default(),
-            devices: vec![Registers::new(place.devices.resolution); config.site.devices.len()],
+            devices: config
+                .site
+                .devices
+                .iter()
+                .map(|device| Registers::new(device, place.devices.resolution))
+                .collect(),
             meter,
             faults: Faults::default(),
             inspector: place.is_inspected.then(Box::default),
