@@ -5,11 +5,14 @@
 //! any number of times, at any later moment. A member that restarts forgets everything. Every member takes every other
 //! to be up, so standbys claim far more eagerly than they really would.
 //!
+//! The home's clock may also stand still. It then keeps a lease that has passed to another, and the search shows that.
+//! But the lease is never *confirmed* again, and writes to devices rest on that.
+//!
 //! The deep searches, listed in `journal/failover.md`, run with
 //! `cargo test --release -p feederwide-failover --test model_check -- --ignored --nocapture --test-threads 1`.
 
 use feederwide_failover::Group;
-use feederwide_failover::lease::{Claim, Grant, Member, Process, Timing};
+use feederwide_failover::lease::{Claim, Grant, Lease, Member, Process, Stage, Timing};
 use feederwide_model::{Epoch, HostId, Instant};
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
@@ -21,6 +24,7 @@ const TIMING: Timing =
 
 const ONE_HOLDER: &str = "no two processes hold the lease at once";
 const RISING_EPOCHS: &str = "each holder has a higher epoch than the last";
+const NEVER_CONFIRMED: &str = "no claim that leaves after a takeover renews the former lease";
 const TAKEOVER: &str = "a second lease is won";
 
 /// The bounds of one search. Host 0 is the home, host 1 its standby, and the rest are witnesses.
@@ -37,6 +41,8 @@ struct Scenario {
     zombies: bool,
     /// Whether the two candidates cannot hear each other at all, so that only the witnesses keep them apart.
     apart: bool,
+    /// Whether the home may be a paused virtual machine during a tick.
+    stops: bool,
     bug: Option<Bug>,
 }
 
@@ -47,7 +53,7 @@ enum Bug {
     NoWaitAfterRestart,
     /// A grant counts from when it arrives, and not from when the claim left.
     StampOnArrival,
-    /// The first round does not tell the highest epoch.
+    /// The first round does not tell the highest epoch, and the second always seems to have a higher one.
     EpochUntold,
 }
 
@@ -63,6 +69,8 @@ struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
     now: Instant,
+    /// For how long the home's clock has stood still.
+    lost: Duration,
     members: Vec<(Process, Member)>,
     zombies: Vec<Member>,
     held_back: BTreeSet<Message>,
@@ -70,6 +78,8 @@ struct World {
     left: [u8; 4],
     /// The last process to win the lease, with the number of its claim and its epoch.
     last_holder: Option<(Process, u32, Epoch)>,
+    /// Once the home's clock has stood still: the standby's first lease since, and what that clock showed then.
+    takeover: Option<(Epoch, Instant)>,
     has_epoch_fallen: bool,
     has_changed_hands: bool,
 }
@@ -77,6 +87,7 @@ struct World {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Tick,
+    StoppedTick,
     Poll(usize),
     Send(usize, usize),
     HoldBack(usize, usize),
@@ -96,8 +107,12 @@ impl Scenario {
     }
 
     fn deliver(&self, world: &mut World, message: Message) {
-        let (now, (process, member)) = (world.now, &mut world.members[message.to.host.0 as usize]);
-        if let Some(claim) = message.claim {
+        let (now, (process, member)) =
+            (world.clock(message.to.host), &mut world.members[message.to.host.0 as usize]);
+        if let Some(mut claim) = message.claim {
+            if let (Some(Bug::EpochUntold), Stage::Chosen(epoch)) = (self.bug, &mut claim.stage) {
+                *epoch = Epoch(message.stamp.as_micros());
+            }
             member.on_claim(message.from, claim, message.stamp, now);
         }
         if let Some(mut grant) = message.grant.filter(|_| *process == message.to) {
@@ -112,13 +127,33 @@ impl Scenario {
 }
 
 impl World {
+    fn clock(&self, host: HostId) -> Instant {
+        let lost = if host == HostId(0) { self.lost } else { Duration::ZERO };
+        Instant::from_micros(self.now.as_micros() - lost.as_micros() as u64)
+    }
+
+    /// Each process that believes in its lease, with the number of its claim.
+    fn leases(&self) -> Vec<(Process, u32, Lease)> {
+        let lease = |(process, member): &(Process, Member)| {
+            let now = self.clock(process.host);
+            Some((*process, member.claim(now)?.number, member.lease(now)?))
+        };
+        self.members.iter().filter_map(lease).collect()
+    }
+
+    fn is_former_lease_confirmed(&self) -> bool {
+        let home = self.members[0].1.lease(self.clock(HostId(0)));
+        (home.zip(self.takeover))
+            .is_some_and(|(lease, (epoch, at))| lease.epoch <= epoch && lease.expires > at + TIMING.lease)
+    }
+
     fn compose(&self, from: usize, to: usize) -> Option<Message> {
         let ((from, sender), to) = (&self.members[from], self.members[to].0);
-        let (claim, grant) = (sender.claim(self.now), sender.grant_for(to));
+        let (claim, grant) = (sender.claim(self.clock(from.host)), sender.grant_for(to));
         (claim.is_some() || grant.is_some()).then_some(Message {
             from: *from,
             to,
-            stamp: self.now,
+            stamp: self.clock(from.host),
             claim,
             grant,
         })
@@ -129,19 +164,20 @@ impl World {
     }
 
     fn note_holder(&mut self) {
-        for (process, member) in &self.members {
-            let Some((lease, claim)) = member.lease(self.now).zip(member.claim(self.now)) else { continue };
-            let holder = (*process, claim.number, lease.epoch);
-            if let Some((.., epoch)) = self.last_holder.replace(holder).filter(|&last| last != holder) {
-                self.has_epoch_fallen |= lease.epoch <= epoch;
+        for (process, number, Lease { epoch, .. }) in self.leases() {
+            let holder = (process, number, epoch);
+            if let Some(last) = self.last_holder.replace(holder).filter(|&last| last != holder) {
+                self.has_epoch_fallen |= epoch <= last.2;
                 self.has_changed_hands = true;
+            }
+            if self.lost > Duration::ZERO && process.host != HostId(0) {
+                self.takeover.get_or_insert((epoch, self.clock(HostId(0))));
             }
         }
     }
 
     fn holders(&self) -> usize {
-        let everyone = self.members.iter().map(|(_, member)| member).chain(&self.zombies);
-        everyone.filter(|member| member.lease(self.now).is_some()).count()
+        self.leases().len() + self.zombies.iter().filter(|member| member.lease(self.now).is_some()).count()
     }
 }
 
@@ -158,6 +194,8 @@ impl Model for Scenario {
             held_back: BTreeSet::new(),
             left: [self.ticks, self.delays, self.restarts, self.releases],
             last_holder: None,
+            takeover: None,
+            lost: Duration::ZERO,
             has_epoch_fallen: false,
             has_changed_hands: false,
         }]
@@ -165,6 +203,7 @@ impl Model for Scenario {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend([Step::Tick, Step::Poll(0), Step::Poll(1), Step::Release(0), Step::Release(1)]);
+        steps.extend(self.stops.then_some(Step::StoppedTick));
         steps.extend(world.held_back.iter().copied().map(Step::Deliver));
         for from in 0..world.members.len() {
             steps.push(Step::Restart(from));
@@ -175,9 +214,13 @@ impl Model for Scenario {
 
     fn next_state(&self, before: &World, step: Step) -> Option<World> {
         let (mut world, now) = (before.clone(), before.now);
+        let clock = |host: usize| before.clock(HostId(host as u32));
         match step {
             Step::Tick => world.now = world.spend(0).map(|()| now + TICK)?,
-            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, Epoch(1), now),
+            Step::StoppedTick => {
+                (world.now, world.lost) = world.spend(0).map(|()| (now + TICK, before.lost + TICK))?
+            }
+            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, Epoch(1), clock(host)),
             Step::Send(from, to) => self.deliver(&mut world, before.compose(from, to)?),
             Step::HoldBack(from, to) => {
                 world.spend(1)?;
@@ -194,8 +237,8 @@ impl Model for Scenario {
                     .extend(Some(former).filter(|former| self.zombies && former.lease(now).is_some()));
             }
             Step::Release(host) => {
-                world.spend(3).and(before.members[host].1.lease(now))?;
-                world.members[host].1.release(now);
+                world.spend(3).and(before.members[host].1.lease(clock(host)))?;
+                world.members[host].1.release(clock(host));
             }
         }
         world.note_holder();
@@ -207,8 +250,9 @@ impl Model for Scenario {
             Property::always(ONE_HOLDER, |_, world: &World| world.holders() <= 1),
             // A member that restarts forgets the epochs too. Then only the wall clock or a neighbour can raise them.
             Property::always(RISING_EPOCHS, |scenario: &Self, world: &World| {
-                !world.has_epoch_fallen || world.left[2] < scenario.restarts
+                !world.has_epoch_fallen || world.lost > Duration::ZERO || world.left[2] < scenario.restarts
             }),
+            Property::always(NEVER_CONFIRMED, |_, world: &World| !world.is_former_lease_confirmed()),
             Property::sometimes(TAKEOVER, |_, world: &World| world.has_changed_hands),
         ]
     }
@@ -220,7 +264,10 @@ fn broken(scenario: Scenario) -> Vec<&'static str> {
     let checker = scenario.checker().threads(threads).spawn_dfs().join();
     println!("{scenario:?}: {} states", checker.unique_state_count());
     assert!(checker.discovery(TAKEOVER).is_some());
-    [ONE_HOLDER, RISING_EPOCHS].into_iter().filter(|name| checker.discovery(name).is_some()).collect()
+    [ONE_HOLDER, RISING_EPOCHS, NEVER_CONFIRMED]
+        .into_iter()
+        .filter(|name| checker.discovery(name).is_some())
+        .collect()
 }
 
 const THREE: Scenario = Scenario {
@@ -231,6 +278,7 @@ const THREE: Scenario = Scenario {
     releases: 0,
     zombies: false,
     apart: true,
+    stops: false,
     bug: None,
 };
 
@@ -250,12 +298,14 @@ searches! {
     a_late_message: { delays: 1 } breaks [];
     a_handback: { ticks: 3, releases: 1 } breaks [];
     a_restart_beside_the_former_process: { ticks: 4, restarts: 1, zombies: true } breaks [];
+    a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
 
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
+    #[ignore] deep_stopped_clock: { ticks: 5, stops: true } breaks [ONE_HOLDER];
     #[ignore] deep_restart: { ticks: 3, restarts: 1, zombies: true, apart: false } breaks [];
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];
     #[ignore] deep_late_message_and_handback: { ticks: 3, delays: 1, releases: 1 } breaks [];

@@ -11,19 +11,25 @@ pub(super) struct Grantor {
     /// No other claim is granted before this.
     bound_until: Instant,
     highest: Epoch,
+    /// The claim that chose it, if that was heard.
+    highest_by: Option<(Process, u32)>,
     term: Duration,
 }
 
 impl Grantor {
     /// A former process of this host may have granted a claim just before it died, so this one starts out bound.
     pub fn new(term: Duration, now: Instant) -> Self {
-        Self { granted: None, bound_until: now + term, highest: Epoch::default(), term }
+        Self { granted: None, bound_until: now + term, highest: Epoch::default(), highest_by: None, term }
     }
 
     /// Takes a claim that left its sender at `stamp`. Returns whether that changes more than the stamp of the answer.
     pub fn hear(&mut self, from: Process, claim: Claim, stamp: Instant, now: Instant) -> bool {
         if let Stage::Chosen(epoch) = claim.stage {
-            self.learn_of(epoch);
+            // A holder whose clock has stood still goes on renewing a lease that has passed to another.
+            if epoch <= self.highest && self.highest_by != Some((from, claim.number)) {
+                return false;
+            }
+            (self.highest, self.highest_by) = (epoch, Some((from, claim.number)));
         }
         let before =
             self.granted.filter(|(process, known, _)| (*process, known.number) == (from, claim.number));
@@ -41,7 +47,9 @@ impl Grantor {
     }
 
     pub fn learn_of(&mut self, epoch: Epoch) {
-        self.highest = self.highest.max(epoch);
+        if epoch > self.highest {
+            (self.highest, self.highest_by) = (epoch, None);
+        }
     }
 
     /// The answer for `process`, if its claim is the one that is granted.

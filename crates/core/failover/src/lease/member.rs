@@ -80,8 +80,11 @@ impl Member {
             Stage::Chosen(_) => self.rival = Some((from.host, now)),
             Stage::Released => self.rival = self.rival.filter(|&(host, _)| host != from.host),
         }
-        // Two claims in their first round could each keep the other from a majority.
-        if is_better && self.claimant.as_ref().is_some_and(|own| own.claim().stage == Stage::Asking) {
+        // Two claims in their first round could each keep the other from a majority. A higher epoch shows that this
+        // host's lease is over, whatever its clock says.
+        let yields =
+            |own: Stage| if own == Stage::Asking { is_better } else { is_better && claim.stage > own };
+        if self.claimant.as_ref().is_some_and(|own| yields(own.claim().stage)) {
             self.release(now);
         }
         self.grantor.hear(from, claim, stamp, now)

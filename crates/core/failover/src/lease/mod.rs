@@ -21,6 +21,10 @@
 //! claim therefore takes two rounds. The first collects the highest epoch that a majority knows of. The second tells a
 //! majority the new one, and only grants of this second round count towards the lease.
 //!
+//! **A clock that stands still,** as in a paused virtual machine, leaves its holder believing in a lease that has passed
+//! to another. No rule can prevent that. But a member grants only the claim with the highest epoch that it knows of, so a claim that
+//! leaves after the takeover is never granted. What matters most must therefore wait for a *renewal*, not just a lease.
+//!
 //! `grantor` and `claimant` hold those rules. `member` decides when to claim and when to give up, which affects only
 //! how soon a lease is held.
 
