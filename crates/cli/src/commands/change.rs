@@ -105,7 +105,9 @@ fn describe(effect: &Effect) -> String {
             let which = if buses.is_empty() { buses } else { format!(" (buses{buses})") };
             format!("install its sites.json and keys.json, and reload{which}")
         }
-        Effect::New => "is new; install its bundle".to_owned(),
+        Effect::New => {
+            "is new; give it a driver in [devices] if the others have one, and install its bundle".to_owned()
+        }
         Effect::Retired => "has no bus left; switch it off".to_owned(),
     }
 }

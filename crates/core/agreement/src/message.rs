@@ -1,6 +1,6 @@
 //! All that one bus has to say to a neighbour.
 
-use crate::{Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
+use crate::{Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
 use feederwide_model::Session;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub struct Message<S, O> {
     pub outcomes: Outcomes<O>,
     /// Outward: which of the receiver's votes is part of the commit in `outcomes`.
     pub chosen: Option<VoteRef>,
+    /// Near the centre: its decision, until that is a commit.
+    pub verdict: Option<Verdict>,
     /// The sender's devices follow no session older than this, and never will again.
     pub released: Session,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
@@ -32,6 +34,29 @@ pub struct Message<S, O> {
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
     pub offered_vote: Option<OfferedVote<S>>,
 }
+
+/// What a bus says of a decision that is not a commit yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Outward: the centre has decided this.
+    Proposed(Proposal),
+    /// Inward: no bus on the sender's side has taken this decision, or ever will.
+    Refused(Commit),
+}
+
+/// The centre's decision, on its way to another machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The commit that it would be.
+    pub commit: Commit,
+    /// Which of the receiver's votes is part of it.
+    pub chosen: Option<VoteRef>,
+    /// The centre's machine, unless the tree has no other.
+    pub machine: Option<MachineId>,
+}
+
+/// Names a machine. All its buses use the same clocks.
+pub type MachineId = [u8; 4];
 
 /// A durable vote, as the next bus inward sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,6 +78,7 @@ impl<S, O> Default for Message<S, O> {
             dated: false,
             outcomes: Outcomes::default(),
             chosen: None,
+            verdict: None,
             released: Session(0),
             blocker: None,
             offered_vote: None,

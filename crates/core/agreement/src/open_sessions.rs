@@ -169,6 +169,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().any(|entry| entry.session == session)
     }
 
+    /// Whether `session` is yet to be answered for, and its deadline has not come.
+    pub fn is_in_time(&self, session: Session, now: Instant) -> bool {
+        self.entries.iter().any(|entry| entry.session == session && now < entry.start.after(DEADLINE))
+    }
+
     /// Whether `session` has passed its deadline unanswered.
     pub fn is_overdue(&self, session: Session) -> bool {
         self.entries.iter().any(|entry| entry.session == session && entry.overdue)

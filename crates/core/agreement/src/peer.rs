@@ -1,7 +1,7 @@
 //! What a bus remembers of one neighbour.
 
 use crate::timing::{PathDelay, Start};
-use crate::{Link, Message, OfferedVote, Reason, RecoveryReply, Subtree};
+use crate::{Commit, Link, Message, OfferedVote, Reason, RecoveryReply, Subtree, Verdict};
 use feederwide_model::{BusId, Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
@@ -28,6 +28,10 @@ pub(crate) struct Peer<S, O> {
     pub blocker: Option<Reason<O>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<S>>,
+    /// What its current incarnation says of a decision.
+    pub verdict: Option<Verdict>,
+    /// The last decision that it proposed and this bus refused.
+    pub refused: Option<Commit>,
     /// When this bus's current session began, by its account.
     pub start: Option<Start>,
     pub path_delay: PathDelay,
@@ -51,6 +55,8 @@ impl<S, O: Copy> Peer<S, O> {
             released: Session(0),
             blocker: None,
             offered_vote: None,
+            verdict: None,
+            refused: None,
             start: None,
             path_delay: PathDelay::default(),
             told: Message::default(),

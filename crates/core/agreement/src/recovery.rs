@@ -82,6 +82,11 @@ impl Watermark {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
     }
 
+    /// Whether no former incarnation can have heard of a decision in `session`.
+    pub fn recalls(self, session: Session) -> bool {
+        self.covers(session) && session > self.voted
+    }
+
     /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
     pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
         self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= outcomes.committed())

@@ -45,6 +45,25 @@ pub enum DeviceCondition {
     OutOfReach,
 }
 
+/// Whether the devices of some buses get their setpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Driving {
+    NoDevices,
+    Driven,
+    /// Their hosts only show the setpoints, and so have never told of a device's condition.
+    Advisory,
+}
+
+impl Driving {
+    /// Of two sets of buses together, unless they differ.
+    pub fn join(self, other: Self) -> Option<Self> {
+        match (self, other) {
+            (Self::NoDevices, any) | (any, Self::NoDevices) => Some(any),
+            _ => (self == other).then_some(self),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Devices {
     states: Vec<State>,
@@ -81,6 +100,14 @@ impl Devices {
     /// Leaves out the devices that a former incarnation had left out of its session.
     pub fn restore(&mut self, left_out: &[bool]) {
         self.states.iter_mut().zip(left_out).for_each(|(state, &saved)| state.is_left_out = saved);
+    }
+
+    pub fn driving(&self) -> Driving {
+        match self.states.first() {
+            None => Driving::NoDevices,
+            Some(State { condition: Some(_), .. }) => Driving::Driven,
+            Some(State { condition: None, .. }) => Driving::Advisory,
+        }
     }
 
     pub fn left_out(&self) -> Vec<bool> {

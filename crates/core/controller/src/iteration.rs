@@ -14,7 +14,7 @@
 
 mod warm_start;
 
-use crate::devices::{DeviceCondition, Devices, Problem};
+use crate::devices::{DeviceCondition, Devices, Driving, Problem};
 use crate::formulation::{Message, Solver};
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
@@ -335,6 +335,10 @@ impl Iteration {
     /// The problem, once the solver's setpoints answer it, and rest on news from every neighbour and every device.
     pub fn solved_problem(&self) -> Option<&Problem> {
         self.problem.as_ref().filter(|_| self.is_current && self.has_caught_up() && self.devices.are_known())
+    }
+
+    pub fn driving(&self) -> Driving {
+        self.devices.driving()
     }
 
     pub fn forecast(&self) -> Option<&Forecast> {

@@ -1,6 +1,7 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
+use super::witness::Decision;
 use crate::recovery::{Past, Sole, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;
@@ -23,7 +24,8 @@ impl<P: Payload> Agreement<P> {
         for receipt in std::mem::take(&mut self.receipts) {
             self.finish(now, receipt, out);
         }
-        self.confirm_decision(out);
+        self.judge_proposals(now);
+        self.settle_decision(out);
         self.close_sessions(now);
         self.report(now, out);
         if let Some(watermark) = self.watermark {
@@ -203,7 +205,7 @@ impl<P: Payload> Agreement<P> {
         if self.is_centre() {
             assert!(self.decision.is_none(), "the centre makes one decision at a time");
             assert!(commit.session > self.outcomes.committed(), "a session is committed once at most");
-            self.decision = Some(commit);
+            self.decision = Some(Decision { commit, vote: commit.candidate, from: None });
             if self.peers.is_empty() {
                 self.hear_outcomes(&Outcomes { commit: Some(commit), ..Outcomes::default() }, None);
             }
@@ -217,12 +219,6 @@ impl<P: Payload> Agreement<P> {
             out.push(Output::Report(Event::Forecast(session)));
         }
         out.push(Output::Report(Event::Converged { session, vote: id, used, setpoints }));
-    }
-
-    fn confirm_decision(&mut self, out: &mut Vec<Output<P>>) {
-        if let Some(commit) = self.decision.take_if(|decision| Some(*decision) == self.saved_commit) {
-            out.push(Output::Report(Event::Decided(commit)));
-        }
     }
 
     fn may_close(&self) -> bool {

@@ -132,6 +132,7 @@ impl<P: Payload> Agreement<P> {
         peer.released = peer.released.max(message.released);
         peer.restarted_since = peer.restarted_since.max(message.restarted_since);
         peer.blocker = message.blocker;
+        peer.verdict = message.verdict;
         if catching_up && message.subtree.is_some() {
             let oldest_boot = timing.uptime_ms.map(|uptime_ms| Start::told(uptime_ms, sent_at));
             peer.hear_recovery_reply(message.recovery_reply, oldest_boot);
@@ -159,6 +160,7 @@ impl<P: Payload> Agreement<P> {
     pub fn on_peer_restarted(&mut self, port: Port) {
         self.dirty = true;
         self.peers[port].note_incarnation(false, self.session);
+        self.peers[port].verdict = None;
     }
 
     /// Says that a second copy of this bus may be running, and how far this one is sure to have been alone.
@@ -220,7 +222,10 @@ impl<P: Payload> Agreement<P> {
         }
         if let Some(commit) = self.commit_record.commit.filter(|_| self.commit_record.chosen.is_none()) {
             let chosen = chosen.filter(|_| outcomes.commit == Some(commit));
-            self.commit_record.chosen = self.find_chosen(commit, chosen.map(|cited| cited.id)).cloned();
+            let relayed =
+                self.decision.filter(|decision| decision.commit == commit).map(|decision| decision.vote);
+            self.commit_record.chosen =
+                self.find_chosen(commit, chosen.map(|cited| cited.id).or(relayed)).cloned();
             self.onward = self.onward.or(chosen.and_then(|cited| cited.onward));
             self.commit_record_unsaved |= self.commit_record.chosen.is_some();
         }

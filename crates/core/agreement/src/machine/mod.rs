@@ -5,6 +5,7 @@ mod hear;
 mod invariants;
 mod status;
 mod tell;
+mod witness;
 
 use crate::open_sessions::{OpenSessions, Received};
 use crate::peer::Peer;
@@ -14,11 +15,12 @@ use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Assessment, Boot, Commit, CommitRecord, CostGap, Outcomes, Output, Payload, Receipt, Record, Request,
-    VoteId,
+    Assessment, Boot, Commit, CommitRecord, CostGap, MachineId, Outcomes, Output, Payload, Receipt, Record,
+    Request, VoteId,
 };
 use feederwide_model::{BusId, Instant, Port, Session};
 use std::time::Duration;
+use witness::Decision;
 
 /// One bus's share of the protocol, for one incarnation.
 ///
@@ -29,6 +31,7 @@ pub struct Agreement<P: Payload> {
     bus: BusId,
     peers: Vec<Peer<P::Summary, P::Obstacle>>,
     topology: Topology,
+    machine: Option<MachineId>,
     booted_at: Start,
     /// The newest session that is known to have begun before this boot.
     restarted_since: Session,
@@ -60,8 +63,8 @@ pub struct Agreement<P: Payload> {
     /// What the controller says will stop any vote.
     objection: Option<P::Obstacle>,
 
-    /// At the centre: its decision to commit. It becomes an outcome when a neighbour repeats it.
-    decision: Option<Commit>,
+    /// The centre's decision to commit. It becomes an outcome when a witness repeats it.
+    decision: Option<Decision>,
     outcomes: Outcomes<P::Obstacle>,
     /// The tallest outer neighbour's vote in the newest commit, if this bus has had to be reminded of it.
     onward: Option<VoteId>,
@@ -99,6 +102,7 @@ impl<P: Payload> Agreement<P> {
             bus: boot.bus,
             peers: boot.neighbours.into_iter().map(Peer::new).collect(),
             topology: Topology::default(),
+            machine: None,
             booted_at: Start::at(now),
             restarted_since: boot.forecast.unwrap_or_default(),
             watermark: None,

@@ -3,7 +3,7 @@
 use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
-use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, VoteRef};
+use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Vote, VoteRef};
 use feederwide_model::{Instant, Port, Session};
 use std::time::Duration;
 
@@ -115,29 +115,32 @@ impl<P: Payload> Agreement<P> {
         Message {
             caught_up: self.is_caught_up(),
             subtree: others_have_answered.then(|| Subtree { height: self.topology.height_from(port), slack }),
-            recovery_reply: (others_have_answered && !peer.caught_up).then(|| self.recovery_reply(port)),
+            recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
+                .then(|| self.recovery_reply(port)),
             restarted_since: Session(0),
             session: self.session,
             dated: self.start.is_some(),
-            outcomes: Outcomes { commit: self.decision.or(self.outcomes.commit), ..self.outcomes },
+            outcomes: self.outcomes,
             chosen: self.chosen(port),
+            verdict: self.verdict(port),
             released: self.switch.released(),
             blocker: None,
             offered_vote: None,
         }
     }
 
-    /// The neighbour's vote in the newest commit. Only one that has restarted since needs more than its number.
+    /// The neighbour's vote in the newest commit.
     fn chosen(&self, port: Port) -> Option<VoteRef> {
-        let own = match self.decision {
-            Some(decision) => self.votes.find(decision.session, decision.candidate),
-            None => self.commit_record.chosen.as_ref(),
-        };
-        let Some(own) = own else {
+        let Some(own) = &self.commit_record.chosen else {
             let id =
                 self.onward.filter(|_| self.is_caught_up() && self.topology.tallest_outer() == Some(port))?;
             return Some(VoteRef { id, onward: None });
         };
+        self.cited(own, port)
+    }
+
+    /// The neighbour's vote that `own` stands on. Only one that has restarted since needs more than its number.
+    pub(super) fn cited(&self, own: &Vote<P::Summary, P::Setpoints>, port: Port) -> Option<VoteRef> {
         let peer = &self.peers[port];
         let cited = own.vote_of(peer.bus)?;
         Some(VoteRef { onward: cited.onward.filter(|_| peer.restarted_in >= own.session), ..cited })

@@ -67,6 +67,8 @@ pub struct Bus {
     pub has_lease: bool,
     /// What its neighbours have confirmed, if it is a former incarnation.
     sole: Sole,
+    /// For how long its clock has stood still.
+    pub lost: Duration,
 }
 
 impl Bus {
@@ -86,7 +88,12 @@ impl Bus {
             following: None,
             has_lease: true,
             sole: Sole::default(),
+            lost: Duration::ZERO,
         }
+    }
+
+    pub fn clock(&self, true_time: Instant) -> Instant {
+        Instant::from_micros(true_time.as_micros() - self.lost.as_micros() as u64)
     }
 
     pub fn has_restarted(&self) -> bool {
@@ -123,7 +130,7 @@ impl Bus {
     }
 
     pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<Session>) {
-        self.missed = missed;
+        (self.missed, self.lost) = (missed, Duration::ZERO);
         self.undated.clear();
         match disk {
             Disk::Current => {}
@@ -157,11 +164,14 @@ impl Bus {
         self.backups.clear();
     }
 
-    pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant) {
+    pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant, issued: Instant) {
+        let now = self.clock(now);
         self.forecasts.push(session);
         self.forecasts.sort_unstable();
         // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
+        // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A witness needs them to be right.
+        let age = if scenario.pause { age.max(now - issued) } else { age };
         let intake = if scenario.late_clock && !self.agreement.is_caught_up() {
             self.undated.push((session, now, age));
             self.agreement.on_undated_forecast(now, session)
@@ -221,7 +231,8 @@ impl Bus {
     }
 
     /// Polls until the bus rests, and returns the ports on which it has news.
-    pub fn run(&mut self, scenario: &Scenario, now: Instant, history: &mut History) -> Vec<Port> {
+    pub fn run(&mut self, scenario: &Scenario, true_time: Instant, history: &mut History) -> Vec<Port> {
+        let now = self.clock(true_time);
         self.date_forecasts_before_catching_up(now);
         let mut ports = Vec::new();
         loop {
@@ -237,7 +248,7 @@ impl Bus {
                 return ports;
             }
             for output in outputs {
-                ports.extend(self.carry_out(scenario, output, now, history));
+                ports.extend(self.carry_out(scenario, output, true_time, history));
             }
             if self.is_writing() && !scenario.slow_disks {
                 self.finish_write(scenario);
@@ -303,6 +314,9 @@ fn boot(scenario: &Scenario, index: usize, store: &Store, incarnation: u8, now: 
         rate: UNPACED,
     };
     let mut agreement = Agreement::boot(boot, now);
+    agreement.set_machine(
+        (scenario.is_on_machine(index) && scenario.bug != Some(Bug::SharedClock)).then_some([1; 4]),
+    );
     store.provisional.into_iter().for_each(|session| agreement.on_provisional_forecast(now, session));
     agreement
 }

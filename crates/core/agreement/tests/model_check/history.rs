@@ -34,6 +34,8 @@ pub struct Story {
     converged: BTreeSet<(usize, u8)>,
     /// The votes that cover every bus.
     candidates: BTreeSet<(VoteId, Plan)>,
+    /// Those of them that were cast after the deadline, by a centre whose clock had stood still.
+    late: BTreeSet<VoteId>,
     /// The candidate that some bus has acted on.
     pub committed: Option<VoteId>,
     pub announced: [Option<Instant>; BUSES],
@@ -71,7 +73,9 @@ impl History {
                 let story = self.story(session);
                 story.converged.insert((bus, plan.setpoints[bus]));
                 if !plan.setpoints[..scenario.buses()].contains(&0) {
-                    story.candidates.insert((vote, plan));
+                    let is_new = story.candidates.insert((vote, plan));
+                    let is_late = scenario.pause && story.began.is_some_and(|began| now - began >= DEADLINE);
+                    story.late.extend((is_new && is_late).then_some(vote));
                 }
             }
             Event::Decided(commit) => self.act_on(scenario, commit),
@@ -124,7 +128,10 @@ impl History {
         let is_certified = story.plan().is_some_and(|plan| {
             (0..scenario.buses()).all(|bus| story.converged.contains(&(bus, plan.setpoints[bus])))
         });
-        let has_failed = story.failed != 0;
+        let (failed, is_late) = (story.failed, story.late.contains(&commit.candidate));
+        // A witness that has restarted may believe a paused centre, and may have forgotten its own report.
+        self.demand(!is_late || self.restarted != 0, Promise::FailedForGood);
+        let has_failed = failed & !if is_late { self.restarted } else { 0 } != 0;
         self.demand(is_only, Promise::DecidedOnce);
         self.demand(is_certified, Promise::Certified);
         self.demand(!has_failed, Promise::FailedForGood);

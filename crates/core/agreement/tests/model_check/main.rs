@@ -85,6 +85,12 @@ keeps_every_promise! {
     a_provisional_forecast_and_a_lost_disk: PAIR {
         provisional: true, restarts: 1, lossy_disks: true, deadline: true
     };
+    a_paused_centre: CHAIN_OF_3 { machine: 0b010, pause: true, slow_disks: true, in_flight: 2 };
+    a_paused_centre_and_its_neighbour: CHAIN_OF_3 { machine: 0b011, pause: true, slow_disks: true };
+    a_paused_witness: CHAIN_OF_3 { machine: 0b001, pause: true };
+    a_pause_and_a_lost_disk: CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1, lossy_disks: true };
+    a_relay_and_a_lost_disk: CHAIN_OF_4 { machine: 0b0111, restarts: 1, lossy_disks: true };
+    a_relay_in_overlapping_sessions: CHAIN_OF_3 { machine: 0b011, sessions: 2 };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
 
     #[ignore = "deep"]
@@ -108,6 +114,12 @@ keeps_every_promise! {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
     #[ignore = "deep"]
+    deep_a_paused_relay: CHAIN_OF_4 { machine: 0b0111, pause: true };
+    #[ignore = "deep"]
+    deep_a_relay_and_two_lost_disks: CHAIN_OF_4 { machine: 0b0111, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
+    deep_a_pause_and_two_lost_disks: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]
     deep_a_second_copy_at_the_deadline: CHAIN_OF_3 { restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
@@ -122,7 +134,7 @@ finds_the_bug! {
     finds_reused_vote_numbers: ReusedVoteNumbers breaks Certified on PAIR { restarts: 1, lossy_disks: true };
     finds_a_hasty_release: HastyRelease breaks Aligned on PAIR { history: 1, slow_devices: true };
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
-    finds_a_missing_fence: NoFence breaks Recovers on PAIR { restarts: 1 };
+    finds_a_missing_fence: NoFence breaks FailedForGood on PAIR { restarts: 1, deadline: true };
     finds_unconfirmed_failures: UnconfirmedFailures breaks FailedForGood on PAIR {
         restarts: 1, second_copy: true, deadline: true
     };
@@ -131,5 +143,7 @@ finds_the_bug! {
     };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
+    finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
+    finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

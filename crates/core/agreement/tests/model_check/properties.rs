@@ -53,7 +53,7 @@ fn is_aligned(scenario: &Scenario, world: &World) -> bool {
 /// A client may take its setpoints from the status, so that must never show a session that the devices have left.
 fn statuses_are_true(world: &World) -> bool {
     let is_true = |bus: &Bus| {
-        let shown = bus.agreement.status(world.now()).applying;
+        let shown = bus.agreement.status(bus.clock(world.now())).applying;
         shown.is_none() || shown == bus.following
     };
     world.buses.iter().all(|bus| is_true(bus))
@@ -73,7 +73,9 @@ fn is_answered(world: &World) -> bool {
 
 /// The buses that have been up since this session began, and whose deadline for it has passed.
 fn owing(world: &World, session: Session, story: &Story) -> u8 {
-    let is_due = |bus: usize| story.announced[bus].is_some_and(|at| world.now() - at >= DEADLINE);
+    let is_due = |bus: usize| {
+        story.announced[bus].is_some_and(|at| world.buses[bus].clock(world.now()) - at >= DEADLINE)
+    };
     let buses =
         (0..world.buses.len()).filter(|&bus| is_due(bus) && world.buses[bus].has_fresh_forecast(session));
     buses.map(|bus| 1 << bus).sum()
@@ -105,7 +107,9 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
         world.buses.iter().all(|bus| bus.following == Some(session) || is_excused(bus.following))
     });
     let failures_are_reported = (world.history.stories()).all(|(session, story)| {
-        story.committed.is_some() || owing(world, session, story) & !story.failed == 0
+        story.committed.is_some()
+            || world.has_just_woken()
+            || owing(world, session, story) & !story.failed == 0
     });
     let commits_if_it_can = world.history.stories().last().is_none_or(|(session, story)| {
         let is_complete = world.buses.iter().all(|bus| bus.forecasts.contains(&session));

@@ -34,6 +34,10 @@ pub struct Scenario {
     pub late_clock: bool,
     /// Whether a bus that lacks the forecast of a session under way may turn to a provisional one.
     pub provisional: bool,
+    /// The buses that share one machine, as a bit mask. Every other bus has its own.
+    pub machine: u8,
+    /// Whether that machine may be paused while the clock passes the deadline. Its own clock then stands still.
+    pub pause: bool,
     pub bug: Option<Bug>,
 }
 
@@ -62,12 +66,18 @@ impl Scenario {
             from_boot: false,
             late_clock: false,
             provisional: false,
+            machine: 0,
+            pause: false,
             bug: None,
         }
     }
 
     pub fn buses(&self) -> usize {
         self.parents.len() + 1
+    }
+
+    pub fn is_on_machine(&self, bus: usize) -> bool {
+        self.machine & 1 << bus != 0
     }
 
     /// The links as (parent, child).
@@ -122,4 +132,8 @@ pub enum Bug {
     UntaggedVotes,
     /// Learning a session's age is no reason to send a message. The protocol had this one.
     AgeIsNoNews,
+    /// A bus on the centre's machine counts as a witness. The protocol had this one too.
+    SharedClock,
+    /// A bus's refusal of a decision outlives its restart.
+    StaleRefusal,
 }

@@ -8,6 +8,7 @@ use feederwide_model::{Instant, Session};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The start, a moment between the centre's giving up and the deadline, the deadline, and that of a late bus. The first
 /// incarnations booted at 0, so that a restarted bus can tell them from buses that have restarted too.
@@ -44,6 +45,8 @@ pub enum Step {
     /// A neighbour that still accepts it answers a probe.
     FormerProbe,
     Tick,
+    /// The deadline passes while the machine is paused.
+    Pause,
 }
 
 /// Most steps change one bus, so states share the rest, and do not hash it again.
@@ -137,6 +140,11 @@ impl World {
         Instant::from_micros(1000 * CLOCK_MS[self.ticks])
     }
 
+    /// Whether the deadline has passed, but not by the clock of the machine that was paused.
+    pub fn has_just_woken(&self) -> bool {
+        self.ticks == 2 && self.buses.iter().any(|bus| bus.lost > Duration::ZERO)
+    }
+
     /// The steps that a fair world takes sooner or later.
     pub fn due_steps(&self, scenario: &Scenario) -> Vec<Step> {
         let mut steps = Vec::new();
@@ -187,7 +195,10 @@ impl World {
             steps.extend((self.ticks == 2 && !former.neighbours.is_empty()).then_some(Step::FormerProbe));
         }
         let last_tick = if scenario.restarts == 0 { 3 } else { 2 };
-        steps.extend((scenario.deadline && self.ticks < last_tick).then_some(Step::Tick));
+        steps.extend(
+            (scenario.deadline && self.ticks < last_tick || self.has_just_woken()).then_some(Step::Tick),
+        );
+        steps.extend((scenario.pause && self.ticks == 0).then_some(Step::Pause));
         steps
     }
 
@@ -203,12 +214,12 @@ impl World {
             Step::Sync(bus) => self.mark_dirty(scenario, bus, |bus| bus.finish_write(scenario)),
             Step::Confirm(bus) => self.mark_dirty(scenario, bus, Bus::confirm_order),
             Step::Forecast(bus, session) => {
-                self.begin(session);
-                self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now));
+                let issued = self.begin(session);
+                self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now, issued));
             }
             Step::FormerForecast(session) => {
-                self.begin(session);
-                self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now));
+                let issued = self.begin(session);
+                self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now, issued));
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
             Step::FormerProbe => {
@@ -222,6 +233,14 @@ impl World {
                 self.mark_dirty(scenario, bus, Bus::move_setpoints);
             }
             Step::Restart(bus, disk) => self.restart(scenario, bus, disk),
+            Step::Pause => {
+                self.ticks = 2;
+                let lost = self.now() - now;
+                for index in 0..scenario.buses() {
+                    let lost = if scenario.is_on_machine(index) { lost } else { Duration::ZERO };
+                    self.mark_dirty(scenario, index, |bus| bus.lost = lost);
+                }
+            }
             Step::Tick => {
                 self.ticks += 1;
                 self.run_former(scenario, |_| {});
@@ -230,15 +249,17 @@ impl World {
         }
     }
 
-    fn begin(&mut self, session: Session) {
+    /// Returns when the session began.
+    fn begin(&mut self, session: Session) -> Instant {
         let mut history = History::clone(&self.history);
         let story = history.story(session);
         if story.began.is_none() {
             let catching_up = (0..self.buses.len()).filter(|&bus| !self.buses[bus].agreement.is_caught_up());
             story.catching_up = catching_up.map(|bus| 1 << bus).sum();
         }
-        story.began.get_or_insert(self.now());
+        let began = *story.began.get_or_insert(self.now());
         self.history = Shared::new(history);
+        began
     }
 
     /// Whether it is the former incarnation of `bus` that `neighbour` talks to.
@@ -321,7 +342,7 @@ impl World {
             }
             wire.queue.push(Shared::new(Datagram(
                 agreement.message(port).clone(),
-                agreement.timing(port, now),
+                agreement.timing(port, sender.clock(now)),
                 now,
             )));
         }
@@ -340,6 +361,8 @@ impl World {
             _ => {}
         }
         let sole = Sole { up_to: message.outcomes.over_up_to(), ..Sole::default() };
+        // What has waited out a pause looks new.
+        let sent_at = sent_at.min(self.buses[to].clock(self.now()));
         let hear = |bus: &mut Bus| bus.agreement.hear(scenario.port(to, from), message, timing, sent_at);
         if self.is_former(to, from) {
             self.run_former(scenario, |bus| {
@@ -400,7 +423,7 @@ impl World {
             self.send(scenario, from, to);
         }
         for (bus, other) in [(parent, child), (child, parent)] {
-            if !self.buses[other].agreement.is_caught_up() {
+            if !self.buses[other].agreement.is_caught_up() && scenario.bug != Some(Bug::StaleRefusal) {
                 let port = scenario.port(bus, other);
                 self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }

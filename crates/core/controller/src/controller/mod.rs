@@ -225,7 +225,7 @@ impl Controller {
     /// Takes news of the device at this position in [`Site::devices`].
     ///
     /// A host that can tell calls this after the boot, whenever a condition changes, and in answer to
-    /// [`Action::ProbeDevices`]. Where it never does, the devices are taken to follow any setpoint.
+    /// [`Action::ProbeDevices`]. Where it never does, the bus only advises, and so must every other with devices.
     pub fn on_device_condition(&mut self, now: Instant, device: usize, condition: DeviceCondition) {
         let could_vote = self.iteration.solved_problem().is_some();
         if self.iteration.set_device_condition(&self.site, device, condition) {
@@ -314,6 +314,7 @@ impl Controller {
     }
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        self.voting.agreement.set_machine(self.tree_wide.clock().machine());
         let basis = Basis {
             digest: self.tree_wide.digest(),
             safe_but_unproved: self.tree_wide.settings().safe_but_unproved,

@@ -11,6 +11,7 @@
 //! of a bus's own is taken to be equal to it. Errors then do not add up along a path, and where all clocks are right,
 //! every bus simply uses its own.
 
+use feederwide_agreement::MachineId;
 use feederwide_model::{Instant, Port, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -161,6 +162,11 @@ impl TreeClock {
     /// What to tell the neighbour on `port`, once all the others have reported.
     pub(super) fn report(&self, port: Port, now: Instant) -> Option<Report> {
         Some(Report { reading: self.own?.reading(now), sample: self.sample(Some(port))? })
+    }
+
+    /// This host, if the tree is known to have another.
+    pub fn machine(&self) -> Option<MachineId> {
+        self.candidates.iter().any(|&(id, ..)| id != self.own_id).then_some(self.own_id.0)
     }
 
     /// Whether the neighbour on `port` has reported.

@@ -7,6 +7,7 @@ mod report;
 pub use fingerprint::Fingerprint;
 pub(crate) use objection::Objection;
 
+use crate::devices::Driving;
 use crate::formulation::{Summary, Vote};
 use crate::iteration::Iteration;
 use crate::pace::{Pace, Urgency};
@@ -16,7 +17,7 @@ use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, VoteRef,
+    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, Verdict, VoteRef,
 };
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
@@ -46,18 +47,26 @@ pub(crate) struct Basis {
     pub is_provisional: bool,
 }
 
+/// What must be the same in all the votes of a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Premises {
+    digest: Digest,
+    /// Of all the devices behind the vote.
+    driving: Driving,
+}
+
 /// What the buses vote on.
 #[derive(Clone, Debug)]
 pub(crate) struct Dispatch;
 
 impl agreement::Payload for Dispatch {
-    type Summary = (Digest, Summary);
+    type Summary = (Premises, Summary);
     type Setpoints = Plan;
     type Obstacle = Objection;
 }
 
-pub(crate) type Message = agreement::Message<(Digest, Summary), Objection>;
-pub(crate) type Record = agreement::Record<(Digest, Summary), Plan, Objection>;
+pub(crate) type Message = agreement::Message<(Premises, Summary), Objection>;
+pub(crate) type Record = agreement::Record<(Premises, Summary), Plan, Objection>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
@@ -104,13 +113,21 @@ struct UrgentPart {
     has_recovery_reply: bool,
     outcomes: Outcomes<Objection>,
     chosen: Option<VoteRef>,
+    verdict: Option<Verdict>,
     released: Session,
 }
 
 impl UrgentPart {
     fn of(message: &Message) -> Self {
-        let Message { caught_up, outcomes, chosen, released, .. } = *message;
-        Self { caught_up, has_recovery_reply: message.recovery_reply.is_some(), outcomes, chosen, released }
+        let Message { caught_up, outcomes, chosen, verdict, released, .. } = *message;
+        Self {
+            caught_up,
+            has_recovery_reply: message.recovery_reply.is_some(),
+            outcomes,
+            chosen,
+            verdict,
+            released,
+        }
     }
 }
 
@@ -392,7 +409,7 @@ fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
 fn assess(
     iteration: &Iteration,
     (Basis { digest, safe_but_unproved, is_provisional }, tree): (Basis, Fingerprint),
-    request: Request<(Digest, Summary)>,
+    request: Request<(Premises, Summary)>,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
     let Some(problem) =
@@ -402,9 +419,13 @@ fn assess(
     };
     // Votes on other parameters or trees prove nothing together. The neighbours' announcements say which differs.
     let digest = digest.on(tree);
-    if request.heard.iter().any(|(_, (theirs, _))| *theirs != digest) {
+    if request.heard.iter().any(|(_, (theirs, _))| theirs.digest != digest) {
         return Assessment::NotReady;
     }
+    let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
+    let Some(driving) = sides.try_fold(iteration.driving(), Driving::join) else {
+        return Assessment::Blocked(Objection::PartlyAdvisory);
+    };
     let solver = iteration.solver();
     let injections =
         problem.injections(solver.setpoints(), solver.sensitivity().filter(|_| request.age >= LATE));
@@ -417,7 +438,7 @@ fn assess(
         heard: request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect(),
     };
     let verdict = match request.towards {
-        Some(port) => own.summarise(port).map(|summary| Some((digest, summary))),
+        Some(port) => own.summarise(port).map(|summary| Some((Premises { digest, driving }, summary))),
         None => own.conclude().map(|proved| {
             *certificate = Some(proved);
             None

@@ -16,6 +16,9 @@ pub(crate) enum Objection {
     /// This neighbour differs in something that must be the same throughout a tree.
     #[error("bus {1} has {0} than its neighbour")]
     Mismatch(Parameter, BusId),
+    /// The proof would count on devices that nobody tells anything.
+    #[error("some hosts drive their devices, and others have the driver \"advisory\"")]
+    PartlyAdvisory,
     /// The tree is none of those that the forecast names.
     #[error("the forecast is for another network than the one in the hosts' bundles")]
     OtherNetwork,

@@ -127,6 +127,7 @@ impl From<Objection> for Cause {
         match objection {
             Objection::ImplausibleSession(..) => Self::ImplausibleSession,
             Objection::Mismatch(Parameter::Solver | Parameter::SafeButUnproved, _) => Self::DifferentSettings,
+            Objection::PartlyAdvisory => Self::DifferentSettings,
             Objection::OtherNetwork | Objection::NetworkChanged => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,

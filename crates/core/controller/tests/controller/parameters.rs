@@ -1,8 +1,8 @@
 //! What must be the same throughout a tree.
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
-use feederwide_controller::{Cause, EventKind, ForecastError, Method};
-use feederwide_model::{Forecast, Session};
+use feederwide_controller::{Cause, DeviceCondition, EventKind, ForecastError, Method};
+use feederwide_model::{Forecast, Resolution, Session};
 
 /// Runs session 2 to its deadline, and checks that every bus keeps its setpoints and says why.
 fn assert_fails(feeder: &mut Feeder, cause: Cause, words: &str) {
@@ -61,5 +61,17 @@ fn one_bus_cannot_allow_unproved_setpoints_for_the_rest() {
         feeder.run(1.0);
         feeder.offer(2, 0..BUSES);
         assert_fails(&mut feeder, Cause::DifferentSettings, "has another setting of safe_but_unproved");
+    }
+}
+
+#[test]
+fn a_tree_in_which_only_some_buses_drive_their_devices_commits_nothing() {
+    for advisory in 0..BUSES {
+        let mut feeder = Feeder::after(1);
+        feeder.offer(2, 0..BUSES);
+        for (_, bus) in feeder.buses.iter_mut().enumerate().filter(|&(index, _)| index != advisory) {
+            bus.controller.on_device_condition(feeder.now, 0, DeviceCondition::Ready(Resolution::default()));
+        }
+        assert_fails(&mut feeder, Cause::DifferentSettings, "others have the driver \"advisory\"");
     }
 }
