@@ -6,6 +6,7 @@ mod invariants;
 mod status;
 mod tell;
 mod version;
+mod witness;
 
 use crate::forecasts::Forecasts;
 use crate::open_sessions::OpenSessions;
@@ -16,11 +17,12 @@ use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Assessment, Boot, Commit, CommitRecord, CostGap, Outcomes, Output, Payload, Receipt, Record, Request,
-    VoteId,
+    Assessment, Boot, Commit, CommitRecord, CostGap, MachineId, Outcomes, Output, Payload, Receipt, Record,
+    Request, VoteId,
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId as Session};
 use std::time::Duration;
+use witness::Decision;
 
 /// One bus's share of the protocol, for one incarnation.
 ///
@@ -33,6 +35,7 @@ pub struct Agreement<P: Payload> {
     topology: Topology,
     /// Of this bus's site, and of every side that has been heard.
     view: Fingerprint,
+    machine: Option<MachineId>,
     booted_at: Start,
     /// The newest session that is known to have begun before this boot.
     restarted_since: Session,
@@ -62,8 +65,8 @@ pub struct Agreement<P: Payload> {
     /// What the controller says will stop any vote.
     objection: Option<P::Obstacle>,
 
-    /// At the centre: its decision to commit. It becomes an outcome when a neighbour repeats it.
-    decision: Option<Commit>,
+    /// The centre's decision to commit. It becomes an outcome when a witness repeats it.
+    decision: Option<Decision>,
     outcomes: Outcomes<P::Obstacle>,
     /// The tallest outer neighbour's vote in the newest commit, if this bus has had to be reminded of it.
     onward: Option<VoteId>,
@@ -108,6 +111,7 @@ impl<P: Payload> Agreement<P> {
             peers: boot.neighbours.into_iter().map(Peer::new).collect(),
             topology: Topology::default(),
             view: boot.site,
+            machine: None,
             booted_at: Start::at(now),
             restarted_since: boot.forecast.unwrap_or_default(),
             watermark: None,

@@ -15,7 +15,7 @@
 //! A bus with an empty disk cannot tell where it has been, and takes the word of the first neighbour that it hears.
 
 use super::Agreement;
-use crate::{Outcomes, Payload, Reason, Versions, Vote, VoteRef};
+use crate::{Commit, Outcomes, Payload, Reason, Versions, Vote, VoteRef};
 use feederwide_model::{Fingerprint, Port};
 
 impl<P: Payload> Agreement<P> {
@@ -72,9 +72,7 @@ impl<P: Payload> Agreement<P> {
 
     fn set_version(&mut self, version: Fingerprint) {
         if self.version.replace(version).is_some_and(|former| former != version) {
-            let undone = self.decision.take().map(|decision| decision.session).unwrap_or_default();
-            self.outcomes =
-                Outcomes { forgotten: self.outcomes.forgotten.max(undone), ..self.outcomes.only_commit() };
+            self.outcomes = self.outcomes.only_commit();
         }
         self.on_setpoints_changed();
     }
@@ -101,25 +99,26 @@ impl<P: Payload> Agreement<P> {
         }
         let own =
             [self.version, self.view(), self.commit_record.tree, self.votes.latest().map(|vote| vote.tree)];
-        if let Some(tree) = versions.commit.filter(|&tree| is_blank || own.contains(&Some(tree))) {
-            if theirs.committed() > self.outcomes.committed() {
-                self.commit_record.tree = Some(tree);
-                if theirs.committed() == self.session && self.version != Some(tree) {
-                    self.set_version(tree);
-                }
-            }
-            self.add_outcomes(&theirs.only_commit(), chosen);
+        if let Some((commit, tree)) = theirs.commit.zip(versions.commit)
+            && (is_blank || own.contains(&Some(tree)))
+        {
+            self.add_commit(commit, tree, chosen);
         }
         if versions.session == self.version {
             self.add_outcomes(&Outcomes { commit: None, ..theirs }, None);
         }
         let is_left = versions.session != self.version || theirs.committed() > self.outcomes.committed();
         self.peers[port].foreign = (is_left && versions.session.is_some()).then_some((theirs, chosen));
-        // A neighbour that has another commit in its place will never repeat the decision.
-        if let Some(decision) =
-            self.decision.take_if(|own| theirs.committed() >= own.session && theirs.commit != Some(*own))
-        {
-            self.add_outcomes(&Outcomes::forgetting(decision.session), None);
+    }
+
+    /// Takes a commit of a `tree` that this bus has belonged to, in which it has this `chosen` vote.
+    pub(super) fn add_commit(&mut self, commit: Commit, tree: Fingerprint, chosen: Option<VoteRef>) {
+        if commit.session > self.outcomes.committed() {
+            self.commit_record.tree = Some(tree);
+            if commit.session == self.session && self.version != Some(tree) {
+                self.set_version(tree);
+            }
         }
+        self.add_outcomes(&Outcomes { commit: Some(commit), ..Outcomes::default() }, chosen);
     }
 }

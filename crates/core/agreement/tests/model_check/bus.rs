@@ -69,6 +69,8 @@ pub struct Bus {
     pub has_lease: bool,
     /// What its neighbours have confirmed, if it is a former incarnation.
     sole: Sole,
+    /// For how long its clock has stood still.
+    pub lost: Duration,
 }
 
 impl Bus {
@@ -89,6 +91,7 @@ impl Bus {
             following: None,
             has_lease: true,
             sole: Sole::default(),
+            lost: Duration::ZERO,
         }
     }
 
@@ -105,6 +108,10 @@ impl Bus {
     pub fn install(&mut self, scenario: &Scenario) {
         self.network = scenario.networks.len() - 1;
         (self.store.forecast, self.store.provisional) = (None, None);
+    }
+
+    pub fn clock(&self, true_time: Instant) -> Instant {
+        Instant::from_micros(true_time.as_micros() - self.lost.as_micros() as u64)
     }
 
     pub fn has_restarted(&self) -> bool {
@@ -141,7 +148,7 @@ impl Bus {
     }
 
     pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<Session>) {
-        self.missed = missed;
+        (self.missed, self.lost) = (missed, Duration::ZERO);
         self.undated.clear();
         match disk {
             Disk::Current => {}
@@ -176,11 +183,14 @@ impl Bus {
         self.backups.clear();
     }
 
-    pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant) {
+    pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant, issued: Instant) {
+        let now = self.clock(now);
         self.forecasts.push(session);
         self.forecasts.sort_unstable();
         // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
+        // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A witness needs them to be right.
+        let age = if scenario.pause { age.max(now - issued) } else { age };
         let arrival = if scenario.late_clock && !self.agreement.is_caught_up() {
             self.undated.push((session, now, age));
             Arrival::Undated
@@ -240,7 +250,8 @@ impl Bus {
     }
 
     /// Polls until the bus rests, and returns the ports on which it has news.
-    pub fn run(&mut self, scenario: &Scenario, now: Instant, history: &mut History) -> Vec<Port> {
+    pub fn run(&mut self, scenario: &Scenario, true_time: Instant, history: &mut History) -> Vec<Port> {
+        let now = self.clock(true_time);
         self.date_forecasts_before_catching_up(now);
         let mut ports = Vec::new();
         loop {
@@ -256,7 +267,7 @@ impl Bus {
                 return ports;
             }
             for output in outputs {
-                ports.extend(self.carry_out(scenario, output, now, history));
+                ports.extend(self.carry_out(scenario, output, true_time, history));
             }
             if self.is_writing() && !scenario.slow_disks {
                 self.finish_write(scenario);
@@ -339,6 +350,9 @@ fn boot(
     if let Some(session) = store.provisional {
         let _ = agreement.on_forecast(now, session, &trees, Arrival::Provisional);
     }
+    agreement.set_machine(
+        (scenario.is_on_machine(index) && scenario.bug != Some(Bug::SharedClock)).then_some([1; 4]),
+    );
     agreement
 }
 

@@ -38,6 +38,10 @@ pub struct Scenario {
     pub late_clock: bool,
     /// Whether a bus that lacks the forecast of a session under way may turn to a provisional one.
     pub provisional: bool,
+    /// The buses that share one machine, as a bit mask. Every other bus has its own.
+    pub machine: u8,
+    /// Whether that machine may be paused while the clock passes the deadline. Its own clock then stands still.
+    pub pause: bool,
     pub bug: Option<Bug>,
 }
 
@@ -65,6 +69,7 @@ pub const REFITTED_PAIR: &[Network] = &[PAIR[0], Network { refitted: Some(1), ..
 pub const REFITTED_CHAIN: &[Network] = &[CHAIN_OF_3[0], Network { refitted: Some(2), ..CHAIN_OF_3[0] }];
 pub const MOVED_CENTRE: &[Network] = &[CHAIN_OF_3[0], linked(&[(0, 1), (0, 2)])];
 pub const MOVED_BUS: &[Network] = &[linked(&[(0, 1)]), linked(&[(1, 2)])];
+pub const MOVED_COORDINATOR: &[Network] = &[MOVED_BUS[1], MOVED_BUS[0]];
 pub const JOINED_PAIRS: &[Network] = &[TWO_PAIRS, CHAIN_OF_4[0]];
 pub const SPLIT_CHAIN: &[Network] = &[CHAIN_OF_4[0], TWO_PAIRS];
 
@@ -124,6 +129,8 @@ impl Scenario {
             from_boot: false,
             late_clock: false,
             provisional: false,
+            machine: 0,
+            pause: false,
             bug: None,
         }
     }
@@ -136,6 +143,10 @@ impl Scenario {
     pub fn links(&self) -> impl Iterator<Item = (usize, usize)> + use<> {
         let (before, after) = (self.networks[0].links, self.changed().links);
         before.iter().chain(after.iter().filter(|link| !before.contains(link))).copied()
+    }
+
+    pub fn is_on_machine(&self, bus: usize) -> bool {
+        self.machine & 1 << bus != 0
     }
 
     pub fn changed(&self) -> &'static Network {
@@ -201,4 +212,8 @@ pub enum Bug {
     UntaggedFailures,
     /// So does a commit.
     UntaggedCommits,
+    /// A bus on the centre's machine counts as a witness. The protocol had this one too.
+    SharedClock,
+    /// A bus's refusal of a decision outlives its restart.
+    StaleRefusal,
 }

@@ -8,6 +8,7 @@ use feederwide_model::{Instant, SessionId as Session};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// The start, a moment between the centre's giving up and the deadline, the deadline, and that of a late bus. The first
 /// incarnations booted at 0, so that a restarted bus can tell them from buses that have restarted too.
@@ -46,6 +47,8 @@ pub enum Step {
     /// A neighbour that still accepts it answers a probe.
     FormerProbe,
     Tick,
+    /// The deadline passes while the machine is paused.
+    Pause,
 }
 
 /// Most steps change one bus, so states share the rest, and do not hash it again.
@@ -148,6 +151,11 @@ impl World {
         scenario.links().filter(|&(a, b)| self.port(scenario, a, b).and(self.port(scenario, b, a)).is_some())
     }
 
+    /// Whether the deadline has passed, but not by the clock of the machine that was paused.
+    pub fn has_just_woken(&self) -> bool {
+        self.ticks == 2 && self.buses.iter().any(|bus| bus.lost > Duration::ZERO)
+    }
+
     /// The steps that a fair world takes sooner or later.
     pub fn due_steps(&self, scenario: &Scenario) -> Vec<Step> {
         let mut steps = Vec::new();
@@ -204,7 +212,10 @@ impl World {
             steps.extend((self.ticks == 2 && !former.neighbours.is_empty()).then_some(Step::FormerProbe));
         }
         let last_tick = if has_restarts { 2 } else { 3 };
-        steps.extend((scenario.deadline && self.ticks < last_tick).then_some(Step::Tick));
+        steps.extend(
+            (scenario.deadline && self.ticks < last_tick || self.has_just_woken()).then_some(Step::Tick),
+        );
+        steps.extend((scenario.pause && self.ticks == 0).then_some(Step::Pause));
         steps
     }
 
@@ -220,12 +231,12 @@ impl World {
             Step::Sync(bus) => self.mark_dirty(scenario, bus, |bus| bus.finish_write(scenario)),
             Step::Confirm(bus) => self.mark_dirty(scenario, bus, Bus::confirm_order),
             Step::Forecast(bus, session) => {
-                self.begin(scenario, session);
-                self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now));
+                let issued = self.begin(scenario, session);
+                self.mark_dirty(scenario, bus, |bus| bus.take_forecast(scenario, session, now, issued));
             }
             Step::FormerForecast(session) => {
-                self.begin(scenario, session);
-                self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now));
+                let issued = self.begin(scenario, session);
+                self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now, issued));
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
             Step::FormerProbe => {
@@ -243,6 +254,14 @@ impl World {
                 self.restart(scenario, bus, disk, |_| {});
             }
             Step::Install(bus) => self.restart(scenario, bus, Disk::Current, |bus| bus.install(scenario)),
+            Step::Pause => {
+                self.ticks = 2;
+                let lost = self.now() - now;
+                for index in 0..scenario.buses() {
+                    let lost = if scenario.is_on_machine(index) { lost } else { Duration::ZERO };
+                    self.mark_dirty(scenario, index, |bus| bus.lost = lost);
+                }
+            }
             Step::Tick => {
                 self.ticks += 1;
                 self.run_former(scenario, |_| {});
@@ -251,7 +270,8 @@ impl World {
         }
     }
 
-    fn begin(&mut self, scenario: &Scenario, session: Session) {
+    /// Returns when the session began.
+    fn begin(&mut self, scenario: &Scenario, session: Session) -> Instant {
         let mut history = History::clone(&self.history);
         for bus in 0..self.buses.len() {
             let story = history.story(scenario, bus, session);
@@ -261,7 +281,9 @@ impl World {
                 (story.began, story.catching_up) = (Some(self.now()), catching_up.map(|bus| 1 << bus).sum());
             }
         }
+        let began = history.story(scenario, 0, session).began.expect("it has begun");
         self.history = Shared::new(history);
+        began
     }
 
     /// Whether it is the former incarnation of `bus` that `neighbour` talks to.
@@ -350,7 +372,7 @@ impl World {
             }
             wire.queue.push(Shared::new(Datagram(
                 agreement.message(port).clone(),
-                agreement.timing(port, now),
+                agreement.timing(port, sender.clock(now)),
                 now,
             )));
         }
@@ -374,6 +396,8 @@ impl World {
             _ => {}
         }
         let sole = Sole { up_to: message.outcomes.over_up_to(), ..Sole::default() };
+        // What has waited out a pause looks new.
+        let sent_at = sent_at.min(self.buses[to].clock(self.now()));
         let hear = |bus: &mut Bus| bus.agreement.hear(port, message, timing, sent_at);
         if self.is_former(to, from) {
             self.run_former(scenario, |bus| {
@@ -436,7 +460,7 @@ impl World {
             self.send(scenario, from, to);
         }
         for (bus, other) in [(parent, child), (child, parent)] {
-            if !self.buses[other].agreement.is_caught_up() {
+            if !self.buses[other].agreement.is_caught_up() && scenario.bug != Some(Bug::StaleRefusal) {
                 let port = self.port(scenario, bus, other).expect("both ends know of the link");
                 self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }

@@ -1,5 +1,6 @@
 //! The event loop: gives the controllers their inputs, and carries out what they ask for.
 
+mod devices;
 mod event_log;
 mod fence;
 mod handle;
@@ -13,7 +14,7 @@ mod status;
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Timer};
-use crate::devices::{self, Command, Driver, Notice};
+use crate::devices::{Driver, configured};
 use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{End, Wire};
@@ -46,7 +47,7 @@ pub(crate) struct Engine {
     standby: Option<Standby>,
     wire: Wire,
     store: Store<Receipt>,
-    driver: Box<dyn Driver>,
+    driver: Option<Box<dyn Driver>>,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -65,7 +66,8 @@ impl Engine {
         let forecasts = HeldForecasts::extract(&mut saved);
         let mut shards = Shards::new(&bundle.part);
         if standby.is_none() {
-            shards.all[0].running = Some(Shard::alone(bundle, &mut saved, Lineage::new(), &*driver)?);
+            shards.all[0].running =
+                Some(Shard::alone(bundle, &mut saved, Lineage::new(), driver.as_deref())?);
         }
         shards.running_mut().for_each(|shard| shard.hosted.give_held(&forecasts));
         let mut engine = Self {
@@ -116,7 +118,7 @@ impl Engine {
                 readable = self.wire.readable() => readable.map(|()| self.receive())?,
                 outcome = timer.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
                 receipts = self.store.receipts() => receipts.into_iter().for_each(|receipt| self.saved(receipt)),
-                (shard, notice) = shards::next_notice(&mut self.shards.all) => self.take_notice(shard, notice),
+                () = shards::take_answers(&mut self.shards.all) => {}
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
@@ -182,10 +184,9 @@ impl Engine {
     }
 
     fn carry_out(&mut self, at: Location, action: Action) {
-        let candidacy = &self.shards.all[at.shard];
-        let shard = candidacy.running.as_ref().expect("only running controllers are polled");
-        let (hosted_bus, epoch) = (shard.hosted.hosted_bus(at.place), shard.epoch());
-        let bus = hosted_bus.bus;
+        let candidacy = &mut self.shards.all[at.shard];
+        let shard = candidacy.running.as_mut().expect("only running controllers are polled");
+        let (bus, epoch) = (shard.hosted.hosted_bus(at.place).bus, shard.epoch());
         match action {
             Action::Transmit { port, host, datagram, copies, gap } => {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
@@ -198,16 +199,9 @@ impl Engine {
                 self.store.ask_receipt(Receipt::Controller(at, epoch, ticket));
             }
             Action::Command { ticket, order, already_released } => {
-                shard.devices.command(Command {
-                    bus,
-                    devices: hosted_bus.devices.clone(),
-                    order,
-                    already_released: already_released.iter().map(|&at| hosted_bus.devices[at]).collect(),
-                    ticket,
-                    epoch,
-                });
+                shard.devices.command(at.place, ticket, &order, &already_released)
             }
-            Action::ProbeDevices => shard.devices.probe(&hosted_bus.devices),
+            Action::ProbeDevices => shard.devices.probe(at.place),
             Action::Report(event) => {
                 self.event_log.note(bus, &event);
                 if let Some(observer) = &mut self.observer {
@@ -228,11 +222,6 @@ impl Engine {
             }
             Receipt::Client(answer, refusals) => reply(answer, refusals),
         }
-    }
-
-    fn take_notice(&mut self, shard: usize, notice: Notice) {
-        let shard = self.shards.all[shard].running.as_mut().expect("only running shards have a driver");
-        shard.take_notice(notice);
     }
 
     fn answer(&mut self, request: Request) {

@@ -114,8 +114,7 @@ impl Engine {
         let Some(candidacy) = self.shards.all.iter_mut().find(|candidacy| candidacy.home == home) else {
             return;
         };
-        let Some(mut shard) = candidacy.running.take() else { return };
-        shard.devices.stop();
+        let Some(shard) = candidacy.running.take() else { return };
         tracing::warn!(
             shard = home.0,
             epoch = shard.epoch().0,

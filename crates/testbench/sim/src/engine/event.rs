@@ -1,9 +1,8 @@
 //! Things that are due to happen at a bus, and the one order in which they do.
 
 use super::EventQueue;
-use crate::host::{DriverNews, Notice, Remote};
-use feederwide_controller::ForecastRecord;
-use feederwide_model::Instant;
+use crate::host::{Notice, Remote};
+use feederwide_model::{Forecast, Instant};
 use std::cmp::Ordering;
 
 /// One input to one actor.
@@ -35,7 +34,7 @@ pub(crate) enum Input {
     /// The device driver of this incarnation of the controller has news for it.
     Driver {
         incarnation: u32,
-        news: DriverNews,
+        news: Box<feederwide_supervisor::Output>,
     },
     /// Something passes between a standby and its bus's devices.
     Remote(Box<Remote>),
