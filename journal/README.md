@@ -38,7 +38,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Publishing](publishing.md): getting a forecast to 12,000 hosts.
 - [Provisional forecasts](provisional-forecasts.md): carrying on when a bus's forecast does not come.
 - [One record of a forecast](forecast-record.md): what is kept of a forecast, by whom, and why `trees` is required.
-- [Session numbers](session-numbers.md): refusing, and undoing, a number that is far too high.
+- [Session numbers](session-numbers.md): why a mistyped number leaves nothing to undo.
 - [Wall clocks](wall-clocks.md): bearing a host whose clock is wrong.
 - [Every forecast on record](every-forecast.md): reporting a true outcome for each session, also after restarts.
 

@@ -24,5 +24,9 @@ later forecast out.
 - *Require it.* Chosen. A node cannot tell a forecast without `trees` after a change that it has missed from one on a quiet day, so it must refuse both.
   `provision` and `change` write the fingerprints to one file, which a shell client can paste into its query string.
 
+**A provisional forecast's trees.** At first it named its own, and so died at every change. Worse, a tree in which only provisional forecasts
+were left could have vouched for itself. Now a bus that has the real forecast announces the tree that it names, along with the prices, and the
+provisional one is used for that tree alone.
+
 **Expiry.** A provisional forecast is compared with the time of issue of the session in which it would stand in, so no host's clock is involved. Fifteen
 minutes allows for two skipped periods.

@@ -1,34 +1,37 @@
 # Session numbers that jump
 
-**Problem.** A bus follows the highest session number that it hears of, and never goes back. One post of session 4294967295
-to one node therefore spread through the tree and shut out every later forecast. The only cure was to wipe every store at once.
+**Problem.** A bus follows the highest session that it hears of, and never goes back. One post of session 4294967295 to one node therefore
+spread through the tree and shut out every later forecast.
 
-A limit on jumps must not stop three things that look like one: a tree that was off for a month (8,640 sessions), a new
-fleet that starts at a large number, and a wiped node that knows no number at all.
+**The first design** (until `4333dd0`) refused implausible numbers from clients and from neighbours, and had a setting, `session_limit`, with which
+a restarted node forgot all sessions above it. Faults on real daemons broke it in three ways.
 
-**Options for the limit,** weighed by argument.
-- *A fixed largest jump.* To allow for years of downtime it must be about a million, which lets most typing mistakes through.
-- *Believe a number only when the bus's own client has posted it too.* A bus must hear of sessions whose forecast it
-  lacks, to name itself as the cause and to use a provisional forecast.
-- *A limit that grows with time,* by one session a second since the last forecast was issued, plus 100. Chosen. After
-  five minutes it allows 400, and after a month 2.6 million.
+| fault | result |
+| --- | --- |
+| the runbook's procedure, with the restarts 9 s apart | the tree stayed dead: buses remembered that a neighbour's iterate had been ahead |
+| every host refuses a number, but the broker retains it, and a host then restarts without its records | that host takes it, and its neighbours refuse to hear it for ever |
+| the same with a standby, which has no controller to refuse it | the same, at the next takeover |
 
-A wiped bus learns the last time of issue from its neighbours. Our first draft counted from when a bus *heard* of its newest
-session. A bus that was wiped while the tree was off would then have refused the first forecast after a month.
+They have one root. A refusal needs a memory of the last number, and some bus always lacks it. So a wrong number cannot be kept out, and it must be made harmless.
 
-Any limit can leave a bus behind, for instance one with an old disk after a deliberate jump. It would refuse its neighbours and
-its client for ever. So a number that the client and a neighbour both give, within 100, is believed.
+**Options,** weighed by argument.
+- *Allow only the next number.* Then there is little to undo, but a new tree or an empty disk still takes any.
+- *Order sessions by their time of issue,* and keep the number as a label. It is the simplest rule. But a message on lane 0 names up to seven sessions
+  and each iterate one, so every datagram would grow. Publishing a session again with a fresh time would commit it twice, and a time in the future would
+  be the new thing to undo.
+- *Count sessions inside the tree, and map the client's numbers to them.* Buses with different histories would count differently in ordinary operation.
+- *An era in front of the number.* Chosen. It was once set aside because it "changes every message". But as the high half of a varint it costs
+  nothing until the first mistake, and about three bytes for each session named after that.
 
-A refused message is kept and looked at again, because a neighbour sends its state only when that changes.
+**The rule** is in `controller/numbering.rs`. A forecast with a lower number and a later time of issue begins the next era. Every bus that knows of the
+last session works that out alike. A bus that does not hears its own forecast's number in a higher era, and takes the forecast up again there.
+The agreement sees only sessions that rise, as before.
 
-**Options for the way back.**
-- *Carry on above the wrong number.* It needs nothing, and the runbook tries it first. A client may not be able to.
-- *An offset between the client's numbers and the tree's.* Every status, log and record would have two numberings.
-- *An era in front of each number.* Clean, but it changes every message and saved record, for a rare mistake.
-- *A command that edits the store.* All nodes would have to be stopped together, or a neighbour would bring the number back.
-- *A fixed limit in `node.toml`.* Chosen. A node that starts with it drops the records above it, and refuses neighbours
-  above it. To the protocol that is a restart with an older disk and some links cut, which the model check already
-  covers. So the nodes can be done one at a time, and the same setting allows a deliberate jump.
+The danger is one forecast being committed in two eras. Three conditions prevent it: only a bus that has caught up begins an era; only with a forecast
+that was issued after its boot and that it has not taken before; and a bus that has voted ignores the same number in another era. These are covered
+by the controller's tests, and not by the model check.
 
-The dropped records are overwritten on the disk. Votes stay in their slots until a later session has as many, so they would
-otherwise come back when the setting is removed. The price is the iterate of a bus that had taken the wrong forecast.
+**What went.** The setting, the rewriting of saved records, the holding back of neighbours' messages, a cause of failure and a procedure of the runbook.
+A node still refuses a very large jump from a client once, so that records keep meaningful numbers. Nothing depends on that.
+
+**The price.** An old number that is published with a new time of issue is now a new session, and can appear twice in a log.

@@ -19,15 +19,31 @@ reason: every controller restarted, and old and new could not talk. Once only th
   message as its height, so two buses with the same fingerprint also agree on the centre.
 
 **Choice.** The fingerprint, with three rules, one for each problem: votes merge only on equal fingerprints; a bus votes on one fingerprint in each
-session; and a bus votes only on a fingerprint that the forecast names, if it names any. The publisher is the one party that knows the intended network
+session; and a bus votes only on a fingerprint that the forecast names. The publisher is the one party that knows the intended network
 and talks to every host in each session, so the third rule needs no new bundle anywhere. A side's fingerprint is sent only until it is acknowledged, so
 the messages of an ordinary session are as long as before. The second rule has a price: a session that is under way when the change arrives usually fails.
 
-**What the tests show.** `crates/core/controller/tests/controller/switching.rs` moves the centre of six buses. One test makes the change at 64 moments of
-a session, in all 6 orders of the three restarts, with 3 gaps between them. In all 1,152 runs there was at most one candidate, no neighbours applied different
-sessions, and the next session committed. Each rule was then removed in turn, and at least one test of that file failed each time. The 1,152 runs
-themselves passed without rule 1 and without rule 2, so they are weaker evidence than their number suggests. The model check does not cover changes, and nor
-does the simulator. `crates/cli/tests/processes/switching.rs` makes changes on eight real nodes, also with an old bundle, and with standbys and a dead host.
+**Outcomes belong to a version too.** At first only votes carried the fingerprint, and outcomes flooded whatever was connected. Faults on real
+daemons showed three results of moving two buses to another tree. A commit crossed, and that whole tree released its setpoints for a session that it had
+failed. A failure crossed, and buses reported a committed session as failed. And a centre waited for ever for a decision that a foreign commit had overtaken.
+
+- *Let nothing about older sessions cross a new link.* A bus would have to know that a link is new, which no disk can prove. A time stamp in the bundle
+  would do it, but would make the clock of the operator's workstation a matter of safety.
+- *Forget all outcomes at a change.* The buses in doubt would never get a commit that was made just before it.
+- *Tag each outcome with its version.* Chosen; the rules are in `agreement/src/machine/version.rs`. A tagged outcome is true wherever it is heard, so
+  the only question is whom it concerns. The tags are sent only when they change.
+
+For that, a rewired bus must remember where it has been. So it now keeps its records, and each vote names the site that its setpoints are for. That
+also lets a commit get past it to the buses beyond. The fingerprints moved from the controller into the agreement, where [the model check](model-check.md) covers them.
+
+The model check found one flaw in the first version, in 18 steps. A restarted bus took a survivor of the *other* tree, which had not voted, as proof that
+its own session could not have been committed. Such an answer now proves nothing about any session so far.
+
+**Rings.** A host that misses two changes can close a ring of old and new links. Heights then rose for ever, and the links ran at full rate. They now stop at 4,096.
+
+**What the tests show.** `crates/core/controller/tests/controller/switching.rs` makes a change at 64 moments of a session, in all 6 orders of the three
+restarts, with 3 gaps between them. Those 1,152 runs passed without rule 1 and without rule 2, so they are weaker evidence than their number suggests.
+`crates/cli/tests/processes/switching.rs` makes changes on eight real nodes, also with an old bundle, and with standbys and a dead host.
 
 **The runbook, tried.** pandapower's `mv_oberrhein` imports with all its 322 switches. It ran on 12 daemons with a broker, and with signals in place of
 `systemctl`. `--open 99 --close 48` moved load from one substation to the other. It affected 3 hosts and rewired 14 of the 179 buses. The other 165 showed

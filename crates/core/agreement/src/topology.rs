@@ -8,6 +8,9 @@ use feederwide_model::{BusId, Port};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
+/// No tree has a path this long. But hosts that have missed changes can form a ring, in which heights would rise for ever.
+pub(crate) const HEIGHT_MAX: u16 = 4096;
+
 /// The sender's side of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Subtree {
@@ -60,7 +63,7 @@ impl Topology {
 
     /// The height of this bus's side, as seen from `port`.
     pub fn height_from(&self, port: Port) -> u16 {
-        self.tallest_except(Some(port)).map_or(0, |(height, _)| height).saturating_add(1)
+        self.tallest_except(Some(port)).map_or(0, |(height, _)| height).saturating_add(1).min(HEIGHT_MAX)
     }
 
     /// The slack of the link at `port`, whose far side has this `height`.

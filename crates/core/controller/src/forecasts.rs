@@ -15,7 +15,7 @@ const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(15 * 60);
 pub enum ForecastKind {
     /// It starts its session.
     Real,
-    /// It stands in if the real one does not come. Its prices are ignored.
+    /// It stands in if the real one does not come. Its prices and trees are ignored: the session's own are used.
     Provisional,
 }
 

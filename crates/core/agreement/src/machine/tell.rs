@@ -3,6 +3,7 @@
 use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
+use crate::topology::HEIGHT_MAX;
 use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Versions, Vote, VoteRef};
 use feederwide_model::{Instant, Port, SessionId as Session};
 use std::time::Duration;
@@ -114,16 +115,17 @@ impl<P: Payload> Agreement<P> {
     fn compose(&self, port: Port, others_have_answered: bool) -> Message<P::Summary, P::Obstacle> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
+        let height = self.topology.height_from(port);
         Message {
             caught_up: self.is_caught_up(),
-            subtree: others_have_answered.then(|| Subtree { height: self.topology.height_from(port), slack }),
+            subtree: others_have_answered.then_some(Subtree { height, slack }),
             recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
                 .then(|| self.recovery_reply(port)),
             restarted_since: Session(0),
             session: self.session,
             dated: self.start.is_some(),
             versions: Versions {
-                side: if others_have_answered {
+                side: if others_have_answered && height < HEIGHT_MAX {
                     self.view.minus(peer.versions.side)
                 } else {
                     Default::default()

@@ -144,6 +144,12 @@ impl Controller {
 
     /// Exchanges what the whole tree has in common, and acts on all that was waiting for it.
     pub(super) fn exchange_tree_wide(&mut self, now: Instant) -> Option<Instant> {
+        let agreement = &self.voting.agreement;
+        if let Some(tree) =
+            agreement.view().filter(|view| !self.is_provisional() && agreement.trees().contains(view))
+        {
+            self.tree_wide.set_named(self.newest_real, tree, now);
+        }
         let has_changed = self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
         if has_changed {
             self.date_forecasts(now);

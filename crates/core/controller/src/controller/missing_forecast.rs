@@ -2,7 +2,7 @@
 //!
 //! An older session's forecast must never stand in, since that would put stale values into a newer session. But a client
 //! may have sent a *provisional* forecast for this very session, one period early. After [`WAIT`] the bus solves on that,
-//! with the prices that its neighbours announce. Its votes say so, and the proof is then for that forecast.
+//! with the prices and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
 //!
 //! If the real forecast still comes, it replaces the provisional one at once. A vote that is on its way to the centre
 //! stays valid, so it is the committed vote that tells which of the two the setpoints rest on.
@@ -34,7 +34,7 @@ impl Controller {
             loss_price: header.loss_price,
             ..record.forecast.clone()
         };
-        let trees = record.trees.clone();
+        let trees = Vec::from_iter(self.tree_wide.named_in(header.session));
         let _ = self.voting.agreement.on_forecast(now, header.session, &trees, Arrival::Provisional);
         self.solve(forecast, header, now);
     }
@@ -50,6 +50,7 @@ impl Controller {
         let session = self.voting.agreement.session();
         self.waiting_since.take_if(|(awaited, _)| *awaited != session);
         let due = self.waiting_since.get_or_insert((session, now)).1 + WAIT;
+        self.tree_wide.named_in(session)?;
         let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
         let record =
             self.forecasts.iter().find(|record| record.stands_in_for(session.number(), header.issued))?;

@@ -13,7 +13,7 @@ use crate::pace::Pace;
 use crate::store;
 use clock::{Report, TreeClock};
 use feederwide_link::{Lane, Link, Update};
-use feederwide_model::{Instant, Port, SessionId, UnixTime};
+use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ struct Announcement {
     settings: Settings,
     /// Of the sender's newest forecast, or of a newer one that it has been told of.
     header: Option<SessionHeader>,
+    /// The newest session whose real forecast some bus has found to name its tree, with that tree.
+    named: Option<(SessionId, Fingerprint)>,
     clocks: Option<Report>,
     /// Counts the times that the sender's wall clock has jumped against its monotonic one. It keeps the receiver's
     /// report relative to the monotonic clock, so after each jump it needs a new one.
@@ -47,6 +49,7 @@ struct Peer {
 pub(crate) struct TreeWide {
     settings: Settings,
     header: Option<SessionHeader>,
+    named: Option<(SessionId, Fingerprint)>,
     digest: Digest,
     clock: TreeClock,
     clock_jumps: u8,
@@ -63,6 +66,7 @@ impl TreeWide {
         Self {
             settings,
             header: None,
+            named: None,
             digest: Digest::default(),
             clock,
             clock_jumps: 0,
@@ -80,6 +84,18 @@ impl TreeWide {
         (self.header, self.digest, self.review_at) = (Some(header), Digest::of(&self.settings, &header), now);
     }
 
+    /// Notes that the real forecast for `session` names the `tree` that this bus is in.
+    pub fn set_named(&mut self, session: SessionId, tree: Fingerprint, now: Instant) {
+        if self.named < Some((session, tree)) {
+            (self.named, self.review_at) = (Some((session, tree)), now);
+        }
+    }
+
+    /// The tree that `session` is meant for, for a bus that lacks its real forecast.
+    pub fn named_in(&self, session: SessionId) -> Option<Fingerprint> {
+        self.named.filter(|&(of, _)| of == session).map(|(_, tree)| tree)
+    }
+
     pub fn set_wall_clock(&mut self, id: ClockId, reading: UnixTime, now: Instant) {
         if self.clock.set_own(id, reading, now) {
             (self.clock_jumps, self.review_at) = (self.clock_jumps.wrapping_add(1), now);
@@ -93,7 +109,8 @@ impl TreeWide {
 
     /// Takes the lane's newest value. Returns whether it could be read.
     pub fn hear(&mut self, port: Port, update: Update, now: Instant) -> bool {
-        let Some(Announcement { settings, header, clocks, clock_jumps }) = store::decode(update.bytes) else {
+        let Some(Announcement { settings, header, named, clocks, clock_jumps }) = store::decode(update.bytes)
+        else {
             return false;
         };
         let peer = &mut self.peers[port];
@@ -101,6 +118,7 @@ impl TreeWide {
             peer.told = None;
         }
         (peer.settings, peer.header) = (Some(settings), header);
+        self.named = self.named.max(named);
         if let Some(report) = clocks {
             self.clock.hear(port, report, update.age, now);
         }
@@ -118,8 +136,13 @@ impl TreeWide {
         let header = self.newest_header(session);
         for (port, (peer, link)) in self.peers.iter_mut().zip(links).enumerate() {
             let clocks = self.clock.report(port, now);
-            let announcement =
-                Announcement { settings: self.settings, header, clocks, clock_jumps: self.clock_jumps };
+            let announcement = Announcement {
+                settings: self.settings,
+                header,
+                named: self.named,
+                clocks,
+                clock_jumps: self.clock_jumps,
+            };
             if let Some(latency_budget) = peer.latency_budget(&announcement, link, now) {
                 link.offer(TREE_WIDE_LANE, &store::encode(&announcement, Vec::new()), latency_budget, now);
                 peer.told = Some((announcement, now));
@@ -176,7 +199,8 @@ impl Peer {
             (None, _) => false,
         };
         if has_clock_news
-            || (announcement.header, announcement.clock_jumps) != (told.header, told.clock_jumps)
+            || (announcement.header, announcement.named, announcement.clock_jumps)
+                != (told.header, told.named, told.clock_jumps)
         {
             Some(Pace::of(link).joining_latency_budget())
         } else {

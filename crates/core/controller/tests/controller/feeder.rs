@@ -177,13 +177,18 @@ impl Feeder {
         issued: UnixTime,
     ) -> Result<(), ForecastError> {
         let (trees, bus) =
-            (self.named_trees.clone().unwrap_or(vec![self.provisioned()]), &mut self.buses[bus]);
+            (self.named_trees.clone().unwrap_or(self.provisioned_trees()), &mut self.buses[bus]);
         let record = ForecastRecord::new(&bus.config.site, kind, issued, trees, forecast);
         bus.read_wall_clock(self.now).on_forecast(self.now, record.clone())?;
         let mut kept = bus.forecasts();
         kept.keep(record, wall_clock(self.now, 0.0));
         bus.disk.insert(Forecasts::SLOT, kept.seal(bus.config.site.bus));
         Ok(())
+    }
+
+    fn provisioned_trees(&self) -> Vec<Fingerprint> {
+        let sites = Vec::from_iter(self.buses.iter().map(|bus| bus.config.site.clone()));
+        Fingerprint::of_trees(&sites).into_iter().flatten().collect()
     }
 
     /// Of the sites that the buses have been given, whether they have started with them or not.

@@ -74,6 +74,21 @@ fn nor_does_the_range_of_a_device_that_has_been_replaced() {
 }
 
 #[test]
+fn it_outlives_a_change_elsewhere_but_never_vouches_for_the_old_network() {
+    for has_new_bundle in [false, true] {
+        let mut feeder = Feeder::after(1);
+        give_provisional(&mut feeder, 2).unwrap();
+        feeder.buses[1].config.site.devices[0].s_max_mva *= 2.0;
+        if has_new_bundle {
+            feeder.restart(1);
+        }
+        offer_to_the_others(&mut feeder, 2);
+        feeder.run(10.0);
+        assert_eq!(feeder.is_applying(2), has_new_bundle);
+    }
+}
+
+#[test]
 fn the_real_forecast_replaces_it_until_the_commit_even_across_a_restart() {
     let mut feeder = Feeder::after(1);
     give_provisional(&mut feeder, 2).unwrap();

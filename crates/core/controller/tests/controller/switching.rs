@@ -79,6 +79,41 @@ fn assert_neighbours_agree(feeder: &Feeder) {
     }
 }
 
+/// Makes two trees of the chain, with buses 0 to 2 and 3 to 5. Then bus 2 is to be moved, and fed from bus 5.
+fn two_trees() -> Feeder {
+    let mut feeder = Feeder::after(0);
+    let source = &mut feeder.buses[3].config.site;
+    (source.line, source.v_min_pu, source.v_max_pu) = (None, 1.0, 1.0);
+    switch(&mut feeder, &[(2, &[1]), (3, &[4])]);
+    assert!(feeder.commits(1));
+    feeder
+}
+
+#[test]
+fn a_bus_that_is_moved_does_not_make_its_new_tree_release_for_the_commit_of_its_old_one() {
+    let mut feeder = two_trees();
+    feeder.offer(2, (0..BUSES).filter(|&bus| bus != 3));
+    feeder.run(70.0);
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    // Its host reloads, but its site is the same.
+    feeder.restart(4);
+    feeder.watch(70.0, assert_neighbours_agree);
+    let applied = (0..BUSES).map(|bus| feeder.status(bus).applied.map(|applied| applied.session.0));
+    assert_eq!(Vec::from_iter(applied), [Some(2), None, None, Some(1), Some(1), None]);
+    assert!(feeder.commits(3));
+}
+
+#[test]
+fn links_that_form_a_ring_fall_silent() {
+    let mut feeder = Feeder::after(1);
+    switch(&mut feeder, &[(0, &[1, 5]), (5, &[0, 4])]);
+    feeder.run(60.0);
+    let sent = |feeder: &Feeder| feeder.status(2).links[0].counters.sent;
+    let before = sent(&feeder);
+    feeder.run(10.0);
+    assert!(sent(&feeder) - before < 100, "{}", sent(&feeder) - before);
+}
+
 #[test]
 fn a_session_that_began_on_the_old_network_fails_by_name() {
     let mut feeder = Feeder::after(1);

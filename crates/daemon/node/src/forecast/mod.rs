@@ -42,7 +42,7 @@ pub struct Submission {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issued_unix_s: Option<f64>,
     /// The fingerprints of the trees that it is meant for. A bus whose tree is none of them does not vote. A node
-    /// requires one at least.
+    /// requires one at least, unless the forecast is provisional.
     #[serde(default)]
     pub trees: Vec<Fingerprint>,
     /// The buses that this forecast is for; by default all of the node's.
@@ -216,7 +216,7 @@ impl Submission {
                 (ForecastKind::Provisional, None) => {}
             }
         }
-        if self.trees.is_empty() {
+        if kind == ForecastKind::Real && self.trees.is_empty() {
             return Err(
                 "trees is missing: give the numbers in the file `trees` beside the bundles".to_owned()
             );

@@ -46,7 +46,6 @@ paths:
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
         - { in: query, name: issued_unix_s, schema: { type: number } }
-        - { in: query, name: trees, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
       requestBody:
         required: true
@@ -122,11 +121,11 @@ components:
     ProvisionalForecast:
       type: object
       additionalProperties: false
-      required: [session, issued_unix_s, trees, rows]
+      required: [session, issued_unix_s, rows]
       properties:
         session: { type: integer, minimum: 1 }
         issued_unix_s: { type: number, minimum: 0, description: When it was first sent. It expires 15 minutes later. }
-        trees: { $ref: "#/components/schemas/Forecast/properties/trees" }
+        trees: { type: array, items: { type: integer }, description: Ignored. Those of the real forecast count. }
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Taken:
