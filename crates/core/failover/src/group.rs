@@ -66,10 +66,32 @@ impl Group {
         self.members().any(|member| member == host)
     }
 
-    /// How many members must grant a lease.
-    pub fn majority(&self) -> usize {
-        (1 + self.standbys.len() + self.witnesses.len()) / 2 + 1
+    /// Whether any host but the home can run the shard.
+    pub fn has_standbys(&self) -> bool {
+        !self.standbys.is_empty()
     }
+
+    /// How many members must grant a claim. Every set that can gain a lease meets every set that can keep one.
+    ///
+    /// Without standbys the only rival is a second copy of the home, which grants its own claim too. So the two sets
+    /// must meet in a witness. All of them are needed to gain the lease, as they are for a session, and one to keep it.
+    pub fn quorums(&self) -> Quorums {
+        let members = self.members().count();
+        if self.has_standbys() {
+            Quorums { to_gain: members / 2 + 1, to_keep: members / 2 + 1 }
+        } else {
+            Quorums { to_gain: members, to_keep: members.min(2) }
+        }
+    }
+}
+
+/// Numbers of members, the claimant included.
+#[derive(Clone, Copy, Debug)]
+pub struct Quorums {
+    /// For the first round of a claim.
+    pub to_gain: usize,
+    /// For its second round, and for each renewal.
+    pub to_keep: usize,
 }
 
 #[cfg(test)]
@@ -98,7 +120,7 @@ mod tests {
         for first in 0..=94 {
             let is_up = |host: &HostId| !(first..first + 6).contains(&host.0);
             for group in plan(100) {
-                let has_majority = group.members().filter(is_up).count() >= group.majority();
+                let has_majority = group.members().filter(is_up).count() >= group.quorums().to_gain;
                 assert!(has_majority && group.candidates().any(|host| is_up(&host)), "{first}: {group:?}");
             }
         }

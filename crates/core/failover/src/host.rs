@@ -3,10 +3,11 @@
 use crate::lease::{Member, Process, Stage, Timing};
 use crate::peer::{Arrival, LeaseNews, Peer};
 use crate::replication::Inbox;
-use crate::wire::{self, Message, Stamp};
+use crate::wire::{self, HostState, Message, Stamp};
 use crate::{Group, Lease, RecordKey};
 use feederwide_link::LinkKeys;
 use feederwide_model::{Epoch, HostId, Instant};
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +28,7 @@ const HANDBACK_AFTER: Duration = Duration::from_secs(10);
 const STALL: Duration = Duration::from_millis(100);
 
 /// What one host is told when the fleet is provisioned.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Config {
     /// This host.
     pub host: HostId,
@@ -35,6 +36,8 @@ pub struct Config {
     pub groups: Vec<Group>,
     /// The key that it shares with each other member of those groups.
     pub keys: BTreeMap<HostId, LinkKeys>,
+    /// How often each shard that it can run has been changed. One that is missing never has.
+    pub revisions: BTreeMap<HostId, u32>,
     /// What the path to another host can carry, if that is limited.
     pub rate_bit_s: Option<u64>,
 }
@@ -88,6 +91,8 @@ pub struct Failover {
     pub(crate) takeovers: u64,
     pub(crate) rejected: u64,
     rate_bit_s: Option<u64>,
+    revisions: BTreeMap<HostId, u32>,
+    has_working_disk: bool,
     booted: (Instant, Epoch),
     wake: Instant,
     records_copied: u64,
@@ -127,31 +132,53 @@ impl Failover {
     /// `clock_epoch` is the wall clock in milliseconds. Epochs are never below it, which keeps them rising when a whole
     /// group has restarted and forgotten them. A wrong clock costs only another try; see [`outbid`](Self::outbid).
     pub fn boot(config: Config, nonce: u64, clock_epoch: Epoch, now: Instant) -> Self {
-        let own = Process { host: config.host, nonce };
-        let shard = |group: Group| {
-            let lacks_key = |host: &HostId| *host != own.host && !config.keys.contains_key(host);
-            assert_eq!(
-                group.members().find(lacks_key),
-                None,
-                "host {} needs a key for each member",
-                own.host
-            );
-            let member = Member::new(own, group, Timing::STANDARD, now);
-            Shard { member, running: None, inbox: Inbox::default(), told: None }
-        };
-        Self {
-            own,
-            shards: config.groups.iter().cloned().map(shard).collect(),
-            peers: config.keys.iter().map(|(&host, &keys)| Peer::new(own.host, host, keys, now)).collect(),
+        let mut failover = Self {
+            own: Process { host: config.host, nonce },
+            shards: Vec::new(),
+            peers: Vec::new(),
             takeovers: 0,
             rejected: 0,
-            rate_bit_s: config.rate_bit_s,
+            rate_bit_s: None,
+            revisions: BTreeMap::new(),
+            has_working_disk: true,
             booted: (now, clock_epoch),
             wake: now,
             records_copied: 0,
             urgent: Vec::new(),
             stores: Vec::new(),
+        };
+        failover.reconfigure(config, now);
+        failover
+    }
+
+    /// Takes new groups, keys or revisions. Only in a group that has changed does it start afresh, without its lease.
+    pub fn reconfigure(&mut self, config: Config, now: Instant) {
+        let Config { host, groups, keys, revisions, rate_bit_s } = config;
+        assert_eq!(host, self.own.host, "a host keeps its number");
+        let (mut shards, mut peers) = (std::mem::take(&mut self.shards), std::mem::take(&mut self.peers));
+        for group in groups {
+            let has_key = |member| member == host || keys.contains_key(&member);
+            assert!(group.members().all(has_key), "host {host} needs a key for each member");
+            let kept = shards.extract_if(.., |shard| *shard.member.group() == group).next();
+            self.shards.push(kept.unwrap_or_else(|| {
+                let member = Member::new(self.own, group, Timing::STANDARD, now);
+                Shard { member, running: None, inbox: Inbox::default(), told: None }
+            }));
         }
+        for (other, keys) in keys {
+            let kept = peers.extract_if(.., |peer| peer.host == other).next();
+            let mut peer = kept.unwrap_or_else(|| Peer::new(host, other, keys, now));
+            peer.set_keys(host, keys);
+            shards.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
+            self.peers.push(peer);
+        }
+        (self.revisions, self.rate_bit_s) = (revisions, rate_bit_s);
+    }
+
+    /// Whether another process has used this host's name, later than a former one's datagrams could still be under way.
+    pub fn has_seen_second_copy(&self) -> bool {
+        let alone_from = self.booted.0 + Timing::STANDARD.grant * 2;
+        self.peers.iter().any(|peer| peer.heard_other_copy_at > Some(alone_from))
     }
 
     /// The lease under which a shard's controllers were started, if it still holds at `now`.
@@ -216,12 +243,9 @@ impl Failover {
         }
     }
 
-    /// Replaces the key that is shared with another host.
-    pub fn set_keys(&mut self, host: HostId, keys: LinkKeys) {
-        self.peers
-            .iter_mut()
-            .filter(|peer| peer.host == host)
-            .for_each(|peer| peer.set_keys(self.own.host, keys));
+    /// Says whether this host's saves become durable in good time. If not, it leaves its shards to hosts whose saves do.
+    pub fn set_has_working_disk(&mut self, has_working_disk: bool) {
+        self.has_working_disk = has_working_disk;
     }
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
@@ -231,7 +255,7 @@ impl Failover {
         let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake =
-            self.peers.iter().map(Peer::due).chain(lease_due).min().expect("a group has other members");
+            self.peers.iter().map(Peer::due).chain(lease_due).min().unwrap_or(Instant::from_micros(u64::MAX));
         self.wake
     }
 
@@ -298,7 +322,7 @@ impl Failover {
 
     /// Claims, renews or gives up one shard's lease, and starts or stops its controllers to match.
     fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        if self.is_ready_for_handback(&self.shards[index], now) {
+        if self.is_ready_for_handover(&self.shards[index], now) {
             self.shards[index].member.release(now);
         }
         let (booted_at, Epoch(clock_ms)) = self.booted;
@@ -307,8 +331,12 @@ impl Failover {
         let is_starting = now < booted_at + Timing::STANDARD.grant * 2;
         let counts = |peer: &Peer| peer.up_for(now).is_some() || (is_starting && peer.is_heard(now));
         let is_up = |host| self.peers.iter().any(|peer| peer.host == host && counts(peer));
+        let has_working_disk = |host| {
+            let peer = self.peers.iter().find(|peer| peer.host == host);
+            peer.map_or(self.has_working_disk, |peer| peer.state.has_working_disk)
+        };
         let shard = &mut self.shards[index];
-        let due = shard.member.poll(is_up, least_epoch, now);
+        let due = shard.member.poll(is_up, has_working_disk, least_epoch, now);
 
         let (home, held) = (shard.home(), shard.member.lease(now).map(|lease| lease.epoch));
         if shard.running.take_if(|running| Some(running.epoch) != held).is_some() {
@@ -327,13 +355,29 @@ impl Failover {
         due
     }
 
-    /// Whether this host stands in for a home that is back and has every record, at a quiet moment.
-    fn is_ready_for_handback(&self, shard: &Shard, now: Instant) -> bool {
-        let is_back = |home: &Peer| {
-            home.up_for(now).is_some_and(|span| span >= HANDBACK_AFTER) && home.outbox.is_done_with(home.host)
+    /// Whether a better host for a shard that runs here is up, and has every record.
+    fn is_ready_for_handover(&self, shard: &Shard, now: Instant) -> bool {
+        let Some(running) = &shard.running else { return false };
+        let is_better = |peer: &Peer, up_for: Duration| {
+            if peer.host != shard.home() {
+                return !self.has_working_disk && shard.member.group().rank_of(peer.host).is_some();
+            }
+            match peer.state.revision.cmp(&self.revision(shard.home())) {
+                Ordering::Less => false,
+                Ordering::Equal => !self.has_working_disk || (running.is_settled && up_for >= HANDBACK_AFTER),
+                // Controllers with an old bundle may never settle.
+                Ordering::Greater => !self.has_working_disk || up_for >= HANDBACK_AFTER,
+            }
         };
-        shard.running.as_ref().is_some_and(|running| running.is_settled)
-            && self.peers.iter().any(|peer| peer.host == shard.home() && is_back(peer))
+        self.peers.iter().any(|peer| {
+            peer.state.has_working_disk
+                && peer.up_for(now).is_some_and(|up_for| is_better(peer, up_for))
+                && peer.outbox.is_done_with(shard.home())
+        })
+    }
+
+    fn revision(&self, shard: HostId) -> u32 {
+        self.revisions.get(&shard).copied().unwrap_or_default()
     }
 
     fn send_soon(&mut self, host: HostId, now: Instant) {
@@ -352,7 +396,11 @@ impl Failover {
         let (to, process) = (self.peers[place].host, self.peers[place].process());
         let shared = || self.shards.iter().filter(|shard| shard.member.group().includes(to));
         let leases = LeaseNews {
-            is_ready: now >= self.booted.0 + Timing::STANDARD.grant,
+            state: HostState {
+                is_ready: now >= self.booted.0 + Timing::STANDARD.grant,
+                has_working_disk: self.has_working_disk,
+                revision: self.revision(self.own.host),
+            },
             claims: shared().filter_map(|shard| Some((shard.home(), shard.member.claim(now)?))).collect(),
             grants: shared()
                 .filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?)))

@@ -27,7 +27,7 @@ mod replication;
 mod status;
 mod wire;
 
-pub use group::Group;
+pub use group::{Group, Quorums};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
 pub use replication::RecordKey;

@@ -2,7 +2,7 @@
 
 use crate::lease::{Claim, Grant, Process};
 use crate::replication::Outbox;
-use crate::wire::{Direction, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
+use crate::wire::{Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
 use feederwide_link::LinkKeys;
 use feederwide_model::{HEADER_BYTES, HostId, Instant};
 use std::time::Duration;
@@ -32,12 +32,16 @@ const ASSUMED_RATE_BIT_S: u64 = 20_000_000;
 pub(crate) struct Peer {
     pub host: HostId,
     pub outbox: Outbox,
+    /// As of its newest message.
+    pub state: HostState,
+    /// When its newest message that was meant for another process of this host came.
+    pub heard_other_copy_at: Option<Instant>,
     inbound: Direction,
     outbound: Direction,
     /// The newest stamp from its present process.
     stamp: Option<Stamp>,
     heard_at: Option<Instant>,
-    /// Since when it has been ready, and heard without a break.
+    /// Since when it has been ready, and heard without a break, and its state has been the same.
     up_since: Option<Instant>,
     /// The age of the stamp that its newest message echoed.
     round_trip: Duration,
@@ -62,7 +66,7 @@ pub(crate) enum Arrival {
 
 /// What a host has to say about leases.
 pub(crate) struct LeaseNews {
-    pub is_ready: bool,
+    pub state: HostState,
     pub claims: Vec<(HostId, Claim)>,
     pub grants: Vec<(HostId, Grant)>,
 }
@@ -72,6 +76,8 @@ impl Peer {
         Self {
             host,
             outbox: Outbox::default(),
+            state: HostState::default(),
+            heard_other_copy_at: None,
             inbound: Direction::new(host, own, keys),
             outbound: Direction::new(own, host, keys),
             stamp: None,
@@ -117,6 +123,12 @@ impl Peer {
         if is_newest {
             self.stamp = Some(message.stamp);
             self.round_trip = message.echo.filter(|_| is_fresh).map_or(Duration::ZERO, |echo| now - echo.at);
+            if is_same_process
+                && message.echo.is_some_and(|echo| echo.nonce != own_nonce)
+                && self.heard_at.is_some()
+            {
+                self.heard_other_copy_at = Some(now);
+            }
             if !is_same_process {
                 (self.heard_at, self.acks) = (None, Vec::new());
             }
@@ -124,16 +136,17 @@ impl Peer {
         let arrival = match (is_fresh, is_newest) {
             (false, _) => Arrival::Stale,
             (true, false) => Arrival::Overtaken,
-            (true, true) => self.note_newest(message.is_ready, now),
+            (true, true) => self.note_newest(message.state, now),
         };
         Some((message, arrival))
     }
 
-    fn note_newest(&mut self, is_ready: bool, now: Instant) -> Arrival {
+    fn note_newest(&mut self, state: HostState, now: Instant) -> Arrival {
         // A short silence changes nothing: what was lost meanwhile is sent again anyway.
         let is_first = self.heard_at.is_none_or(|heard_at| now >= heard_at + FRESH_FOR);
-        self.up_since = self.up_since.filter(|_| !is_first).or(Some(now)).filter(|_| is_ready);
-        self.heard_at = Some(now);
+        let is_unchanged = !is_first && state == self.state;
+        self.up_since = self.up_since.filter(|_| is_unchanged).or(Some(now)).filter(|_| state.is_ready);
+        (self.heard_at, self.state) = (Some(now), state);
         if is_first { Arrival::First } else { Arrival::Newest }
     }
 
@@ -162,10 +175,10 @@ impl Peer {
 
     /// The next datagram, filled up with copies of records. Returns also whether it has any.
     pub fn compose(&mut self, stamp: Stamp, leases: LeaseNews) -> (Vec<u8>, bool) {
-        let (LeaseNews { is_ready, claims, grants }, now) = (leases, stamp.at);
+        let (LeaseNews { state, claims, grants }, now) = (leases, stamp.at);
         let (echo, acks) = (self.stamp, std::mem::take(&mut self.acks));
         let mut message =
-            Message { stamp, echo, is_ready, claims, grants, acks, batch: u32::MAX, fragments: Vec::new() };
+            Message { stamp, echo, state, claims, grants, acks, batch: u32::MAX, fragments: Vec::new() };
         let room = MAX_DATAGRAM_BYTES.saturating_sub(self.outbound.overhead() + encoded_len(&message) + 1);
         if !self.takes_copies(now) {
             self.outbox.clear();

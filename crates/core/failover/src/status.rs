@@ -87,7 +87,7 @@ impl Failover {
             None => Role::Witness,
         };
         let spare_candidates = group.candidates().filter(is_up).count().saturating_sub(1);
-        let spare_members = group.members().filter(is_up).count().saturating_sub(group.majority());
+        let spare_members = group.members().filter(is_up).count().saturating_sub(group.quorums().to_gain);
         ShardStatus {
             home: group.home,
             role,

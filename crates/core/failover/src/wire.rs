@@ -24,6 +24,16 @@ pub(crate) struct Stamp {
     pub at: Instant,
 }
 
+/// What a host says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HostState {
+    /// Whether it has run for long enough to grant and claim leases.
+    pub is_ready: bool,
+    pub has_working_disk: bool,
+    /// The revision of its own shard in its bundle.
+    pub revision: u32,
+}
+
 /// All that one host has to tell another. Shards are named by their homes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -31,8 +41,7 @@ pub(crate) struct Message {
     pub stamp: Stamp,
     /// The newest stamp that the sender has had from the receiver. It shows that this message is no replay.
     pub echo: Option<Stamp>,
-    /// Whether the sender has run for long enough to grant and claim leases.
-    pub is_ready: bool,
+    pub state: HostState,
     pub claims: Vec<(HostId, Claim)>,
     /// For the process that `echo` names.
     pub grants: Vec<(HostId, Grant)>,

@@ -177,7 +177,7 @@ impl Model for Scenario {
         let (mut world, now) = (before.clone(), before.now);
         match step {
             Step::Tick => world.now = world.spend(0).map(|()| now + TICK)?,
-            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, Epoch(1), now),
+            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, |_| true, Epoch(1), now),
             Step::Send(from, to) => self.deliver(&mut world, before.compose(from, to)?),
             Step::HoldBack(from, to) => {
                 world.spend(1)?;

@@ -26,7 +26,7 @@ impl Fleet {
         let keys = LinkKeys { current: Key([7; 32]), also_accepted: None };
         let boot = |&host: &HostId| {
             let keys = ids.iter().filter(|&&other| other != host).map(|&other| (other, keys)).collect();
-            let config = Config { host, groups: Group::plan(&ids), keys, rate_bit_s: None };
+            let config = Config { host, groups: Group::plan(&ids), keys, ..Config::default() };
             Some(Failover::boot(config, host.0.into(), Epoch(1), now))
         };
         let (hosts, rng) = (ids.iter().map(boot).collect(), ChaCha8Rng::seed_from_u64(1));

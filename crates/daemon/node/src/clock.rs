@@ -1,5 +1,6 @@
 //! The node's monotonic clock, and a timer that is finer than the runtime's millisecond.
 
+use feederwide_host::Now;
 use feederwide_model::{Instant, UnixTime};
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
@@ -16,9 +17,9 @@ pub(crate) fn now() -> Instant {
     Instant::from_micros(time.tv_sec.cast_unsigned() * 1_000_000 + time.tv_nsec.cast_unsigned() / 1_000)
 }
 
-/// The host's wall clock, which may be wrong. Controllers compare it with those of other hosts.
-pub(crate) fn wall() -> UnixTime {
-    UnixTime::from_micros(unix_micros().cast_signed())
+/// Both clocks. The wall clock may be wrong, so controllers compare it with those of other hosts.
+pub(crate) fn read() -> Now {
+    Now { instant: now(), wall: UnixTime::from_micros(unix_micros().cast_signed()) }
 }
 
 /// The wall clock in microseconds since 1970.

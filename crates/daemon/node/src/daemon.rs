@@ -4,7 +4,7 @@ use crate::engine::{Engine, Handle};
 use crate::extensions::Extensions;
 use crate::forecast::Intake;
 use crate::mqtt::{self, Subscription};
-use crate::wire::Wire;
+use crate::wire::Routes;
 use crate::{Bundle, BundleError, Part, StoreError, http};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::fmt::Display;
@@ -53,7 +53,7 @@ pub fn run(
 pub fn validate(bundle: &Bundle) -> Result<(), NodeError> {
     bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(bundle, tls)).transpose()?;
     bundle.broker()?;
-    Wire::check(bundle)
+    Routes::new(bundle).map(drop)
 }
 
 /// Has the kernel kill this process when the process `parent` ends, however it ends.
@@ -88,29 +88,43 @@ async fn serve(
     }
 }
 
-/// A bundle with other sites takes the place of the running one. To the protocol that is a restart, but a very short one.
 async fn serve_each_bundle(
     load: impl Fn() -> Result<(Bundle, Extensions), NodeError>,
     mut hangups: unix::Signal,
 ) -> Result<(), NodeError> {
-    let (mut bundle, mut extensions) = load()?;
+    let (bundle, extensions) = load()?;
+    validate(&bundle)?;
+    let (mut engine, handle) = Engine::boot(bundle, extensions)?;
+    let mut clients = start_clients(engine.bundle(), &handle)?;
     loop {
-        let (mut engine, handle, mut clients) = start(&bundle, extensions)?;
-        (bundle, extensions) = tokio::select! {
+        tokio::select! {
             outcome = engine.run() => return outcome.map_err(NodeError::while_trying("to wait for input")),
-            next = next_bundle(&load, &bundle, &mut hangups, &handle) => next,
+            _ = hangups.recv() => {}
+        }
+        let has_same_sites = Part::read(&engine.bundle().dir).is_ok_and(|part| part == engine.bundle().part);
+        let outcome = if has_same_sites {
+            engine.reload_keys()
+        } else {
+            load().and_then(|(bundle, extensions)| {
+                validate(&bundle).and_then(|()| engine.reload(bundle, extensions))
+            })
         };
-        tracing::info!("sites.json has changed; starting the controllers anew");
-        engine.close().await;
-        clients.shutdown().await;
+        match outcome {
+            Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),
+            Ok(()) if has_same_sites => tracing::info!("reloaded"),
+            Ok(()) => {
+                tracing::info!("sites.json has changed; starting the controllers of the changed buses anew");
+                clients.shutdown().await;
+                clients = start_clients(engine.bundle(), &handle)?;
+            }
+        }
     }
 }
 
-/// Boots an engine, and starts the tasks through which clients reach it.
-fn start(bundle: &Bundle, extensions: Extensions) -> Result<(Engine, Handle, JoinSet<()>), NodeError> {
+/// Starts the tasks through which clients reach the engine.
+fn start_clients(bundle: &Bundle, handle: &Handle) -> Result<JoinSet<()>, NodeError> {
     let tls = bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(bundle, tls)).transpose()?;
     let broker = bundle.broker()?;
-    let (engine, handle) = Engine::boot(bundle, extensions)?;
     let address = bundle.config.http.listen;
     let listener = http::listen(address);
     let listener = listener.map_err(NodeError::while_trying(format!("to bind HTTP {address}")))?;
@@ -125,25 +139,5 @@ fn start(bundle: &Bundle, extensions: Extensions) -> Result<(Engine, Handle, Joi
         clients.spawn(mqtt::take_forecasts(subscription, Arc::clone(&intake), handle.clone()));
     }
     clients.spawn(http::serve(listener, tls, http::routes(bundle, handle.clone(), intake)));
-    Ok((engine, handle, clients))
-}
-
-/// Has the engine read its keys again at each SIGHUP, until one finds a sound bundle with other sites.
-async fn next_bundle(
-    load: impl Fn() -> Result<(Bundle, Extensions), NodeError>,
-    running: &Bundle,
-    hangups: &mut unix::Signal,
-    engine: &Handle,
-) -> (Bundle, Extensions) {
-    loop {
-        hangups.recv().await;
-        if Part::read(&running.dir).is_ok_and(|part| part == running.part) {
-            engine.reload().await;
-            continue;
-        }
-        match load().and_then(|next| validate(&next.0).map(|()| next)) {
-            Ok(next) => return next,
-            Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),
-        }
-    }
+    Ok(clients)
 }

@@ -221,6 +221,7 @@ impl<'a> Placement<'a> {
             host,
             groups: self.groups_of(host).cloned().collect(),
             keys: peers.iter().copied().map(key).collect(),
+            revisions: Default::default(),
             rate_bit_s: options.links.rate_bit_s(),
         };
         let first = self.actors_on[machine].start;

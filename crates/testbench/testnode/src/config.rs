@@ -92,7 +92,7 @@ impl BenchConfig {
 mod tests {
     use super::*;
 
-    const PLAIN: &str = "version = 1\n\n[devices]\ndriver = \"advisory\"\n";
+    const PLAIN: &str = "version = 2\n\n[devices]\ndriver = \"advisory\"\n";
 
     #[test]
     fn what_is_added_can_be_taken_out_again() {

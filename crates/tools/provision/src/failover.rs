@@ -1,4 +1,4 @@
-//! Giving each host standbys.
+//! Giving each host its groups, with standbys or only with witnesses.
 
 use crate::{Division, failover_groups, fresh_key};
 use anyhow::{Result, ensure};
@@ -42,21 +42,30 @@ impl Division<'_> {
     }
 
     pub(crate) fn failover_plan(&self, index: usize) -> Option<FailoverPlan> {
-        let (host, sites) = (self.groups.get(index)?.home, self.case.sites());
-        let groups: Vec<Group> = self.groups.iter().filter(|group| group.includes(host)).cloned().collect();
+        let (host, sites) = (self.numbers[index], self.case.sites());
         let (mut shards, mut candidates) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for &bus in &self.runnable_on[index] {
-            shards.entry(HostId(self.host_of[bus] as u32)).or_default().push(sites[bus].bus);
+            shards.entry(self.numbers[self.host_of[bus]]).or_default().push(sites[bus].bus);
             let adjacent = self.case.network().links(bus).iter().map(|&(other, _)| other);
             for other in adjacent.filter(|&other| self.host_of[other] != self.host_of[bus]) {
-                candidates.insert(sites[other].bus, self.groups[self.host_of[other]].candidates().collect());
+                let hosts = self.candidates_of(other).into_iter().map(|candidate| self.numbers[candidate]);
+                candidates.insert(sites[other].bus, hosts.collect());
             }
         }
+        if !self.has_standbys() {
+            let adjacent = BTreeSet::from_iter(candidates.values().flatten().copied());
+            let group = |home, witnesses| Group { home, standbys: Vec::new(), witnesses };
+            let mut groups = vec![group(host, Vec::from_iter(adjacent.iter().copied()))];
+            groups.extend(adjacent.iter().map(|&home| group(home, vec![host])));
+            let plan = FailoverPlan { host, groups, shards, candidates, ..FailoverPlan::default() };
+            return (!adjacent.is_empty()).then_some(plan);
+        }
+        let groups: Vec<Group> = self.groups.iter().filter(|group| group.includes(host)).cloned().collect();
         let named: BTreeSet<HostId> =
             groups.iter().flat_map(Group::members).chain(candidates.values().flatten().copied()).collect();
         let others = named.into_iter().filter(|&other| other != host);
         let addresses = others.map(|other| (other, self.hosts[other.0 as usize].address.clone())).collect();
-        Some(FailoverPlan { host, groups, shards, candidates, addresses })
+        Some(FailoverPlan { host, groups, shards, candidates, addresses, revisions: BTreeMap::new() })
     }
 
     /// By host: a fresh key for each other host that it shares a group with.

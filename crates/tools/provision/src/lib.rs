@@ -22,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, LinkKeys, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::Session;
+use feederwide_model::{HostId, Session};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, Keyring, LinksConfig,
     NodeConfig, Part, ProvisionalSubmission, Row, Submission,
@@ -57,6 +57,8 @@ pub struct Settings {
 pub struct Division<'a> {
     case: &'a Case,
     hosts: Vec<Host>,
+    /// By host: its number, which it keeps while other hosts come and go.
+    numbers: Vec<HostId>,
     /// By bus index.
     host_of: Vec<usize>,
     /// By host.
@@ -79,7 +81,16 @@ impl<'a> Division<'a> {
         };
         let mut buses_of = vec![Vec::new(); nodes];
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
-        Ok(Self { case, hosts, host_of, runnable_on: buses_of.clone(), buses_of, groups: Vec::new() })
+        let numbers = (0..nodes as u32).map(HostId).collect();
+        Ok(Self {
+            case,
+            hosts,
+            numbers,
+            host_of,
+            runnable_on: buses_of.clone(),
+            buses_of,
+            groups: Vec::new(),
+        })
     }
 
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.

@@ -6,8 +6,9 @@
 use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, bundles_in, fresh_key};
 use anyhow::{Context, Result, bail, ensure};
 use feederwide_controller::LinkKeys;
+use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{BusId, Site};
+use feederwide_model::{BusId, HostId, Site};
 use feederwide_node::{Bundle, DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, HashMap};
@@ -58,17 +59,27 @@ impl<'a> Update<'a> {
         let plans = old.iter().filter_map(|bundle| bundle.part.failover.as_ref());
         let groups: Vec<_> = plans
             .flat_map(|plan| plan.groups.iter().find(|group| group.home == plan.host).cloned())
+            .filter(Group::has_standbys)
             .collect();
         ensure!(
             groups.is_empty() || (retired.is_empty() && hosts.len() == old.len()),
             "this change adds or retires a host, and with standbys that changes the groups: provision the fleet anew"
         );
-        let division = Division::new(case, hosts)?.with_groups(groups);
+        let mut division = Division::new(case, hosts)?.with_groups(groups);
+        let mut unused =
+            (0..).map(HostId).filter(|&number| old.iter().all(|bundle| bundle.number() != Some(number)));
+        let number = |host: &Host| {
+            by_name.get(host.name.as_str()).and_then(|own| own.number()).or_else(|| unused.next())
+        };
+        division.numbers = division.hosts.iter().filter_map(number).collect();
         let keys = link_keys(case, &old);
 
         let mut steps = Vec::new();
         for (index, host) in division.hosts.iter().enumerate() {
-            let (part, keys) = (division.part_of(index), division.keyring_of(index, &keys));
+            let (mut part, keys) = (division.part_of(index), division.keyring_of(index, &keys));
+            if let Some(own) = by_name.get(host.name.as_str()) {
+                own.count_revisions(&mut part);
+            }
             let (effect, step) = match by_name.get(host.name.as_str()) {
                 Some(own) if own.is_same(&part, &keys) => continue,
                 Some(own) => (
@@ -133,6 +144,26 @@ impl Existing {
         Ok(Self { name: Bundle::read_name(&dir)?, part: Part::read(&dir)?, keys: Keyring::read(&dir)?, dir })
     }
 
+    fn number(&self) -> Option<HostId> {
+        self.part.failover.as_ref().map(|plan| plan.host)
+    }
+
+    /// Gives each shard of its next `part` its present revision, or the next if any of the shard's buses differs.
+    fn count_revisions(&self, part: &mut Part) {
+        let differing = differing_buses(&self.part, part);
+        let (Some(old), Some(new)) = (&self.part.failover, &mut part.failover) else { return };
+        new.revisions = old.revisions.clone();
+        for (home, buses) in new.shards.iter().filter(|_| old.has_standbys()) {
+            if buses
+                .iter()
+                .chain(old.shards.get(home).into_iter().flatten())
+                .any(|bus| differing.binary_search(bus).is_ok())
+            {
+                *new.revisions.entry(*home).or_default() += 1;
+            }
+        }
+    }
+
     /// The order of a bundle's buses follows the tree, so it can change where nothing else does.
     fn is_same(&self, part: &Part, keys: &Keyring) -> bool {
         let sorted = |part: &Part| {
@@ -146,8 +177,8 @@ impl Existing {
     }
 }
 
-/// The hosts of the bundles in a folder, each with its own buses. With standbys they are in the order of their
-/// numbers, and otherwise in that of their names. It reads no key and no token.
+/// The hosts of the bundles in a folder, each with its own buses. They are in the order of their numbers.
+/// It reads no key and no token.
 pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
     let read = |dir: PathBuf| {
         let part = Part::read(&dir)?;

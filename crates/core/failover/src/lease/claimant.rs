@@ -5,6 +5,7 @@
 //! than one term, and the claim is then kept alive by the first round's later grants.
 
 use super::{Claim, Grant, Lease, Stage};
+use crate::Quorums;
 use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
@@ -40,7 +41,7 @@ impl Claimant {
     }
 
     /// Takes a member's grant.
-    pub fn hear(&mut self, from: HostId, grant: Grant, majority: usize) {
+    pub fn hear(&mut self, from: HostId, grant: Grant, quorums: Quorums) {
         if grant.number != self.number {
             return;
         }
@@ -53,7 +54,8 @@ impl Claimant {
             None => self.grants.push(heard),
         }
         self.grants.sort_unstable_by(|a, b| b.cmp(a));
-        if let Some(&(round, stamp, _)) = self.grants.get(majority - 1) {
+        let quorum = if self.granted.is_none() { quorums.to_gain } else { quorums.to_keep };
+        if let Some(&(round, stamp, _)) = self.grants.get(quorum - 1) {
             (self.granted, self.stamp) = (Some(round), stamp);
         }
     }

@@ -91,7 +91,7 @@ impl Member {
     pub fn on_grant(&mut self, from: HostId, grant: Grant, now: Instant) {
         self.release_if_over(now);
         if let Some(claimant) = self.claimant.as_mut().filter(|_| self.group.includes(from)) {
-            claimant.hear(from, grant, self.group.majority());
+            claimant.hear(from, grant, self.group.quorums());
         }
     }
 
@@ -116,17 +116,18 @@ impl Member {
 
     /// Ends a claim that is over, or begins one that is due. Returns when that could next happen.
     ///
-    /// `is_up` tells whether another host has been heard lately, and is past its own first [`Timing::grant`]. A new
-    /// claim gets at least `least_epoch`.
+    /// `is_up` tells whether another host has been heard lately, and is past its own first [`Timing::grant`].
+    /// `has_working_disk` is asked of candidates, this one included. A new claim gets at least `least_epoch`.
     pub fn poll(
         &mut self,
         is_up: impl Fn(HostId) -> bool,
+        has_working_disk: impl Fn(HostId) -> bool,
         least_epoch: Epoch,
         now: Instant,
     ) -> Option<Instant> {
         self.release_if_over(now);
         if self.claimant.is_none() {
-            let due = self.claim_due(is_up, now)?;
+            let due = self.claim_due(is_up, has_working_disk, now)?;
             if now < due {
                 return Some(due);
             }
@@ -144,8 +145,13 @@ impl Member {
     }
 
     /// A host that cannot hear a majority must not claim: the members that hear *it* would be bound for nothing.
-    fn claim_due(&self, is_up: impl Fn(HostId) -> bool, now: Instant) -> Option<Instant> {
-        let rank = self.group.rank_of(self.own.host)?;
+    fn claim_due(
+        &self,
+        is_up: impl Fn(HostId) -> bool,
+        has_working_disk: impl Fn(HostId) -> bool,
+        now: Instant,
+    ) -> Option<Instant> {
+        self.group.rank_of(self.own.host)?;
         let free_from = [
             Some(self.grantor.bound_until()),
             self.released_at.map(|released_at| released_at + self.timing.stagger),
@@ -156,15 +162,18 @@ impl Member {
             return Some(free_from);
         }
         let reachable = self.group.members().filter(|&host| host == self.own.host || is_up(host)).count();
-        let preferred = self.group.candidates().take(rank).filter(|&host| is_up(host)).count();
-        (reachable >= self.group.majority()).then(|| free_from + self.timing.stagger * preferred as u32)
+        let place = |host| (!has_working_disk(host), self.group.rank_of(host));
+        let preferred =
+            self.group.candidates().filter(|&host| is_up(host) && place(host) < place(self.own.host));
+        let wait = self.timing.stagger * preferred.count() as u32;
+        (reachable >= self.group.quorums().to_gain).then_some(free_from + wait)
     }
 
     fn grant_to_self(&mut self, now: Instant) {
         let Some(claimant) = &mut self.claimant else { return };
         self.grantor.hear(self.own, claimant.claim(), now, now);
         if let Some(grant) = self.grantor.answer(self.own) {
-            claimant.hear(self.own.host, grant, self.group.majority());
+            claimant.hear(self.own.host, grant, self.group.quorums());
         }
     }
 }

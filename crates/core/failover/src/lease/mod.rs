@@ -43,6 +43,15 @@ pub struct Lease {
     pub expires: Instant,
 }
 
+impl Lease {
+    /// When the newest claim that was granted left. No other lease had begun by then.
+    pub fn confirmed_at(self) -> Instant {
+        Instant::from_micros(
+            self.expires.as_micros().saturating_sub(Timing::STANDARD.lease.as_micros() as u64),
+        )
+    }
+}
+
 /// How long things last. Every host of a fleet must use the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Timing {

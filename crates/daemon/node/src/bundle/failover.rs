@@ -1,4 +1,4 @@
-//! What a node with standbys knows of the hosts around it.
+//! What a node knows of the hosts around it.
 
 use feederwide_failover::Group;
 use feederwide_model::{BusId, HostId, Site};
@@ -6,22 +6,31 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The failover part of `sites.json`. A *shard* is the set of buses provisioned on one host, and is named by that host.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FailoverPlan {
     /// This host's number.
     pub host: HostId,
-    /// Every group that it is a member of.
+    /// Every group that it is a member of. Without standbys, a shard's witnesses are the hosts of the buses next to it, and
+    /// each of them is told only of itself.
     pub groups: Vec<Group>,
     /// The buses of each shard that it can run: its own, and those that it stands by for.
     pub shards: BTreeMap<HostId, Vec<BusId>>,
     /// The hosts that can run each bus that is adjacent to one of those shards.
     pub candidates: BTreeMap<BusId, Vec<HostId>>,
-    /// The `host:port` of every other host that is named above.
+    /// With standbys, the `host:port` of every other host that is named above.
     pub addresses: BTreeMap<HostId, String>,
+    /// How often each of its shards has been changed. A shard is not handed back to a home that has missed a change.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub revisions: BTreeMap<HostId, u32>,
 }
 
 impl FailoverPlan {
+    /// Whether its fleet has standbys.
+    pub fn has_standbys(&self) -> bool {
+        self.groups.iter().any(Group::has_standbys)
+    }
+
     /// The shard of each bus that this host can run.
     pub fn shard_of(&self) -> BTreeMap<BusId, HostId> {
         self.shards.iter().flat_map(|(&shard, buses)| buses.iter().map(move |&bus| (bus, shard))).collect()
@@ -32,7 +41,7 @@ impl FailoverPlan {
         self.groups.iter().flat_map(Group::members).filter(|&member| member != self.host).collect()
     }
 
-    pub(super) fn check(&self, sites: &[Site]) -> Result<(), String> {
+    pub(super) fn check(&self, sites: &[Site], addresses: &BTreeMap<HostId, &str>) -> Result<(), String> {
         self.check_groups()?;
         let shard_of = self.shard_of();
         let listed = self.shards.values().map(Vec::len).sum::<usize>();
@@ -46,15 +55,19 @@ impl FailoverPlan {
             return Err(format!("no host is named for bus {bus}"));
         }
         let mut named = self.candidates.values().flatten().copied().chain(self.peers());
-        let lost = named.find(|host| *host != self.host && !self.addresses.contains_key(host));
+        let lost = named.find(|host| *host != self.host && !addresses.contains_key(host));
         lost.map_or(Ok(()), |host| Err(format!("host {host} has no address")))
     }
 
     fn check_groups(&self) -> Result<(), String> {
         for group in &self.groups {
             let members = BTreeSet::from_iter(group.members());
-            if members.len() != group.members().count() || members.len() < Group::LEAST_HOSTS {
-                return Err(format!("the group of host {} needs three or more distinct members", group.home));
+            let least = if group.has_standbys() { Group::LEAST_HOSTS } else { 2 };
+            if members.len() != group.members().count() || members.len() < least {
+                return Err(format!(
+                    "the group of host {} needs {least} or more distinct members",
+                    group.home
+                ));
             }
             if !members.contains(&self.host) {
                 return Err(format!("this host is not in the group of host {}", group.home));

@@ -24,14 +24,16 @@ pub use failover::FailoverPlan;
 pub use files::BundleError;
 
 use crate::mqtt::{self, Broker};
-use feederwide_controller::LinkKeys;
+use feederwide_controller::{ClockId, LinkKeys};
+use feederwide_host::{BusConfig, Settings};
 use feederwide_model::{BusId, HostId, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// The version of the bundle format that this build reads and writes.
-pub const BUNDLE_VERSION: u32 = 1;
+pub const BUNDLE_VERSION: u32 = 2;
 
 /// The file of a bundle that holds its settings.
 pub const CONFIG_FILE: &str = "node.toml";
@@ -69,7 +71,7 @@ pub struct Part {
     pub sites: Vec<Site>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
-    /// Its standbys, and the hosts that it stands by for, if the fleet has failover.
+    /// Its groups and shards. A host has none if it has no standbys, and no other host has a bus next to one of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failover: Option<FailoverPlan>,
 }
@@ -93,18 +95,6 @@ impl Keyring<HostId> {
         } else {
             files::write_json(&dir.join(HOST_KEYS_FILE), self, files::SECRET)
         }
-    }
-
-    /// The key for each other member of the host's groups.
-    pub(crate) fn of_peers(&self, plan: &FailoverPlan) -> Result<BTreeMap<HostId, LinkKeys>, BundleError> {
-        let find = |peer: HostId| {
-            let keys = self.0.get(&plan.host).and_then(|peers| peers.get(&peer));
-            Ok((
-                peer,
-                *keys.ok_or_else(|| BundleError::new(HOST_KEYS_FILE, format!("host {peer} has no key")))?,
-            ))
-        };
-        plan.peers().into_iter().map(find).collect()
     }
 }
 
@@ -202,6 +192,49 @@ impl Bundle {
         self.dir.join(path)
     }
 
+    /// What its host is told. `write_delay` is that of its devices' driver.
+    pub(crate) fn host_config(
+        &self,
+        write_delay: Option<Duration>,
+    ) -> Result<feederwide_host::Config, BundleError> {
+        let NodeConfig { solver: method, safe_but_unproved, session_limit, .. } = self.config;
+        let (rate_bit_s, clock) = (self.config.links.rate_bit_s, ClockId::of_host(&self.config.name));
+        let settings =
+            Settings { method, safe_but_unproved, link_rate_bit_s: rate_bit_s, session_limit, clock };
+        let shard_of = self.part.shard_of();
+        let bus = |site: &Site| {
+            Ok(BusConfig { site: site.clone(), keys: self.keys.of(site)?, home: shard_of[&site.bus] })
+        };
+        let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;
+        let plan = self.part.failover.clone().unwrap_or_default();
+        let key = |peer| {
+            let keys = self.key_for_host(&plan, peer);
+            Ok((
+                peer,
+                keys.ok_or_else(|| BundleError::new(HOST_KEYS_FILE, format!("host {peer} has no key")))?,
+            ))
+        };
+        let keys = plan.peers().into_iter().map(key).collect::<Result<_, _>>()?;
+        let FailoverPlan { host, groups, revisions, .. } = plan;
+        let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s };
+        Ok(feederwide_host::Config { settings, buses, failover, write_delay })
+    }
+
+    /// Without standbys, the other host is adjacent, and the key is that of the first link between the two.
+    fn key_for_host(&self, plan: &FailoverPlan, host: HostId) -> Option<LinkKeys> {
+        if plan.has_standbys() {
+            return self.host_keys.0.get(&plan.host)?.get(&host).copied();
+        }
+        let links = self
+            .keys
+            .0
+            .iter()
+            .flat_map(|(own, links)| links.iter().map(move |(other, keys)| (own, other, keys)));
+        let shared = links
+            .filter(|(_, other, _)| plan.candidates.get(other).is_some_and(|hosts| hosts.contains(&host)));
+        shared.min_by_key(|&(own, other, _)| (own.min(other), own.max(other))).map(|(.., &keys)| keys)
+    }
+
     fn check(&self) -> Result<(), BundleError> {
         let refuse = |file, problem| BundleError::new(self.dir.join(file), problem);
         if self.token.len() < TOKEN_CHARS_MIN {
@@ -214,8 +247,7 @@ impl Bundle {
             config.check(&self.part.sites).map_err(|problem| refuse(CONFIG_FILE, problem))?;
         }
         self.part.check().map_err(|problem| refuse(SITES_FILE, problem))?;
-        self.part.failover.iter().try_for_each(|plan| self.host_keys.of_peers(plan).map(drop))?;
-        self.part.sites.iter().try_for_each(|site| self.keys.of(site).map(drop))
+        self.host_config(None).map(drop)
     }
 }
 
@@ -236,6 +268,23 @@ impl Part {
         self.failover.as_ref().map_or_else(all, |plan| plan.shards[&plan.host].clone())
     }
 
+    /// The shard of each of its buses.
+    pub(crate) fn shard_of(&self) -> BTreeMap<BusId, HostId> {
+        let alone = || self.sites.iter().map(|site| (site.bus, HostId::default())).collect();
+        self.failover.as_ref().map_or_else(alone, FailoverPlan::shard_of)
+    }
+
+    /// The `host:port` of each other host that it knows of.
+    pub(crate) fn host_addresses(&self) -> BTreeMap<HostId, &str> {
+        let Some(plan) = &self.failover else { return BTreeMap::new() };
+        let homes = self
+            .peers
+            .iter()
+            .filter_map(|(bus, address)| Some((plan.candidates.get(bus)?.first()?, address)));
+        let others = homes.chain(&plan.addresses).filter(|(host, _)| **host != plan.host);
+        others.map(|(&host, address)| (host, address.as_str())).collect()
+    }
+
     fn check(&self) -> Result<(), String> {
         let mut own = BTreeMap::new();
         for site in &self.sites {
@@ -247,13 +296,13 @@ impl Part {
         for site in &self.sites {
             let is_reachable = |neighbour: &BusId| match own.get(neighbour) {
                 Some(other) => other.neighbours.contains(&site.bus),
-                None => self.peers.contains_key(neighbour),
+                None => self.peers.contains_key(neighbour) && self.failover.is_some(),
             };
             if let Some(lost) = site.neighbours.iter().find(|neighbour| !is_reachable(neighbour)) {
                 return Err(format!("bus {}: its neighbour {lost} has no address or no link back", site.bus));
             }
         }
-        self.failover.iter().try_for_each(|plan| plan.check(&self.sites))
+        self.failover.iter().try_for_each(|plan| plan.check(&self.sites, &self.host_addresses()))
     }
 }
 

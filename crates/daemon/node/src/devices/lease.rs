@@ -5,45 +5,13 @@
 //! clock, and no later incarnation relies on the devices before that time has passed.
 
 use crate::clock;
+use feederwide_host::Terms;
 use feederwide_model::Instant;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 
-/// What a lease allows. All times are on the node's boot-time clock, which keeps running while the node is frozen.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Terms {
-    /// Until when a driver may change what a device does.
-    pub change_until: Instant,
-    /// Until when it may restart the revert timer of a device that it has just found to hold its setpoint.
-    pub renew_until: Instant,
-    /// No later incarnation had written anything by this time.
-    pub confirmed_at: Instant,
-    /// When the leases of all former incarnations will have ended, once that is known.
-    pub former_until: Option<Instant>,
-}
-
-impl Terms {
-    /// For devices that need no lease.
-    pub const UNLIMITED: Self =
-        Self { change_until: NEVER, renew_until: NEVER, confirmed_at: NEVER, former_until: Some(PAST) };
-
-    /// For controllers that have not caught up yet. They keep up the setpoints in force, and change nothing.
-    pub const RENEW_ONLY: Self =
-        Self { change_until: PAST, renew_until: NEVER, confirmed_at: PAST, former_until: None };
-
-    /// For controllers that have stood down.
-    pub const ENDED: Self = Self { renew_until: PAST, ..Self::RENEW_ONLY };
-
-    /// Whether renewals go on without a lease. Those of a former incarnation then do too.
-    pub fn renews_for_ever(self) -> bool {
-        self.renew_until == NEVER
-    }
-}
-
 const PAST: Instant = Instant::from_micros(0);
-const NEVER: Instant = Instant::from_micros(u64::MAX);
 
 /// The event loop sets its terms, and a driver checks them immediately before each write. Clones share them.
 #[derive(Clone)]
@@ -51,7 +19,6 @@ pub struct Lease(Arc<Shared>);
 
 struct Shared {
     terms: watch::Sender<Terms>,
-    is_wanted: AtomicBool,
     signals: Arc<Signals>,
 }
 
@@ -64,7 +31,7 @@ pub(super) struct Signals {
 
 impl Lease {
     pub(super) fn new(terms: Terms, signals: Arc<Signals>) -> Self {
-        Self(Arc::new(Shared { terms: watch::Sender::new(terms), is_wanted: false.into(), signals }))
+        Self(Arc::new(Shared { terms: watch::Sender::new(terms), signals }))
     }
 
     /// Its present terms.
@@ -90,7 +57,6 @@ impl Lease {
         let is_live =
             clock::now() < terms.change_until && since - terms.confirmed_at < Duration::from_millis(1);
         if !is_live {
-            self.0.is_wanted.store(true, Ordering::Relaxed);
             self.0.signals.wanted.notify_one();
         }
         is_live
@@ -112,10 +78,5 @@ impl Lease {
     /// Waits until it is known when the former incarnations' leases end.
     pub(crate) async fn begun(&self) {
         let _ = self.0.terms.subscribe().wait_for(|terms| terms.former_until.is_some()).await;
-    }
-
-    /// Whether a driver has asked for an extension since the last call.
-    pub(crate) fn take_wanted(&self) -> bool {
-        self.0.is_wanted.swap(false, Ordering::Relaxed)
     }
 }

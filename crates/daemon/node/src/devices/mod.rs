@@ -10,7 +10,8 @@ mod mailbox;
 mod statuses;
 mod sunspec;
 
-pub use lease::{Lease, Terms};
+pub use feederwide_host::Terms;
+pub use lease::Lease;
 pub(crate) use statuses::DeviceStatuses;
 pub use statuses::{DeviceState, DeviceStatus, Visit};
 

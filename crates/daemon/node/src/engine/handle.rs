@@ -17,7 +17,6 @@ pub(super) enum Request {
     Status(oneshot::Sender<NodeStatus>),
     Buses(Option<BusId>, oneshot::Sender<Vec<BusStatus>>),
     BrokerProblem(Option<String>),
-    Reload,
 }
 
 /// Every method gives `None` once the event loop has ended.
@@ -52,11 +51,6 @@ impl Handle {
     /// Says why no forecast can come from the broker, or that one can.
     pub async fn set_broker_problem(&self, problem: Option<String>) -> Option<()> {
         self.0.send(Request::BrokerProblem(problem)).await.ok()
-    }
-
-    /// Has the keys read again.
-    pub async fn reload(&self) -> Option<()> {
-        self.0.send(Request::Reload).await.ok()
     }
 
     async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Option<T> {

@@ -1,99 +1,84 @@
-//! The event loop: gives the controllers their inputs, and carries out what they ask for.
+//! The event loop: gives the [`Host`] its inputs, and carries out what it asks for.
 
+mod drivers;
 mod event_log;
-mod fence;
 mod handle;
-mod held_forecasts;
-mod hosted;
-mod shard;
-mod shards;
-mod standby;
 mod status;
 
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Timer};
-use crate::devices::{self, Command, Driver, Notice};
+use crate::devices;
 use crate::extensions::{Extensions, Observer};
-use crate::forecast::ForecastKind;
 use crate::store::Store;
-use crate::wire::{End, Wire};
-use crate::{Bundle, BundleError, Keyring, NodeError};
+use crate::wire::{Routes, Wire};
+use crate::{Bundle, Keyring, NodeError};
+use drivers::Drivers;
 use event_log::EventLog;
-use feederwide_controller::{Action, Fingerprint, Ticket};
-use feederwide_model::{BusId, Epoch, Forecast, Instant, Session, Train};
-use fence::{Fence, Lineage};
+use feederwide_host::{Host, Output};
+use feederwide_model::{HostId, Instant};
 use handle::{Refusals, Request};
-use shard::Shard;
-use shards::{Location, Shards};
-use standby::Standby;
+use std::collections::VecDeque;
 use std::io;
 use tokio::sync::{mpsc, oneshot};
 
-/// Who is waiting for a sync.
-enum Receipt {
-    /// A ticket is handed back only to the incarnation that issued it.
-    Controller(Location, Epoch, Ticket),
-    Client(PendingPost),
-}
-
-/// Forecasts whose client is yet to be answered.
+/// Forecasts whose client is to be answered once so many writes are durable.
 struct PendingPost {
-    kind: ForecastKind,
+    writes: u64,
     answer: oneshot::Sender<Refusals>,
     refusals: Refusals,
-    /// The controllers that took one and may not have saved it yet.
-    unsaved: Vec<(Location, Session)>,
 }
 
 pub(crate) struct Engine {
     bundle: Bundle,
+    /// When it began to run this bundle.
     started: Instant,
-    shards: Shards,
-    /// Only a node with standbys has one.
-    standby: Option<Standby>,
+    host: Host,
+    outputs: Vec<Output>,
     wire: Wire,
-    store: Store<Receipt>,
-    driver: Box<dyn Driver>,
+    store: Store,
+    drivers: Drivers,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
-    actions: Vec<Action>,
+    posts: VecDeque<PendingPost>,
     broker_problem: Option<String>,
 }
 
 impl Engine {
-    /// Boots the bundle's controllers from its store. Nothing is sent before [`run`](Self::run).
-    pub fn boot(bundle: &Bundle, extensions: Extensions) -> Result<(Self, Handle), NodeError> {
-        let wire = Wire::bind(bundle, extensions.scheduler)?;
-        let (store, mut saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
-        let (handle, requests) = Handle::new();
+    /// Boots the bundle's host from its store. Nothing is sent before [`run`](Self::run).
+    pub fn boot(bundle: Bundle, extensions: Extensions) -> Result<(Self, Handle), NodeError> {
+        let wire = Wire::bind(&bundle, extensions.scheduler)?;
+        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
+        let saved = saved.into_iter().map(|(bus, records)| {
+            (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
+        });
         let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
-        let standby =
-            bundle.part.failover.as_ref().map(|plan| Standby::new(bundle, plan, &mut saved)).transpose()?;
-        let mut shards = Shards::new(&bundle.part);
-        if standby.is_none() {
-            shards.all[0].running = Some(Shard::alone(bundle, &mut saved, Lineage::new(), &*driver)?);
-        }
-        let mut engine = Self {
-            bundle: bundle.clone(),
-            started: clock::now(),
-            shards,
-            standby,
-            wire,
-            store,
-            driver,
-            event_log: EventLog::default(),
-            observer: extensions.observer,
-            requests,
-            actions: Vec::new(),
-            broker_problem: bundle.config.broker.as_ref().map(|_| "not connected yet".to_owned()),
-        };
-        if let Some(observer) = &mut engine.observer {
+        let (mut entropy, mut outputs) = ([0; 32], Vec::new());
+        getrandom::fill(&mut entropy).map_err(NodeError::while_trying("to draw random bytes"))?;
+        let config = bundle.host_config(driver.write_delay())?;
+        let host = Host::boot(config, saved.collect(), (entropy, ()), clock::read(), &mut outputs);
+        let mut observer = extensions.observer;
+        if let Some(observer) = &mut observer {
             observer.started().map_err(NodeError::while_trying("to start recording events"))?;
         }
-        let buses = engine.bus_statuses(None);
-        let records: u32 = buses.iter().map(|bus| bus.corrupt_records).sum();
+        let (handle, requests) = Handle::new();
+        let mut engine = Self {
+            broker_problem: bundle.config.broker.as_ref().map(|_| "not connected yet".to_owned()),
+            bundle,
+            started: clock::now(),
+            host,
+            outputs,
+            wire,
+            store,
+            drivers: Drivers::new(driver),
+            event_log: EventLog::default(),
+            observer,
+            requests,
+            posts: VecDeque::new(),
+        };
+        engine.turn();
+        let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {
             tracing::warn!(
                 records,
@@ -103,228 +88,151 @@ impl Engine {
         Ok((engine, handle))
     }
 
-    /// Runs for ever, unless the operating system's timers or sockets fail.
+    pub fn bundle(&self) -> &Bundle {
+        &self.bundle
+    }
+
+    /// Runs for ever, unless the operating system's timers or sockets fail. It may be cancelled, and called again.
     pub async fn run(&mut self) -> io::Result<()> {
         let mut timer = Timer::new()?;
         loop {
-            self.turn().map_err(io::Error::other)?;
-            if self.replace_if_displaced().map_err(io::Error::other)? {
-                continue;
-            }
-            let timers = self.shards.running().map(Shard::next_timer);
-            let next = timers
-                .chain([self.wire.next_due(), self.standby.as_ref().map(|own| own.wake)])
-                .flatten()
-                .min();
+            self.wire.dispatch(clock::now(), |datagram| self.host.on_datagram(clock::now(), datagram));
+            self.turn();
+            let next = self.wire.next_due().map_or(self.host.wake(), |due| due.min(self.host.wake()));
             // A busy engine must not starve the runtime's other tasks, nor keep it from noticing input.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
-                readable = self.wire.readable() => readable.map(|()| self.receive())?,
-                outcome = timer.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
-                receipts = self.store.receipts() => receipts.into_iter().for_each(|receipt| self.saved(receipt)),
-                (shard, notice) = shards::next_notice(&mut self.shards.all) => self.take_notice(shard, notice),
+                readable = self.wire.readable() => {
+                    readable?;
+                    self.wire.receive(|datagram| self.host.on_datagram(clock::now(), datagram));
+                }
+                outcome = timer.ring_by(next) => outcome?,
+                () = self.store.attempted() => self.host.on_synced(clock::now(), self.store.synced()),
+                notice = self.drivers.notice() => self.drivers.take_notice(notice, &mut self.host),
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
     }
 
-    /// Stops the controllers as a crash would, and returns once another engine can have the socket and the store.
-    pub fn close(mut self) -> impl Future<Output = ()> {
-        self.shards.running_mut().for_each(|shard| shard.devices.stop());
-        self.store.close()
-    }
-
     /// Does all that is due. Nothing that a controller asks for here leaves the process before its reports do.
-    fn turn(&mut self) -> Result<(), NodeError> {
-        let now = clock::now();
-        self.wire.dispatch(now, |end, datagram| match end {
-            Some(end) => deliver(&mut self.shards, end, datagram),
-            None => self.standby.iter_mut().for_each(|own| own.failover.on_datagram(datagram, clock::now())),
-        });
-        self.follow_leases()?;
-        self.shards.running_mut().for_each(|shard| shard.wake(now));
-        if self.poll_dirty() {
-            // The copies of what has just been saved must leave before the votes do.
-            self.follow_leases()?;
+    fn turn(&mut self) {
+        self.host.wake_controllers(clock::now());
+        loop {
+            let has_stepped = self.host.step(clock::read(), &mut self.outputs);
+            self.carry_out_all();
+            if !has_stepped {
+                break;
+            }
         }
         if let Some(observer) = &mut self.observer {
             observer.flush();
         }
         self.store.submit();
-        Ok(())
-    }
-
-    fn receive(&mut self) {
-        self.wire.receive(|end, datagram| deliver(&mut self.shards, end, datagram));
-    }
-
-    /// Without standbys: boots the controllers anew from the store, if they have been displaced and may try again.
-    /// Returns whether it did.
-    fn replace_if_displaced(&mut self) -> Result<bool, NodeError> {
-        let successor = self.shards.running().find_map(Shard::fence).and_then(Fence::successor);
-        let Some(lineage) = successor else { return Ok(false) };
-        let Some(mut saved) = self.store.contents(self.store.written()) else { return Ok(false) };
-        tracing::warn!(epoch = lineage.epoch.0, "starting the controllers again with a higher epoch");
-        self.shards.all[0].running = Some(Shard::alone(&self.bundle, &mut saved, lineage, &*self.driver)?);
-        Ok(true)
-    }
-
-    /// Returns whether any controller was polled.
-    fn poll_dirty(&mut self) -> bool {
-        let (mut actions, mut has_polled) = (std::mem::take(&mut self.actions), false);
-        for shard in 0..self.shards.all.len() {
-            while let Some(place) =
-                self.shards.all[shard].running.as_mut().and_then(|own| own.poll_next(&mut actions))
-            {
-                actions.drain(..).for_each(|action| self.carry_out(Location { shard, place }, action));
-                self.shards.all[shard].running.iter_mut().for_each(|own| own.review(place));
-                has_polled = true;
-            }
+        while let Some(post) = self.posts.pop_front_if(|post| post.writes <= self.store.synced()) {
+            reply(post.answer, post.refusals);
         }
-        self.actions = actions;
-        has_polled
     }
 
-    fn carry_out(&mut self, at: Location, action: Action) {
-        let candidacy = &self.shards.all[at.shard];
-        let shard = candidacy.running.as_ref().expect("only running controllers are polled");
-        let (hosted_bus, epoch) = (shard.hosted.hosted_bus(at.place), shard.epoch());
-        let bus = hosted_bus.bus;
-        match action {
-            Action::Transmit { port, host, datagram, copies, gap } => {
-                let train = Train { payload_bytes: datagram.len(), copies, gap };
-                let end = End { controller: candidacy.bundle_places[at.place], port };
-                self.wire.transmit(clock::now(), (end, host), datagram.into(), train);
+    fn carry_out_all(&mut self) {
+        let mut outputs = std::mem::take(&mut self.outputs);
+        outputs.drain(..).for_each(|output| self.carry_out(output));
+        self.outputs = outputs;
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::ToBus { address, host, datagram, train } => {
+                self.wire.transmit(clock::now(), address, host, datagram.into(), train)
             }
-            Action::Save { ticket, slot, record } => {
-                self.copy(at, slot, &record);
-                self.store.write(bus, slot, record);
-                self.store.ask_receipt(Receipt::Controller(at, epoch, ticket));
+            Output::ToHost { host, datagram, train } => {
+                self.wire.transmit_to_host(clock::now(), host, datagram.into(), train)
             }
-            Action::Command { ticket, order, already_released } => {
-                shard.devices.command(Command {
-                    bus,
-                    devices: hosted_bus.devices.clone(),
-                    order,
-                    already_released: already_released.iter().map(|&at| hosted_bus.devices[at]).collect(),
-                    ticket,
-                    epoch,
-                });
+            Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
+            Output::Command { bus, ticket, order, already_released } => {
+                self.drivers.command(bus, ticket, order, &already_released)
             }
-            Action::ProbeDevices => shard.devices.probe(&hosted_bus.devices),
-            Action::Report(event) => {
+            Output::ProbeDevices(bus) => self.drivers.probe(bus),
+            Output::Terms(bus, terms) => self.drivers.set_terms(bus, terms),
+            Output::Report(bus, event) => {
                 self.event_log.note(bus, &event);
                 if let Some(observer) = &mut self.observer {
                     observer.report(bus, event);
                 }
             }
-        }
-    }
-
-    fn saved(&mut self, receipt: Receipt) {
-        match receipt {
-            Receipt::Controller(at, epoch, ticket) => {
-                let issuer =
-                    self.shards.all[at.shard].running.as_mut().filter(|shard| shard.epoch() == epoch);
-                issuer
-                    .into_iter()
-                    .for_each(|shard| shard.hosted.mark_dirty(at.place).on_saved(clock::now(), ticket));
+            Output::Started(home, epoch) => {
+                tracing::info!(shard = home.0, epoch = epoch.0, "starting a shard's controllers");
+                self.drivers.start(home, &mut self.host);
+                self.note_lease(home, true);
             }
-            Receipt::Client(post) => self.answer_once_saved(post),
+            Output::Stopped(home) => {
+                tracing::warn!(shard = home.0, "a shard's lease has ended, or another copy has displaced it");
+                self.drivers.stop(home);
+                self.note_lease(home, false);
+            }
         }
     }
 
-    /// A controller that has stopped meanwhile is not waited for: its forecast was also saved as a held one.
-    fn answer_once_saved(&mut self, mut post: PendingPost) {
-        let kind = post.kind;
-        let is_unsaved = |&(at, session): &(Location, Session)| {
-            self.shards.controller(at).is_some_and(|controller| match kind {
-                ForecastKind::Real(_) => controller.saved_session() < session,
-                ForecastKind::Provisional => !controller.has_saved_provisional(),
-            })
-        };
-        post.unsaved.retain(is_unsaved);
-        if post.unsaved.is_empty() {
-            reply(post.answer, post.refusals);
-        } else {
-            self.store.ask_receipt(Receipt::Client(post));
+    fn note_lease(&mut self, home: HostId, is_held: bool) {
+        let plan = self.bundle.part.failover.as_ref().filter(|plan| plan.has_standbys());
+        if let (Some(observer), Some(buses)) =
+            (&mut self.observer, plan.and_then(|plan| plan.shards.get(&home)))
+        {
+            observer.lease_changed(buses, is_held);
         }
-    }
-
-    fn take_notice(&mut self, shard: usize, notice: Notice) {
-        let shard = self.shards.all[shard].running.as_mut().expect("only running shards have a driver");
-        shard.take_notice(notice);
     }
 
     fn answer(&mut self, request: Request) {
         match request {
             Request::Forecast(forecasts, kind, trees, answer) => {
-                let post = self.take_forecasts(forecasts, kind, &trees, answer);
-                self.poll_dirty();
-                self.store.ask_receipt(Receipt::Client(post));
+                let mut refusals = Refusals::new();
+                for (bus, forecast) in forecasts {
+                    let outcome = self.host.on_forecast(
+                        clock::read(),
+                        bus,
+                        (forecast, kind, &trees),
+                        &mut self.outputs,
+                    );
+                    refusals.extend(outcome.err().map(|refusal| (bus, refusal)));
+                }
+                self.carry_out_all();
+                self.posts.retain(|post| !post.answer.is_closed());
+                self.posts.push_back(PendingPost { writes: self.store.written(), answer, refusals });
             }
             Request::Status(answer) => reply(answer, self.status()),
             Request::Buses(only, answer) => reply(answer, self.bus_statuses(only)),
             Request::BrokerProblem(problem) => self.broker_problem = problem,
-            Request::Reload => match self.reload() {
-                Ok(()) => tracing::info!("reloaded"),
-                Err(error) => tracing::error!(%error, "cannot reload; carrying on as before"),
-            },
         }
     }
 
-    fn take_forecasts(
-        &mut self,
-        forecasts: Vec<(BusId, Forecast)>,
-        kind: ForecastKind,
-        trees: &[Fingerprint],
-        answer: oneshot::Sender<Refusals>,
-    ) -> PendingPost {
-        let mut post = PendingPost { kind, answer, refusals: Refusals::new(), unsaved: Vec::new() };
-        for (bus, forecast) in forecasts {
-            let at = self.shards.locate(bus).expect("the API takes forecasts only for the node's buses");
-            if let Some(shard) = &mut self.shards.all[at.shard].running {
-                if let Err(refusal) = shard.hosted.give_forecast(at.place, forecast.clone(), kind) {
-                    post.refusals.push((bus, refusal));
-                    continue;
-                }
-                if !trees.is_empty() {
-                    shard.hosted.mark_dirty(at.place).expect_trees(forecast.session, trees.to_vec());
-                }
-                post.unsaved.push((at, forecast.session));
-            }
-            if let Some(standby) = &mut self.standby {
-                standby.forecasts.hold(bus, forecast, kind, &mut self.store);
-            }
-        }
-        post
-    }
-
-    /// Changes nothing unless everything can be read.
-    fn reload(&mut self) -> Result<(), BundleError> {
-        let keyring = Keyring::read(&self.bundle.dir)?;
-        let keys: Vec<_> =
-            self.bundle.part.sites.iter().map(|site| keyring.of(site)).collect::<Result<_, _>>()?;
-        let host_keyring = Keyring::read_hosts(&self.bundle.dir)?;
-        let host_keys =
-            self.bundle.part.failover.as_ref().map(|plan| host_keyring.of_peers(plan)).transpose()?;
-        self.wire.reload()?;
-        for (place, keys) in keys.into_iter().enumerate() {
-            if let Some(controller) = self.shards.controller(self.shards.locate_site(place)) {
-                keys.into_iter().enumerate().for_each(|(port, keys)| controller.set_keys(port, keys));
-            }
-        }
-        if let Some((standby, keys)) = self.standby.as_mut().zip(host_keys) {
-            keys.into_iter().for_each(|(host, keys)| standby.failover.set_keys(host, keys));
-        }
-        self.bundle.keys = keyring;
+    /// Reads the keys again. Changes nothing unless everything can be read.
+    pub fn reload_keys(&mut self) -> Result<(), NodeError> {
+        let (keys, host_keys) = (Keyring::read(&self.bundle.dir)?, Keyring::read_hosts(&self.bundle.dir)?);
+        let bundle = Bundle { keys, host_keys, ..self.bundle.clone() };
+        let config = bundle.host_config(self.drivers.driver.write_delay())?;
+        self.wire.reload(None)?;
+        self.host.reload(config, clock::read(), &mut self.outputs);
+        self.bundle = bundle;
         Ok(())
     }
-}
 
-fn deliver(shards: &mut Shards, end: End, datagram: &[u8]) {
-    if let Some(controller) = shards.controller(shards.locate_site(end.controller)) {
-        controller.on_datagram(clock::now(), end.port, datagram);
+    /// Takes a bundle with other sites. Of the `extensions`, only the driver is replaced.
+    pub fn reload(&mut self, bundle: Bundle, extensions: Extensions) -> Result<(), NodeError> {
+        let fixed = |bundle: &Bundle| (bundle.config.links.listen, bundle.config.data_dir.clone());
+        if fixed(&bundle) != fixed(&self.bundle) {
+            return Err(NodeError::while_trying("to reload")(
+                "a new links.listen or data_dir needs a restart",
+            ));
+        }
+        let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
+        let config = bundle.host_config(driver.write_delay())?;
+        let routes = Routes::new(&bundle)?;
+        self.turn();
+        self.wire.reload(Some(routes))?;
+        self.host.reload(config, clock::read(), &mut self.outputs);
+        self.carry_out_all();
+        self.drivers.reload(driver, &mut self.host);
+        (self.bundle, self.started) = (bundle, clock::now());
+        Ok(())
     }
 }
 

@@ -12,6 +12,7 @@ pub(crate) use provisional::ProvisionalHeading;
 pub use provisional::ProvisionalSubmission;
 
 use feederwide_controller::Fingerprint;
+pub(crate) use feederwide_host::ForecastKind;
 use feederwide_model::{
     BusId, Charge, Connection, DeviceId, DeviceRange, Forecast, KW_PER_MW, PhaseLoad, Power, Session, Site,
     UnixTime, Wiring,
@@ -27,15 +28,6 @@ const LATEST_UNIX_S: f64 = 1e11;
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct BadForecast(String);
-
-/// Which of the two kinds a forecast is.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum ForecastKind {
-    /// It starts its session, and was issued at this time.
-    Real(UnixTime),
-    /// It stands in if the real one does not come.
-    Provisional,
-}
 
 /// One session's forecast for one node: the JSON body of `POST /v1/forecasts`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

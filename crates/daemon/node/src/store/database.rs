@@ -137,7 +137,7 @@ impl Database {
         ))
     }
 
-    pub fn read_all(&mut self) -> rusqlite::Result<Saved> {
+    fn read_all(&mut self) -> rusqlite::Result<Saved> {
         (self.rows, self.live_rows) = (0, 0);
         let mut newest = Changes::new();
         let mut query = self.connection.prepare("SELECT bus, slot, content FROM records ORDER BY rowid")?;

@@ -18,7 +18,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -35,56 +35,43 @@ pub struct StoreCounters {
     pub busy_s: f64,
 }
 
-/// Changes, and receipts of type `R` to hand back once they are durable.
-struct Batch<R> {
+/// Changes, and how many records had been written by the last of them.
+struct Batch {
     changes: Changes,
-    receipts: Vec<R>,
-    /// Asks for all that the store holds, with the number of records that have been written so far.
-    read_after: Option<u64>,
+    written: u64,
 }
 
 /// What the thread reports after each attempt.
-struct Progress<R> {
-    receipts: Vec<R>,
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    synced: u64,
     counters: StoreCounters,
-    /// The answer to `read_after`.
-    contents: Option<(u64, Saved)>,
-}
-
-impl<R> Batch<R> {
-    fn new() -> Self {
-        Self { changes: Changes::new(), receipts: Vec::new(), read_after: None }
-    }
 }
 
 /// The event loop's end of the store.
-pub(crate) struct Store<R> {
-    open: Batch<R>,
-    batches: Sender<Batch<R>>,
-    durable: UnboundedReceiver<Progress<R>>,
-    counters: StoreCounters,
+pub(crate) struct Store {
+    open: Changes,
     written: u64,
-    is_reading: bool,
-    contents: Option<(u64, Saved)>,
+    batches: Sender<Batch>,
+    progress: watch::Receiver<Progress>,
 }
 
-impl<R: Send + 'static> Store<R> {
+impl Store {
     /// Opens the store in `dir`, and returns what it holds.
     pub fn open(dir: &Path) -> Result<(Self, Saved), StoreError> {
         let (database, saved) = Database::open(dir)?;
         let (batches, queue) = mpsc::channel();
-        let (confirm, durable) = unbounded_channel();
+        let (report, progress) = watch::channel(Progress::default());
         thread::Builder::new()
             .name("store".to_owned())
-            .spawn(move || commit_groups(database, &queue, &confirm))
+            .spawn(move || commit_groups(database, &queue, &report))
             .map_err(|error| StoreError::Disk { path: dir.to_owned(), problem: error.to_string() })?;
-        let (open, counters) = (Batch::new(), StoreCounters::default());
-        Ok((Self { open, batches, durable, counters, written: 0, is_reading: false, contents: None }, saved))
+        Ok((Self { open: Changes::new(), written: 0, batches, progress }, saved))
     }
 
     /// Adds one record to the next batch.
     pub fn write(&mut self, bus: BusId, slot: Slot, record: Vec<u8>) {
-        self.open.changes.insert((bus, slot), record);
+        self.open.insert((bus, slot), record);
         self.written += 1;
     }
 
@@ -93,90 +80,51 @@ impl<R: Send + 'static> Store<R> {
         self.written
     }
 
-    /// What the store holds, once at least the first `written` records are durable and have been read back. Until
-    /// then, call this again after each return of [`receipts`](Self::receipts).
-    pub fn contents(&mut self, written: u64) -> Option<Saved> {
-        let current = self.contents.take().filter(|&(covered, _)| covered >= written);
-        if current.is_none() && !std::mem::replace(&mut self.is_reading, true) {
-            self.open.read_after = Some(self.written);
-            self.submit();
-        }
-        current.map(|(_, saved)| saved)
-    }
-
-    /// Asks to get `receipt` back once everything written so far is durable.
-    pub fn ask_receipt(&mut self, receipt: R) {
-        self.open.receipts.push(receipt);
+    /// How many of those are durable.
+    pub fn synced(&self) -> u64 {
+        self.progress.borrow().synced
     }
 
     /// Hands the batch to the disk.
     pub fn submit(&mut self) {
-        if !self.open.changes.is_empty() || !self.open.receipts.is_empty() || self.open.read_after.is_some() {
-            let batch = std::mem::replace(&mut self.open, Batch::new());
+        if !self.open.is_empty() {
+            let batch = Batch { changes: std::mem::take(&mut self.open), written: self.written };
             self.batches.send(batch).expect("the store's thread runs as long as the store");
         }
     }
 
-    /// Waits for the next attempt to commit, and returns the receipts that it made good, in order.
-    pub async fn receipts(&mut self) -> Vec<R> {
-        let Progress { receipts, counters, contents } =
-            self.durable.recv().await.expect("the store's thread runs as long as the store");
-        self.counters = counters;
-        if contents.is_some() {
-            (self.contents, self.is_reading) = (contents, false);
-        }
-        receipts
-    }
-
-    /// Returns once the thread has finished what it was handed, and has let go of the database.
-    pub async fn close(mut self) {
-        drop(self.batches);
-        while self.durable.recv().await.is_some() {}
+    /// Waits for the next attempt to commit.
+    pub async fn attempted(&mut self) {
+        self.progress.changed().await.expect("the store's thread runs as long as the store");
     }
 
     pub fn counters(&self) -> StoreCounters {
-        self.counters
+        self.progress.borrow().counters
     }
 }
 
 /// While the disk refuses, newer changes replace older ones to the same slot, so the backlog stays bounded.
-fn commit_groups<R>(
-    mut database: Database,
-    queue: &Receiver<Batch<R>>,
-    confirm: &UnboundedSender<Progress<R>>,
-) {
-    let mut counters = StoreCounters::default();
+fn commit_groups(mut database: Database, queue: &Receiver<Batch>, report: &watch::Sender<Progress>) {
+    let mut progress = Progress::default();
     while let Ok(mut group) = queue.recv() {
-        loop {
+        while progress.synced < group.written {
             for batch in queue.try_iter() {
                 group.changes.extend(batch.changes);
-                group.receipts.extend(batch.receipts);
-                group.read_after = group.read_after.or(batch.read_after);
+                group.written = batch.written;
             }
-            if attempt(&mut database, &group.changes, &mut counters) {
-                break;
+            if attempt(&mut database, &group.changes, &mut progress.counters) {
+                progress.synced = group.written;
+            } else {
+                thread::sleep(RETRY_AFTER);
             }
-            if confirm.send(Progress { receipts: Vec::new(), counters, contents: None }).is_err() {
+            if report.send(progress).is_err() {
                 return;
             }
-            thread::sleep(RETRY_AFTER);
-        }
-        let contents = group.read_after.map(|written| (written, read_back(&mut database)));
-        if confirm.send(Progress { receipts: group.receipts, counters, contents }).is_err() {
-            return;
         }
         if let Err(error) = database.sweep_if_due() {
             tracing::warn!(%error, "cannot sweep the store");
         }
     }
-}
-
-/// A store that cannot be read counts as empty, as it would at a restart.
-fn read_back(database: &mut Database) -> Saved {
-    database
-        .read_all()
-        .inspect_err(|error| tracing::error!(%error, "cannot read the store"))
-        .unwrap_or_default()
 }
 
 fn attempt(database: &mut Database, changes: &Changes, counters: &mut StoreCounters) -> bool {
@@ -200,19 +148,16 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn receipts_come_in_order_and_only_once_the_writes_are_in_the_file() {
+    async fn writes_count_as_synced_only_once_they_are_in_the_file() {
         let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (mut store, _) = Store::open(dir.path()).unwrap();
         for number in 0..100_u8 {
             store.write(BusId(1), Slot(0), vec![number]);
-            store.ask_receipt(number);
             store.submit();
         }
-        let mut receipts = Vec::new();
-        while receipts.len() < 100 {
-            receipts.extend(store.receipts().await);
+        while store.synced() < 100 {
+            store.attempted().await;
         }
-        assert_eq!(receipts, Vec::from_iter(0..100));
 
         // The files of a store that is still open are what a killed process leaves behind.
         for file in std::fs::read_dir(&dir).unwrap().map(Result::unwrap) {

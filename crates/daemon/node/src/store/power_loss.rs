@@ -80,9 +80,9 @@ async fn a_power_loss_keeps_every_confirmed_record_and_tears_no_batch() {
     for batch in 0..60_u8 {
         let records: Vec<_> = (0..SLOTS).map(|slot| (Slot(slot), vec![batch; 200])).collect();
         records.iter().for_each(|(slot, record)| store.write(BusId(1), *slot, record.clone()));
-        store.ask_receipt(batch);
         store.submit();
-        assert_eq!(store.receipts().await, [batch]);
+        store.attempted().await;
+        assert_eq!(store.synced(), store.written());
 
         let before = std::mem::replace(&mut confirmed, Saved::from([(BusId(1), records)]));
         let (synced, torn) = with_disk(|disk| (disk.synced.clone(), std::mem::take(&mut disk.torn)));

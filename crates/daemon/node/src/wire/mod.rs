@@ -4,14 +4,15 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use routes::End;
+pub(crate) use routes::Routes;
 
 use crate::extensions::{Outgoing, Scheduler};
 use crate::{Bundle, BundleError, NodeError, clock};
-use feederwide_controller::{WIRE_VERSION, addressee, version_of};
+use feederwide_controller::{Address, WIRE_VERSION, addressee, version_of};
 use feederwide_failover::sender_of;
+use feederwide_host::Refusal;
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train};
-use routes::{Destination, Routes};
+use routes::Destination;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
@@ -106,34 +107,30 @@ impl Wire {
         })
     }
 
-    /// Looks up the neighbours as [`bind`](Self::bind) would.
-    pub fn check(bundle: &Bundle) -> Result<(), NodeError> {
-        Routes::new(bundle).map(drop)
-    }
-
-    pub fn reload(&mut self) -> Result<(), BundleError> {
-        self.scheduler.reload()
+    /// Takes the routes of a new bundle, and has the scheduler read its files again.
+    pub fn reload(&mut self, routes: Option<Routes>) -> Result<(), BundleError> {
+        self.scheduler.reload()?;
+        if let Some(routes) = routes {
+            self.routes = routes;
+        }
+        Ok(())
     }
 
     /// Schedules a train of copies of `datagram` for the neighbour on `host`, or else wherever it may be running.
     pub fn transmit(
         &mut self,
         now: Instant,
-        (from, host): (End, Option<HostId>),
+        address: Address,
+        host: Option<HostId>,
         datagram: Rc<[u8]>,
         train: Train,
     ) {
-        for index in 0..self.routes.leaving(from).destinations.len() {
-            let route = self.routes.leaving(from);
-            let (address, (candidate, destination)) = (Some(route.address), route.destinations[index]);
+        for index in 0..self.routes.links[&address].len() {
+            let (candidate, destination) = self.routes.links[&address][index];
             if host.zip(candidate).is_none_or(|(host, candidate)| host == candidate) {
-                let is_internal = matches!(destination, Destination::Own(_));
-                self.enqueue(
-                    now,
-                    destination,
-                    &datagram,
-                    Outgoing { address, host: candidate, is_internal, train },
-                );
+                let is_internal = matches!(destination, Destination::Own);
+                let outgoing = Outgoing { address: Some(address), host: candidate, is_internal, train };
+                self.enqueue(now, destination, &datagram, outgoing);
             }
         }
     }
@@ -141,7 +138,7 @@ impl Wire {
     /// Schedules a train of copies of a datagram about leases.
     pub fn transmit_to_host(&mut self, now: Instant, host: HostId, datagram: Rc<[u8]>, train: Train) {
         let outgoing = Outgoing { address: None, host: Some(host), is_internal: false, train };
-        self.enqueue(now, Destination::Peer(self.routes.address_of(host)), &datagram, outgoing);
+        self.enqueue(now, Destination::Peer(self.routes.hosts[&host]), &datagram, outgoing);
     }
 
     fn enqueue(&mut self, now: Instant, destination: Destination, datagram: &Rc<[u8]>, outgoing: Outgoing) {
@@ -159,14 +156,15 @@ impl Wire {
         self.schedule.first_key_value().map(|(&(time, _), _)| time)
     }
 
-    /// Sends what is due, and gives `deliver` what is due at the node's own controllers, or else at its leases.
-    pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(Option<End>, &[u8])) {
+    /// Sends what is due, and gives `deliver` what is due at this node.
+    pub fn dispatch(&mut self, now: Instant, mut deliver: impl FnMut(&[u8]) -> Result<(), Refusal>) {
         while let Some(due) = self.schedule.first_entry().filter(|entry| entry.key().0 <= now) {
             let Departure { destination, datagram, copies } = due.remove();
             match destination {
-                Destination::Own(end) => {
-                    self.counters.internal += u64::from(end.is_some());
-                    deliver(end, &datagram);
+                Destination::Own => {
+                    self.counters.internal += u64::from(sender_of(&datagram).is_none());
+                    // Only a reload can have taken its link away.
+                    let _ = deliver(&datagram);
                 }
                 Destination::Peer(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
             }
@@ -186,7 +184,7 @@ impl Wire {
     }
 
     /// Gives `deliver` a batch of datagrams, which are not yet authenticated. Those about leases go into the schedule.
-    pub fn receive(&mut self, mut deliver: impl FnMut(End, &[u8])) {
+    pub fn receive(&mut self, mut deliver: impl FnMut(&[u8]) -> Result<(), Refusal>) {
         let mut buffer = [0; MAX_PAYLOAD_BYTES];
         for _ in 0..RECEIVE_BATCH {
             match self.socket.try_io(Interest::READABLE, |socket| socket.recv(&mut buffer)) {
@@ -196,12 +194,10 @@ impl Wire {
                         self.take_from_host(from, &buffer[..length]);
                         continue;
                     }
-                    match self.routes.arrival_of(&buffer[..length]) {
-                        Some(end) if version_of(&buffer) == Some(WIRE_VERSION) => {
-                            deliver(end, &buffer[..length])
-                        }
-                        Some(_) => self.counters.refuse_version(&buffer[..length]),
-                        None => self.counters.stray += 1,
+                    match deliver(&buffer[..length]) {
+                        Ok(()) => {}
+                        Err(Refusal::OtherVersion) => self.counters.refuse_version(&buffer[..length]),
+                        Err(Refusal::Stray) => self.counters.stray += 1,
                     }
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
@@ -212,16 +208,14 @@ impl Wire {
     }
 
     fn take_from_host(&mut self, from: HostId, datagram: &[u8]) {
-        if !self.routes.knows(from) {
+        if !self.routes.hosts.contains_key(&from) {
             self.counters.stray += 1;
             return;
         }
         self.scheduled += 1;
         let due = (self.scheduler.arrival(clock::now(), from, datagram.len()), self.scheduled);
-        self.schedule.insert(
-            due,
-            Departure { destination: Destination::Own(None), datagram: datagram.into(), copies: 1 },
-        );
+        self.schedule
+            .insert(due, Departure { destination: Destination::Own, datagram: datagram.into(), copies: 1 });
     }
 
     pub fn counters(&self) -> WireCounters {

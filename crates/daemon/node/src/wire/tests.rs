@@ -1,12 +1,12 @@
 use super::*;
-use crate::Part;
+use crate::{FailoverPlan, Part};
 use feederwide_model::{BusId, Site};
 use std::time::Duration;
 
 const START: Instant = Instant::from_micros(1_000_000);
 const TRAIN: Train = Train { payload_bytes: 1, copies: 20, gap: Duration::from_micros(500) };
-const TO_OWN: End = End { controller: 1, port: 0 };
-const TO_PEER: End = End { controller: 1, port: 1 };
+const TO_OWN: Address = Address { from: BusId(2), to: BusId(1) };
+const TO_PEER: Address = Address { from: BusId(2), to: BusId(3) };
 
 /// The wire of buses 1 and 2 in the chain 1, 2, 3, and the socket of bus 3.
 fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
@@ -21,20 +21,26 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
         wiring: None,
     };
     let peers = [(BusId(3), peer.local_addr().unwrap().to_string())].into();
-    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, ..Part::default() };
+    let (shards, candidates) =
+        ([(HostId(0), vec![BusId(1), BusId(2)])].into(), [(BusId(3), vec![HostId(1)])].into());
+    let failover = Some(FailoverPlan { shards, candidates, ..FailoverPlan::default() });
+    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, failover, ..Part::default() };
     (Wire::bind(&Bundle::for_test(part), scheduler).unwrap(), peer)
 }
 
-fn delivered_by(wire: &mut Wire, after: Duration) -> Vec<End> {
-    let mut ends = Vec::new();
-    wire.dispatch(START + after, |end, _| ends.extend(end));
-    ends
+fn delivered_by(wire: &mut Wire, after: Duration) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    wire.dispatch(START + after, |datagram| {
+        bytes.extend(datagram);
+        Ok(())
+    });
+    bytes
 }
 
 #[tokio::test]
 async fn copies_leave_one_gap_apart() {
     let (mut wire, peer) = wire(None);
-    wire.transmit(START, (TO_PEER, None), [7].into(), TRAIN);
+    wire.transmit(START, TO_PEER, None, [7].into(), TRAIN);
     delivered_by(&mut wire, TRAIN.gap * 2);
     assert_eq!((wire.counters().sent, wire.next_due()), (3, Some(START + TRAIN.gap * 3)));
     assert_eq!(peer.recv(&mut [0; 9]).unwrap(), 1);
@@ -52,9 +58,9 @@ async fn a_scheduler_decides_for_links_inside_the_process_too() {
         }
     }
     let (mut wire, _peer) = wire(Some(Box::new(Late)));
-    wire.transmit(START, (TO_OWN, None), [7].into(), TRAIN);
-    wire.transmit(START, (TO_PEER, None), [7].into(), TRAIN);
+    wire.transmit(START, TO_OWN, None, [7].into(), TRAIN);
+    wire.transmit(START, TO_PEER, None, [8].into(), TRAIN);
     assert_eq!(wire.next_due(), Some(START + Duration::from_secs(1)));
-    assert_eq!(delivered_by(&mut wire, Duration::from_secs(1)), [End { controller: 0, port: 0 }]);
+    assert_eq!(delivered_by(&mut wire, Duration::from_secs(1)), [7]);
     assert_eq!(wire.counters().sent, 20, "every copy to another process is really sent");
 }

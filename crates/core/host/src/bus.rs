@@ -1,0 +1,118 @@
+//! One bus that a host can run: its records, and its controller while that runs.
+
+use crate::disk::Disk;
+use crate::held::{HELD_SLOT, Held};
+use crate::{BusConfig, ForecastKind, Now, Output, Record, Settings, Tap};
+use feederwide_controller::{Controller, DeviceCondition, Fingerprint, ForecastError, Slot, Ticket};
+use feederwide_model::{Epoch, Forecast, HostId, Instant};
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) struct Bus {
+    pub config: BusConfig,
+    /// What the disk holds once all writes have landed. So starting a controller never has to read the disk.
+    pub records: BTreeMap<Slot, Record>,
+    /// The number of the last write of one of the controller's records.
+    pub last_write: u64,
+    pub held: Held,
+    /// The last news of each of its devices, by position.
+    pub conditions: BTreeMap<usize, DeviceCondition>,
+    pub running: Option<Running>,
+}
+
+/// One incarnation of a bus's controller.
+pub(crate) struct Running {
+    pub controller: Controller,
+    pub epoch: Epoch,
+    pub is_caught_up: bool,
+    /// When it wants to be polled.
+    pub timer: Option<Instant>,
+    /// Whether it has had an input since it was last polled.
+    pub is_dirty: bool,
+    /// Its saves that are not durable yet, each with the number of its write.
+    pub saves: VecDeque<(u64, Ticket)>,
+}
+
+impl Bus {
+    pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
+        let held = records.remove(&HELD_SLOT).and_then(|record| Held::open(config.site.bus, &record));
+        Self {
+            config,
+            records,
+            last_write: 0,
+            held: held.unwrap_or_default(),
+            conditions: BTreeMap::new(),
+            running: None,
+        }
+    }
+
+    /// Writes one of the controller's records.
+    pub fn write(
+        &mut self,
+        slot: Slot,
+        record: Record,
+        disk: &mut Disk,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        self.records.insert(slot, record.clone());
+        self.last_write = disk.write(self.config.site.bus, slot, record, now, out);
+    }
+
+    pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
+        let bus = self.config.site.bus;
+        disk.write(bus, HELD_SLOT, self.held.seal(bus), now, out);
+    }
+
+    /// Starts a controller from the records, and gives it the held forecasts.
+    pub fn boot(&mut self, settings: &Settings, incarnation: Incarnation, now: Now, tap: &mut impl Tap) {
+        let Incarnation { host, epoch, entropy } = incarnation;
+        let config = feederwide_controller::Config {
+            site: self.config.site.clone(),
+            method: settings.method,
+            safe_but_unproved: settings.safe_but_unproved,
+            keys: self.config.keys.clone(),
+            link_rate_bit_s: settings.link_rate_bit_s,
+            epoch,
+            host,
+            session_limit: settings.session_limit,
+        };
+        let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
+        let mut controller =
+            tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, now.instant));
+        self.conditions
+            .iter()
+            .for_each(|(&device, &condition)| controller.on_device_condition(now.instant, device, condition));
+        let saves = VecDeque::new();
+        self.running =
+            Some(Running { controller, epoch, is_caught_up: false, timer: None, is_dirty: false, saves });
+    }
+
+    /// Gives a forecast to the controller, if that is running.
+    pub fn give(
+        &mut self,
+        (forecast, kind, trees): (Forecast, ForecastKind, &[Fingerprint]),
+        settings: &Settings,
+        now: Now,
+        tap: &mut impl Tap,
+    ) -> Result<(), ForecastError> {
+        let Some(Running { controller, .. }) = &mut self.running else { return Ok(()) };
+        let session = forecast.session;
+        tap.giving_forecast(&self.config.site, session, kind);
+        controller.set_wall_clock(now.instant, settings.clock, now.wall);
+        match kind {
+            ForecastKind::Real(issued) => controller.on_forecast(now.instant, forecast, issued)?,
+            ForecastKind::Provisional => controller.on_provisional_forecast(now.instant, forecast)?,
+        }
+        if !trees.is_empty() {
+            controller.expect_trees(session, trees.to_vec());
+        }
+        Ok(())
+    }
+}
+
+/// What tells one controller of a bus from all others.
+pub(crate) struct Incarnation {
+    pub host: HostId,
+    pub epoch: Epoch,
+    pub entropy: [u8; 16],
+}

@@ -1,0 +1,64 @@
+//! Which of a host's writes are durable, and whether its disk works.
+
+use crate::{Output, Record};
+use feederwide_controller::Slot;
+use feederwide_model::{BusId, Instant};
+use std::time::Duration;
+
+/// A disk that is full, hung or slower than this does not work. Every hop of a vote waits for a write, so a session
+/// cannot afford much more.
+const LONGEST_SYNC: Duration = Duration::from_secs(3);
+
+/// Writes are numbered from 1, in the order of their outputs.
+#[derive(Debug, Default)]
+pub(crate) struct Disk {
+    written: u64,
+    synced: u64,
+    /// One write that is not durable yet, if there is any, and since when it has been waited for.
+    timed: Option<(u64, Instant)>,
+    has_stalled: bool,
+}
+
+impl Disk {
+    /// Asks for a write, and returns its number.
+    pub fn write(
+        &mut self,
+        bus: BusId,
+        slot: Slot,
+        record: Record,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) -> u64 {
+        out.push(Output::Write { bus, slot, record });
+        self.written += 1;
+        self.timed.get_or_insert((self.written, now));
+        self.written
+    }
+
+    pub fn on_synced(&mut self, writes: u64, now: Instant) {
+        assert!((self.synced..=self.written).contains(&writes), "only writes are synced, and in order");
+        self.synced = writes;
+        if let Some((_, since)) = self.timed.filter(|&(number, _)| number <= writes) {
+            self.has_stalled &= now - since > LONGEST_SYNC;
+            self.timed = (writes < self.written).then_some((self.written, now));
+        }
+    }
+
+    pub fn is_durable(&self, write: u64) -> bool {
+        write <= self.synced
+    }
+
+    /// Takes note if a write is overdue. The disk then does not work until a later write has been in time.
+    pub fn check(&mut self, now: Instant) {
+        self.has_stalled |= self.timed.is_some_and(|(_, since)| now - since > LONGEST_SYNC);
+    }
+
+    pub fn works(&self) -> bool {
+        !self.has_stalled
+    }
+
+    /// Whether it has stalled, and no write is under way that could show it to work again.
+    pub fn needs_trial(&self) -> bool {
+        self.has_stalled && self.timed.is_none()
+    }
+}

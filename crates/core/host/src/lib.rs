@@ -1,0 +1,26 @@
+//! The pure state machine of one machine. The daemon and the simulator both drive exactly this, and supply only clocks,
+//! sockets, disks and devices.
+//!
+//! A [`Host`] can run a few *shards*: the buses that were provisioned on it, and those of the hosts that it stands by
+//! for. It starts and stops their controllers, gives each its inputs, and turns what they ask for into [`Output`]s.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `host` | inputs in and outputs out, and which controller is polled next |
+//! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
+//! | `bus` | one bus's controller, and its records |
+//! | `disk` | which writes are durable, and whether the disk works |
+//! | `held` | forecasts for a controller that starts later |
+//! | `config` | what a host is told, and how it takes a new bundle while it runs |
+
+mod bus;
+mod config;
+mod disk;
+mod held;
+mod host;
+mod interface;
+mod shard;
+
+pub use config::{BusConfig, Config, Settings};
+pub use host::Host;
+pub use interface::{ForecastKind, Now, Output, Record, Refusal, Status, Tap, Terms};
