@@ -39,10 +39,8 @@ mod voting;
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
 pub use devices::DeviceCondition;
-pub use feederwide_agreement::Sole;
 pub use feederwide_link::{
-    Address, BadKey, Counters, Key, LinkKeys, LinkStatus, Neighbour, Rival, WIRE_VERSION, addressee,
-    version_of,
+    Address, BadKey, Counters, Key, LinkKeys, LinkStatus, Neighbour, WIRE_VERSION, addressee, version_of,
 };
 pub use feederwide_solver::Method;
 pub use forecast::{ForecastError, LONGEST_LEAD};

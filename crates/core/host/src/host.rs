@@ -6,7 +6,7 @@ use crate::held::HELD_SLOT;
 use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Config, ForecastKind, Now, Output, Record, Refusal, Settings, Status, Tap, Terms};
 use feederwide_controller::{
-    Action, Address, Controller, DeviceCondition, Fingerprint, ForecastError, Phase, Slot, Sole, Ticket,
+    Action, Address, Controller, DeviceCondition, Fingerprint, ForecastError, Phase, Slot, Ticket,
     WIRE_VERSION, addressee, version_of,
 };
 use feederwide_failover::{self as failover, Failover};
@@ -240,12 +240,10 @@ impl<T: Tap> Host<T> {
         }
         if let Some(rival) = running.controller.rival() {
             let had_caught_up = running.is_caught_up;
-            return self.give_way(home, rival.epoch, had_caught_up, now.instant, out);
+            return self.give_way(home, rival, had_caught_up, now.instant, out);
         }
         if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
-            running
-                .controller
-                .set_sole(Sole { until: shard.confirmed_at().unwrap_or_default(), ..Sole::default() });
+            running.controller.set_sole_until(shard.confirmed_at().unwrap_or_default());
         }
         let mut actions = std::mem::take(&mut self.actions);
         running.controller.set_wall_clock(now.instant, self.settings.clock, now.wall);

@@ -13,14 +13,12 @@
 //!
 //! Two incarnations of a bus can be alive at once, as when a frozen machine is replaced and then wakes up. All
 //! neighbours must prefer the same one, so incarnations are ordered by their epochs, and an end never accepts one that
-//! is lower than the one it has. It tells the lower one so, which is then *displaced* and stands down for good:
+//! is lower than the one it has. It tells the lower one so, which is then *displaced*, and silent for good:
 //!
 //! ```text
 //! former end                                   its neighbour, which has accepted b
 //!   join(incarnation z)                     ->
-//!                                           <-  answer(accepted b)                            z stands down
-//!   ask                                     ->
-//!                                           <-  answer(accepted b, silent)                    z's host may start anew
+//!                                           <-  answer(accepted b)                            z is displaced
 //! ```
 
 use crate::keys::{Key, Tag};
@@ -34,13 +32,6 @@ const SPACING: Duration = Duration::from_millis(20);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
 
-/// How often an end that has stood down asks about its rival, and how often it asks whether it has one.
-const ASK_AFTER_RIVAL: Duration = Duration::from_secs(1);
-const ASK_FOR_RIVAL: Duration = Duration::from_secs(8);
-
-/// The neighbour may have two copies too. For this long, one that hears the rival overrules one that does not.
-const RIVAL_MEMORY: Duration = Duration::from_secs(3);
-
 /// Which incarnation of its bus a link end belongs to. All the links of one controller are given the same.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Identity {
@@ -50,22 +41,6 @@ pub struct Identity {
     pub host: HostId,
     /// Random bytes that have never been used before.
     pub entropy: [u8; 16],
-}
-
-/// A higher incarnation of this end's own bus, which the neighbour has accepted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Rival {
-    /// The epoch that a new incarnation must exceed to be accepted.
-    pub epoch: Epoch,
-    /// Whether the neighbour has not heard it for long, or needs it and gets no answer.
-    pub is_silent: bool,
-}
-
-impl Rival {
-    /// What two reports say together: the higher epoch, and silence only if both say so.
-    pub fn merge(self, other: Self) -> Self {
-        Self { epoch: self.epoch.max(other.epoch), is_silent: self.is_silent && other.is_silent }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -79,13 +54,11 @@ pub(crate) struct Handshake {
     accepted: Option<Incarnation>,
     /// Whether the accepted incarnation has accepted this one.
     mutual: bool,
-    has_stood_down: bool,
-    rival: Option<Rival>,
-    /// Until when the rival is taken to be alive, whatever the answers say.
-    rival_alive_until: Instant,
+    /// The epoch of a higher incarnation of this bus that the neighbour has accepted.
+    rival: Option<Epoch>,
     attempt: u32,
     retry: Duration,
-    /// This end's own hello: a join, or an ask once it has stood down.
+    /// This end's own hello, a join.
     own: Outgoing,
     /// Its answer to an incarnation that it will not accept.
     answer: Outgoing,
@@ -108,13 +81,6 @@ impl Outgoing {
     fn reply_to(&mut self, host: HostId, now: Instant) {
         (self.due, self.to) = (Some(now.max(self.quiet_until)), Some(host));
     }
-}
-
-/// What a hello has changed.
-pub(crate) enum Heard {
-    Accepted(Accepted),
-    /// An incarnation of the neighbour that cannot be accepted has shown that it is alive.
-    Contender,
 }
 
 /// A new incarnation of the neighbour, with a first measurement of the link each way.
@@ -144,9 +110,7 @@ impl Handshake {
             accepted_count: 0,
             accepted: None,
             mutual: false,
-            has_stood_down: false,
             rival: None,
-            rival_alive_until: now,
             attempt: 0,
             retry: FIRST_RETRY,
             own: Outgoing { due: Some(now), ..Outgoing::default() },
@@ -161,14 +125,10 @@ impl Handshake {
 
     /// Whether data may be sent.
     pub fn is_mutual(&self) -> bool {
-        self.mutual && !self.has_stood_down
+        self.mutual && self.rival.is_none()
     }
 
-    pub fn has_stood_down(&self) -> bool {
-        self.has_stood_down
-    }
-
-    pub fn rival(&self) -> Option<Rival> {
+    pub fn rival(&self) -> Option<Epoch> {
         self.rival
     }
 
@@ -177,26 +137,22 @@ impl Handshake {
     }
 
     /// Takes an authentic hello, which may still be a replay.
-    pub fn hear(&mut self, hello: &Hello, tag: Tag, now: Instant) -> Option<Heard> {
+    pub fn hear(&mut self, hello: &Hello, tag: Tag, now: Instant) -> Option<Accepted> {
         self.recent.rotate_right(1);
         self.recent[0] = tag;
         let lag_in = Stamp::at(now).lag_behind(hello.stamp);
         let echo = Some((hello.challenge, lag_in));
         // Only a hello that echoes the current challenge is known not to be a replay from before the last acceptance.
         let lag_out = hello.echo.filter(|echo| echo.0 == self.challenge()).map(|echo| echo.1);
-        if lag_out.is_some() {
-            self.learn_of_rival(hello, now);
-        }
-
-        let is_lower = Some(hello.incarnation) < self.accepted;
-        if hello.purpose == Purpose::Answer {
-            self.own.echo = echo.filter(|_| self.has_stood_down).or(self.own.echo);
+        let higher = hello.accepted.filter(|accepted| lag_out.is_some() && *accepted > self.incarnation);
+        self.rival = self.rival.max(higher.map(|higher| higher.epoch));
+        if hello.purpose == Purpose::Answer || self.rival.is_some() {
             return None;
         }
-        if hello.purpose == Purpose::Ask || is_lower || self.has_stood_down {
+        if Some(hello.incarnation) < self.accepted {
             self.answer.echo = echo;
             self.answer.reply_to(hello.host, now);
-            return lag_out.map(|_| Heard::Contender);
+            return None;
         }
 
         self.own.echo = echo;
@@ -212,27 +168,7 @@ impl Handshake {
             self.own.reply_to(hello.host, now);
         }
         let (incarnation, host) = (hello.incarnation, hello.host);
-        lag_out.map(|lag_out| Heard::Accepted(Accepted { incarnation, host, lag_in, lag_out }))
-    }
-
-    fn learn_of_rival(&mut self, hello: &Hello, now: Instant) {
-        let higher = hello.accepted.filter(|accepted| *accepted > self.incarnation);
-        // A neighbour that has restarted has forgotten the rival, but its word on silence still counts.
-        let epochs = [higher.map(|higher| higher.epoch), self.rival.map(|rival| rival.epoch)];
-        let Some(epoch) = epochs.into_iter().flatten().max() else { return };
-        if !hello.is_accepted_silent {
-            self.rival_alive_until = now + RIVAL_MEMORY;
-        }
-        self.rival = Some(Rival { epoch, is_silent: now >= self.rival_alive_until });
-        self.stand_down(now);
-        self.own.due = self.own.due.min(Some(now + ASK_AFTER_RIVAL));
-    }
-
-    /// Ends this incarnation's part in the link. From now on it only asks and answers.
-    pub fn stand_down(&mut self, now: Instant) {
-        if !std::mem::replace(&mut self.has_stood_down, true) {
-            (self.own.due, self.own.to) = (Some(now + ASK_AFTER_RIVAL), None);
-        }
+        lag_out.map(|lag_out| Accepted { incarnation, host, lag_in, lag_out })
     }
 
     /// The accepted incarnation has shown that it accepts this one.
@@ -246,17 +182,14 @@ impl Handshake {
     /// it may have accepted another incarnation of this bus, or have moved to another host.
     pub fn due(&self, in_doubt_from: Option<Instant>) -> Option<Instant> {
         let inquiry = in_doubt_from.map(|from| from.max(self.own.sent_at + LONGEST_RETRY));
-        [self.own.due, self.answer.due, inquiry].into_iter().flatten().min()
+        [self.own.due, self.answer.due, inquiry].into_iter().flatten().min().filter(|_| self.rival.is_none())
     }
 
     /// The hello that is due, and the host that it is for if it is a reply.
-    pub fn next_hello(&mut self, is_accepted_silent: bool, now: Instant) -> (Hello, Option<HostId>) {
+    pub fn next_hello(&mut self, now: Instant) -> (Hello, Option<HostId>) {
         let (purpose, outgoing) = if self.answer.due.is_some_and(|due| due <= now) {
             (self.answer.due, self.answer.quiet_until) = (None, now + FIRST_RETRY);
             (Purpose::Answer, &mut self.answer)
-        } else if self.has_stood_down {
-            self.own.due = Some(now + if self.rival.is_some() { ASK_AFTER_RIVAL } else { ASK_FOR_RIVAL });
-            (Purpose::Ask, &mut self.own)
         } else {
             self.own.quiet_until = now + if self.mutual { FIRST_RETRY } else { SPACING };
             self.own.due = (!self.mutual).then(|| now + self.retry);
@@ -268,20 +201,7 @@ impl Handshake {
         self.attempt = self.attempt.wrapping_add(1);
         let Self { incarnation, host, attempt, accepted, .. } = *self;
         let (stamp, challenge) = (Stamp::at(now), self.challenge());
-        (
-            Hello {
-                purpose,
-                incarnation,
-                host,
-                attempt,
-                stamp,
-                challenge,
-                echo,
-                accepted,
-                is_accepted_silent,
-            },
-            to,
-        )
+        (Hello { purpose, incarnation, host, attempt, stamp, challenge, echo, accepted }, to)
     }
 
     fn challenge(&self) -> u64 {

@@ -19,13 +19,12 @@ mod lane;
 mod link;
 mod pacing;
 mod pairing;
-mod probe;
 mod replay;
 mod status;
 mod timing;
 mod wire;
 
-pub use handshake::{Identity, Rival};
+pub use handshake::Identity;
 pub use keys::{BadKey, Key, LinkKeys};
 pub use lane::{LANES, Lane};
 pub use link::{Link, Neighbour, Received, SILENCE, Transmission, Update};

@@ -1,11 +1,10 @@
 //! One end of a link.
 
-use crate::handshake::{Handshake, Heard, Identity, Rival};
+use crate::handshake::{Handshake, Identity};
 use crate::keys::LinkKeys;
 use crate::lane::{LANES, Lane, Outbox};
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::{PairKeys, Pairing};
-use crate::probe::Probes;
 use crate::wire::{Address, Body, Data, Envelope, Hello, MAX_VALUE_BYTES, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
 use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
@@ -23,9 +22,6 @@ const _: () = assert!(SILENCE.as_secs() > 2 * HEARTBEAT.as_secs(), "one lost hea
 
 /// An end that has waited this long for any reply sends hellos as well as data, to find out why.
 const INQUIRE_AFTER: Duration = Duration::from_secs(3);
-
-/// An incarnation that echoes no probe for this long is reported as silent to those that it has displaced, if it is needed.
-const UNRESPONSIVE: Duration = Duration::from_secs(8);
 
 /// An end that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(500);
@@ -52,10 +48,6 @@ pub struct Link {
     counters: Counters,
     pairing: Option<Pairing>,
     outboxes: [Outbox; LANES],
-    probes: Probes,
-    /// Whether the neighbour has said that it hears another live incarnation of this bus.
-    is_contested: bool,
-    is_needed: bool,
     handshake: Handshake,
     keys: LinkKeys,
 }
@@ -121,9 +113,6 @@ impl Link {
             counters: Counters::default(),
             pairing: None,
             outboxes: Default::default(),
-            probes: Probes::default(),
-            is_contested: false,
-            is_needed: true,
             handshake: Handshake::new(address, identity, now),
             keys,
         }
@@ -147,24 +136,6 @@ impl Link {
     pub fn offer(&mut self, lane: Lane, bytes: &[u8], latency_budget: Duration, now: Instant) {
         assert!(bytes.len() <= MAX_VALUE_BYTES, "a value of {} bytes does not fit a datagram", bytes.len());
         self.outboxes[lane].offer(bytes, latency_budget, now);
-        self.schedule();
-    }
-
-    /// Asks the neighbour to confirm that it accepts this incarnation, which will move [`confirmed_at`](Self::confirmed_at).
-    pub fn probe(&mut self, now: Instant) {
-        self.probes.ask(now);
-        self.schedule();
-    }
-
-    /// Says whether anything is waiting for the neighbour. If not, one that is heard but does not answer is left in
-    /// place: it holds its devices on their setpoints, which a copy that took over would have to drop.
-    pub fn set_needed(&mut self, is_needed: bool) {
-        self.is_needed = is_needed;
-    }
-
-    /// Stops sending and taking data for good. The end goes on only to exchange news of rivals.
-    pub fn stand_down(&mut self, now: Instant) {
-        self.handshake.stand_down(now);
         self.schedule();
     }
 
@@ -195,7 +166,7 @@ impl Link {
             (Body::Hello(_), _) => {
                 (!self.handshake.is_copy(tag)).then(|| self.hello_keys().verify(signed, tag))
             }
-            (Body::Data(data), Some(pairing)) if !self.handshake.has_stood_down() => {
+            (Body::Data(data), Some(pairing)) if self.rival().is_none() => {
                 pairing.window.is_new(data.sequence).then(|| pairing.keys.inbound.verify(signed, tag))
             }
             (Body::Data(_), _) => Some(false),
@@ -213,24 +184,16 @@ impl Link {
     }
 
     fn take_hello(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Received<'static>> {
-        let Heard::Accepted(accepted) = self.handshake.hear(hello, tag, now)? else {
-            // The probe warns the accepted incarnation of the contender, and shows whether it is still there.
-            self.pairing.iter_mut().for_each(|pairing| pairing.is_contested = true);
-            self.probes.ask(now);
-            return None;
-        };
+        let accepted = self.handshake.hear(hello, tag, now)?;
         let keys =
             PairKeys::new(&self.keys, self.address, self.handshake.incarnation(), accepted.incarnation);
         self.pairing = Some(Pairing::new(keys, &accepted, now));
         self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
-        self.probes.start_over(now);
         Some(Received::NewIncarnation(Neighbour { epoch: accepted.incarnation.epoch, host: accepted.host }))
     }
 
     fn take_data<'a>(&mut self, data: &Data<'a>, now: Instant) -> Option<Received<'a>> {
         self.handshake.confirm();
-        self.is_contested |= data.contested;
-        data.echo.into_iter().for_each(|echo| self.probes.hear_echo(echo, now));
         for (outbox, ack) in self.outboxes.iter_mut().zip(data.acks) {
             ack.into_iter().for_each(|version| outbox.acknowledge(version));
         }
@@ -256,16 +219,15 @@ impl Link {
     fn schedule(&mut self) {
         let data_due = self.pairing.as_ref().filter(|_| self.handshake.is_mutual()).map(|pairing| {
             let values_due = self.outboxes.iter().filter_map(|outbox| outbox.due);
-            values_due.chain(self.probes.due).fold(pairing.bare_due, Instant::min)
+            values_due.fold(pairing.bare_due, Instant::min)
         });
         let due = data_due.into_iter().chain(self.hello_due()).min();
-        self.wake = due.expect("a link always has a hello or a heartbeat ahead").max(self.free_at);
+        self.wake = due.unwrap_or(Instant::from_micros(u64::MAX)).max(self.free_at);
     }
 
     fn hello_due(&self) -> Option<Instant> {
         let in_doubt_from = self.heard_at().filter(|_| self.handshake.is_mutual()).map(|heard_at| {
-            let unanswered =
-                self.outboxes.iter().filter_map(Outbox::unanswered_since).chain(self.probes.asked_at);
+            let unanswered = self.outboxes.iter().filter_map(Outbox::unanswered_since);
             unanswered.map(|since| since.max(heard_at) + INQUIRE_AFTER).fold(heard_at + SILENCE, Instant::min)
         });
         self.handshake.due(in_doubt_from)
@@ -297,12 +259,7 @@ impl Link {
     }
 
     fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
-        let is_unresponsive = self.probes.asked_at.is_some_and(|asked_at| now - asked_at >= UNRESPONSIVE);
-        let is_silent = match self.heard_at() {
-            Some(heard_at) => now - heard_at >= SILENCE || (is_unresponsive && self.is_needed),
-            None => is_unresponsive,
-        };
-        let (hello, host) = self.handshake.next_hello(is_silent, now);
+        let (hello, host) = self.handshake.next_hello(now);
         let mut datagram = hello.encode(self.address);
         self.hello_keys().seal(&mut datagram);
         (datagram, host)
@@ -311,8 +268,6 @@ impl Link {
     fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {
         assert!(self.handshake.is_mutual(), "data goes only to an incarnation that has accepted this one");
         let pairing = self.pairing.as_mut()?;
-        let probe = self.probes.take_due(now, |tries| pacing::retry_wait(&pairing.timing, true, tries));
-        pairing.owes_urgent_ack |= probe;
         let copies = |pairing: &Pairing, value_bytes: usize, latency_budget: Duration| {
             let latency_budget =
                 if pairing.owes_urgent_ack { latency_budget.min(ACK_LATENCY_BUDGET) } else { latency_budget };
@@ -326,7 +281,7 @@ impl Link {
         let Some((_, lane)) = waiting.min() else {
             let copies =
                 if pairing.owes_ack() { copies(pairing, 0, Duration::MAX) } else { HEARTBEAT_COPIES };
-            return Some((pairing.compose(self.address, None, copies, (false, probe), now), copies));
+            return Some((pairing.compose(self.address, None, copies, false, now), copies));
         };
 
         let outbox = &mut self.outboxes[lane];
@@ -342,7 +297,7 @@ impl Link {
         outbox.due = Some(now + pacing::retry_wait(&pairing.timing, urgent, outbox.tries));
         let waited_ms = (now - outbox.offered_at).as_millis().try_into().unwrap_or(u32::MAX);
         let value = Value { lane, version: outbox.version, waited_ms, bytes: &outbox.bytes };
-        Some((pairing.compose(self.address, Some(value), copies, (urgent, probe), now), copies))
+        Some((pairing.compose(self.address, Some(value), copies, urgent, now), copies))
     }
 
     /// Since when the neighbour has acknowledged nothing new on a lane, if it is behind at all.
@@ -350,19 +305,9 @@ impl Link {
         self.outboxes[lane].unanswered_since()
     }
 
-    /// The latest time at which the neighbour is known to have accepted no higher incarnation of this bus.
-    pub fn confirmed_at(&self) -> Option<Instant> {
-        self.probes.confirmed_at
-    }
-
-    /// The incarnation that has displaced this one at the neighbour, if any has. The end has then stood down.
-    pub fn rival(&self) -> Option<Rival> {
+    /// The epoch of a higher incarnation of this end's own bus, if the neighbour has accepted one. This end is then silent.
+    pub fn rival(&self) -> Option<Epoch> {
         self.handshake.rival()
-    }
-
-    /// Whether the neighbour accepts this incarnation, but has heard from another live one.
-    pub fn is_contested(&self) -> bool {
-        self.is_contested
     }
 
     /// When the neighbour was last heard, if ever.

@@ -10,21 +10,17 @@ use serde::{Deserialize, Serialize};
 pub const MAX_VALUE_BYTES: usize = 1024;
 
 /// The version of the format that this build speaks.
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 
 /// The first byte holds the format's version in its high half and the kind of datagram in its low half.
 const HELLO: u8 = WIRE_VERSION << 4;
 const DATA: u8 = HELLO + 1;
 
-/// The flags of a data datagram. The first say which lanes are acknowledged. They are sent as a varint, so the
-/// three that a session needs least cost a second byte.
-const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 9];
+/// The flags of a data datagram. The first say which lanes are acknowledged.
+const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 6];
 const URGENT: u16 = 1 << 3;
 const HAS_REPORT: u16 = 1 << 4;
 const HAS_VALUE: u16 = 1 << 5;
-const PROBE: u16 = 1 << 6;
-const HAS_ECHO: u16 = 1 << 7;
-const CONTESTED: u16 = 1 << 8;
 
 /// The two ends of the link that a datagram claims to travel on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -90,8 +86,6 @@ pub(crate) struct Hello {
     pub echo: Option<(u64, Stamp)>,
     /// The incarnation of the receiver that the sender has accepted.
     pub accepted: Option<Incarnation>,
-    /// Whether that one has stopped answering, or none has turned up for long.
-    pub is_accepted_silent: bool,
 }
 
 /// What a hello is for.
@@ -99,9 +93,7 @@ pub(crate) struct Hello {
 pub(crate) enum Purpose {
     /// The sender wants to be accepted.
     Join,
-    /// The sender has stood down, and wants to know how its rival is doing.
-    Ask,
-    /// The reply to an ask, or to a join that cannot be accepted. It is never replied to.
+    /// The reply to a join that cannot be accepted. It is never replied to.
     Answer,
 }
 
@@ -114,13 +106,7 @@ pub(crate) struct Data<'a> {
     pub copies: u8,
     /// Sent with as many copies as help, and to be acknowledged at once.
     pub urgent: bool,
-    /// The stamp is to be echoed at once.
-    pub probe: bool,
-    /// The sender has heard from another live incarnation of the receiver.
-    pub contested: bool,
     pub acks: [Option<Version>; LANES],
-    /// The stamp of a probe.
-    pub echo: Option<Stamp>,
     pub report: Option<Report>,
     pub value: Option<Value<'a>>,
 }
@@ -169,9 +155,6 @@ impl<'a> Data<'a> {
         for version in self.acks.iter().flatten() {
             put(&mut out, version);
         }
-        if let Some(echo) = &self.echo {
-            put(&mut out, echo);
-        }
         if let Some(report) = &self.report {
             put(&mut out, report);
         }
@@ -185,10 +168,7 @@ impl<'a> Data<'a> {
     fn flags(&self) -> u16 {
         let flag = |bit: u16, set: bool| if set { bit } else { 0 };
         let acks: u16 = (0..LANES).map(|lane| flag(ACKNOWLEDGES[lane], self.acks[lane].is_some())).sum();
-        acks | flag(CONTESTED, self.contested)
-            | flag(HAS_ECHO, self.echo.is_some())
-            | flag(PROBE, self.probe)
-            | flag(HAS_REPORT, self.report.is_some())
+        acks | flag(HAS_REPORT, self.report.is_some())
             | flag(HAS_VALUE, self.value.is_some())
             | flag(URGENT, self.urgent)
     }
@@ -199,15 +179,14 @@ impl<'a> Data<'a> {
         for lane in (0..LANES).filter(|&lane| flags & ACKNOWLEDGES[lane] != 0) {
             acks[lane] = Some(take(&mut rest)?);
         }
-        let echo = if flags & HAS_ECHO != 0 { Some(take(&mut rest)?) } else { None };
         let report = if flags & HAS_REPORT != 0 { Some(take(&mut rest)?) } else { None };
         let value = match flags & HAS_VALUE {
             0 if rest.is_empty() => None,
             0 => return None,
             _ => Some(Value::decode(rest)?),
         };
-        let [urgent, probe, contested] = [URGENT, PROBE, CONTESTED].map(|bit| flags & bit != 0);
-        Some(Self { sequence, stamp, copies, urgent, probe, contested, acks, echo, report, value })
+        let urgent = flags & URGENT != 0;
+        Some(Self { sequence, stamp, copies, urgent, acks, report, value })
     }
 }
 
@@ -239,25 +218,14 @@ mod tests {
         let mut acks = [None; LANES];
         acks[1] = Some(9);
         let value = Some(Value { lane: 1, version: 200, waited_ms: 3, bytes });
-        Data {
-            sequence: 5,
-            stamp: Stamp(0x0403_0201),
-            copies: 40,
-            urgent: true,
-            probe: false,
-            contested: false,
-            acks,
-            echo: None,
-            report: None,
-            value,
-        }
+        Data { sequence: 5, stamp: Stamp(0x0403_0201), copies: 40, urgent: true, acks, report: None, value }
     }
 
     /// The example in `docs/wire-format.md`. If this changes, so must the version.
     #[test]
     fn a_data_datagram_has_the_documented_bytes() {
         let mut datagram = data(b"hi").encode(ADDRESS);
-        assert_eq!(hex::encode(&datagram), "21ac02070501020304282a0901c801036869");
+        assert_eq!(hex::encode(&datagram), "31ac02070501020304282a0901c801036869");
         datagram.extend([0; 8]);
         assert_eq!(addressee(&datagram), Some(ADDRESS));
         assert_eq!(Envelope::open(&datagram).unwrap().body, Body::Data(data(b"hi")));
@@ -269,7 +237,6 @@ mod tests {
         let longest = Data {
             sequence: u64::MAX,
             acks: [Some(Version::MAX); LANES],
-            echo: Some(Stamp(0)),
             report: Some(Report { least_lag: Stamp(0), jitter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
             value: Some(Value { lane: 0, version: Version::MAX, waited_ms: u32::MAX, bytes: &bytes }),
             ..data(&[])

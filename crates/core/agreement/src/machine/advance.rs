@@ -1,7 +1,7 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
-use crate::recovery::{Past, Sole, Watermark};
+use crate::recovery::{Past, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;
 use crate::{
@@ -264,15 +264,6 @@ impl<P: Payload> Agreement<P> {
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(Session(0))),
             tree_restarted_since: others.fold(self.restarted_since, Session::min),
         }
-    }
-
-    /// Takes the place of [`poll`](Self::poll) once a second copy has displaced this one. It only reports its sessions as
-    /// in doubt at their deadlines, and returns the next. It does nothing unless [`set_sole`](Self::set_sole)
-    /// has been called.
-    pub fn poll_displaced(&mut self, now: Instant, out: &mut Vec<Output<P>>) -> Option<Instant> {
-        *self.sole.as_mut()? = Sole::default();
-        self.report(now, out);
-        self.open_sessions.next_deadline(now)
     }
 
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {

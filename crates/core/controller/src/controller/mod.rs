@@ -15,7 +15,7 @@ use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
 use feederwide_agreement::Sole;
-use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
+use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
 use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
@@ -76,7 +76,6 @@ pub struct Controller {
     saved_session: Session,
     corrupt_records: u32,
     solves: u64,
-    has_stood_down: bool,
 }
 
 impl Controller {
@@ -128,7 +127,6 @@ impl Controller {
             saved_session: newest_real,
             corrupt_records,
             solves: 0,
-            has_stood_down: false,
         }
     }
 
@@ -158,53 +156,19 @@ impl Controller {
         if !is_readable {
             link.count_malformed();
         }
-        if link.rival().is_some() {
-            self.stand_down(now);
-        }
         self.pass_on_if_admissible(port, now);
         None
     }
 
-    /// Ends this incarnation's part for good: it will not iterate, vote, answer, report or give orders any more.
-    ///
-    /// It does so by itself when a neighbour has accepted a [`rival`](Self::rival). It still saves forecasts for the
-    /// host's next incarnation, and keeps asking its neighbours about rivals.
-    pub fn stand_down(&mut self, now: Instant) {
-        if !std::mem::replace(&mut self.has_stood_down, true) {
-            self.links.iter_mut().for_each(|link| link.stand_down(now));
-        }
+    /// The highest epoch that a neighbour has accepted in this incarnation's place. Once there is one, it does nothing more.
+    pub fn rival(&self) -> Option<Epoch> {
+        self.links.iter().filter_map(Link::rival).max()
     }
 
-    /// What has displaced this incarnation, if anything has: the highest epoch that a neighbour has accepted in its
-    /// place, which is silent only if all of those neighbours say so.
-    pub fn rival(&self) -> Option<Rival> {
-        self.links.iter().filter_map(Link::rival).reduce(Rival::merge)
-    }
-
-    /// Whether a neighbour that accepts this incarnation has heard from another live one.
-    pub fn is_contested(&self) -> bool {
-        self.links.iter().any(Link::is_contested)
-    }
-
-    /// Asks the neighbour on `port`, until it answers, to confirm that it accepts this incarnation.
-    pub fn probe(&mut self, now: Instant, port: Port) {
-        self.links[port].probe(now);
-    }
-
-    /// What the neighbour on `port` has confirmed: when the newest [`probe`](Self::probe) that it has answered was sent,
-    /// and which sessions it has said are over. A higher incarnation needs every neighbour to catch up, so none had by then.
-    pub fn confirmed_by(&self, port: Port) -> Sole {
-        Sole {
-            until: self.links[port].confirmed_at().unwrap_or_default(),
-            up_to: self.voting.over_up_to(port),
-        }
-    }
-
-    /// For a host that knows of a second copy: what neighbours on other hosts have [confirmed](Self::confirmed_by). From
-    /// the first call on, a session is reported as failed only if that covers it or its deadline. Otherwise it is reported
-    /// as in doubt, even after standing down.
-    pub fn set_sole(&mut self, sole: Sole) {
-        self.voting.agreement.set_sole(sole);
+    /// For a host that knows of a second copy: until when its lease shows that it was the only one. From the first call
+    /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
+    pub fn set_sole_until(&mut self, until: Instant) {
+        self.voting.agreement.set_sole(Sole { until, ..Sole::default() });
     }
 
     /// Whether every neighbour has accepted this incarnation and answered it.
@@ -273,15 +237,11 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        if self.rival().is_some() {
+            return None;
+        }
         self.rewrite(out);
         self.save_provisional(out);
-        if self.has_stood_down {
-            let doubts_due = self.voting.report_doubts(&self.site, now, out);
-            return [doubts_due, self.checkpoint_if_due(now, out), self.transmit(now, out)]
-                .into_iter()
-                .flatten()
-                .min();
-        }
         // First, so that no iterate of the former session is sent in the same poll.
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
@@ -361,7 +321,6 @@ impl Controller {
     fn transmit(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.tell(&mut self.links, now);
         for (port, link) in self.links.iter_mut().enumerate() {
-            link.set_needed(!self.voting.agreement.is_session_over());
             while let Some(Transmission { datagram, copies, gap, host }) = link.poll(now) {
                 out.push(Action::Transmit { port, host, datagram, copies, gap });
             }
@@ -373,7 +332,6 @@ impl Controller {
     pub fn status(&self, now: Instant) -> Status {
         let agreed = self.voting.agreement.status(now);
         let phase = match agreed.phase.into() {
-            _ if self.has_stood_down => Phase::Displaced,
             Phase::Idle if !self.iteration.has_caught_up() => Phase::Joining,
             phase => phase,
         };
@@ -388,11 +346,11 @@ impl Controller {
             tree: self.voting.tree(),
             lead_s: agreed.lead.as_secs_f64(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
-            applied: self.voting.applied(now).filter(|_| !self.has_stood_down),
+            applied: self.voting.applied(now),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),
-            held_up_by: self.voting.held_up_by(self.site.bus, now).filter(|_| !self.has_stood_down),
+            held_up_by: self.voting.held_up_by(self.site.bus, now),
             corrupt_records: self.corrupt_records,
             links: self.links.iter().map(|link| link.status(now)).collect(),
         }

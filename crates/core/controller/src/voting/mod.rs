@@ -81,8 +81,6 @@ pub(crate) struct Voting {
 struct VotePeer {
     /// The hops to the farthest bus beyond the neighbour, as it says.
     height: u16,
-    /// The sessions up to this one are over, as it says.
-    over_up_to: Session,
     silent: bool,
     /// Its newest message, and when that came, until the agreement may hear it.
     held_back: Option<Box<(Message, Timing, Instant)>>,
@@ -150,15 +148,10 @@ impl Voting {
         if let Some(subtree) = message.subtree {
             self.peers[port].height = subtree.height;
         }
-        self.peers[port].over_up_to = message.outcomes.over_up_to();
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
         self.peers[port].held_back = Some(Box::new((message, timing.aged(update.age), now)));
         true
-    }
-
-    pub fn over_up_to(&self, port: Port) -> Session {
-        self.peers[port].over_up_to
     }
 
     pub fn held_back_on(&self, port: Port) -> Option<&Message> {
@@ -274,17 +267,6 @@ impl Voting {
             }
         }
         wake.into_iter().chain(self.late_at()).min()
-    }
-
-    /// What is left of [`advance`](Self::advance) for an incarnation that has stood down.
-    pub fn report_doubts(&mut self, site: &Site, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let mut outputs = Vec::new();
-        let wake = self.agreement.poll_displaced(now, &mut outputs);
-        for output in outputs {
-            let Output::Report(event) = output else { unreachable!("a displaced bus only reports") };
-            out.push(Action::Report(report::event(event, site, None)));
-        }
-        wake
     }
 
     /// When the session becomes [`LATE`], unless it is over or has done so.

@@ -134,7 +134,7 @@ impl Host {
         let is_settled = !is_home && controller.is_settled(self.clock.read(now));
         let has_changed = std::mem::replace(&mut candidacy.is_settled, is_settled) != is_settled;
         let settled = has_changed.then_some(Notice::Settled(candidacy.shard, is_settled));
-        let outbid = controller.rival().map(|rival| Notice::Outbid(candidacy.shard, rival.epoch));
+        let outbid = controller.rival().map(|rival| Notice::Outbid(candidacy.shard, rival));
         for notice in settled.into_iter().chain(outbid) {
             self.origin.post(now, candidacy.machine.start, Input::Notice(Box::new(notice)), queue);
         }
