@@ -175,6 +175,15 @@ impl Failover {
         (self.revisions, self.rate_bit_s) = (revisions, rate_bit_s);
     }
 
+    /// Since when every other host that can run a shard has been heard without a break, or `now` if one is silent.
+    pub fn all_heard_since(&self, shard: HostId, now: Instant) -> Instant {
+        let Some(shard) = self.shards.iter().find(|own| own.home() == shard) else {
+            return Instant::default();
+        };
+        let candidates = self.peers.iter().filter(|peer| shard.member.group().rank_of(peer.host).is_some());
+        candidates.map(|peer| peer.up_since(now).unwrap_or(now)).max().unwrap_or_default()
+    }
+
     /// Whether another process has used this host's name, later than a former one's datagrams could still be under way.
     pub fn has_seen_second_copy(&self) -> bool {
         let alone_from = self.booted.0 + Timing::STANDARD.grant * 2;

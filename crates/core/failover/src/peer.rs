@@ -107,7 +107,11 @@ impl Peer {
 
     /// For how long it has been heard and ready to grant leases, if it is.
     pub fn up_for(&self, now: Instant) -> Option<Duration> {
-        self.up_since.filter(|_| self.is_heard(now)).map(|since| now - since)
+        self.up_since(now).map(|since| now - since)
+    }
+
+    pub fn up_since(&self, now: Instant) -> Option<Instant> {
+        self.up_since.filter(|_| self.is_heard(now))
     }
 
     /// Takes a datagram for the process with `own_nonce`. Returns its message if it is authentic.

@@ -1,22 +1,25 @@
-//! One bus that a host can run: its records, and its controller while that runs.
+//! One bus that a host can run: its records, and its controller and supervisor while they run.
 
 use crate::disk::Disk;
 use crate::held::{HELD_SLOT, Held};
 use crate::{BusConfig, ForecastKind, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{Controller, DeviceCondition, Fingerprint, ForecastError, Slot, Ticket};
 use feederwide_model::{Epoch, Forecast, HostId, Instant};
+use feederwide_supervisor::Supervisor;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(crate) struct Bus {
     pub config: BusConfig,
+    /// The index of its shard among the host's.
+    pub shard: usize,
     /// What the disk holds once all writes have landed. So starting a controller never has to read the disk.
     pub records: BTreeMap<Slot, Record>,
     /// The number of the last write of one of the controller's records.
     pub last_write: u64,
     pub held: Held,
-    /// The last news of each of its devices, by position.
-    pub conditions: BTreeMap<usize, DeviceCondition>,
     pub running: Option<Running>,
+    /// A bus without devices has none, and nor has a host that only advises.
+    pub supervising: Option<Supervising>,
 }
 
 /// One incarnation of a bus's controller.
@@ -24,12 +27,16 @@ pub(crate) struct Running {
     pub controller: Controller,
     pub epoch: Epoch,
     pub is_caught_up: bool,
-    /// When it wants to be polled.
-    pub timer: Option<Instant>,
-    /// Whether it has had an input since it was last polled.
-    pub is_dirty: bool,
     /// Its saves that are not durable yet, each with the number of its write.
     pub saves: VecDeque<(u64, Ticket)>,
+}
+
+/// One incarnation of a bus's supervisor.
+pub(crate) struct Supervising {
+    pub supervisor: Supervisor,
+    pub epoch: Epoch,
+    /// When it started. After a reload, its predecessor wrote until then under the same lease.
+    pub since: Instant,
 }
 
 impl Bus {
@@ -40,12 +47,13 @@ impl Bus {
             records,
             last_write: 0,
             held: held.unwrap_or_default(),
-            conditions: BTreeMap::new(),
+            shard: 0,
+            supervising: None,
             running: None,
         }
     }
 
-    /// Writes one of the controller's records.
+    /// Writes one of the controller's records, and returns the number of that write.
     pub fn write(
         &mut self,
         slot: Slot,
@@ -53,14 +61,29 @@ impl Bus {
         disk: &mut Disk,
         now: Instant,
         out: &mut Vec<Output>,
-    ) {
+    ) -> u64 {
         self.records.insert(slot, record.clone());
         self.last_write = disk.write(self.config.site.bus, slot, record, now, out);
+        self.last_write
     }
 
     pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
         let bus = self.config.site.bus;
         disk.write(bus, HELD_SLOT, self.held.seal(bus), now, out);
+    }
+
+    /// Drops its controller and its supervisor, which leaves the devices as they are.
+    pub fn stop(&mut self) {
+        (self.running, self.supervising) = (None, None);
+    }
+
+    /// Starts a supervisor, if it needs one and has none.
+    pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, now: Instant) {
+        let devices = &self.config.site.devices;
+        if let Some(timing) = settings.devices.filter(|_| self.supervising.is_none() && !devices.is_empty()) {
+            let supervisor = Supervisor::new(devices.iter().map(|device| device.id), timing, now);
+            self.supervising = Some(Supervising { supervisor, epoch, since: now });
+        }
     }
 
     /// Starts a controller from the records, and gives it the held forecasts.
@@ -79,12 +102,18 @@ impl Bus {
         let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, now.instant));
-        self.conditions
-            .iter()
-            .for_each(|(&device, &condition)| controller.on_device_condition(now.instant, device, condition));
-        let saves = VecDeque::new();
-        self.running =
-            Some(Running { controller, epoch, is_caught_up: false, timer: None, is_dirty: false, saves });
+        if let Some(Supervising { supervisor, .. }) = &mut self.supervising {
+            let positions = 0..self.config.site.devices.len();
+            positions.for_each(|position| {
+                controller.on_device_condition(now.instant, position, DeviceCondition::Unknown)
+            });
+            supervisor.probe();
+        }
+        self.running = Some(Running { controller, epoch, is_caught_up: false, saves: VecDeque::new() });
+        for (forecast, kind) in self.held.all() {
+            // The controller refuses one that is outdated, and nobody is waiting for that answer.
+            let _ = self.give((forecast, kind, &[]), settings, now, tap);
+        }
     }
 
     /// Gives a forecast to the controller, if that is running.

@@ -6,9 +6,11 @@
 //!
 //! | module | concern |
 //! | --- | --- |
-//! | `host` | inputs in and outputs out, and which controller is polled next |
+//! | `host` | its state, and its inputs |
+//! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
+//! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
-//! | `bus` | one bus's controller, and its records |
+//! | `bus` | one bus's records, controller and supervisor |
 //! | `disk` | which writes are durable, and whether the disk works |
 //! | `held` | forecasts for a controller that starts later |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
@@ -19,8 +21,13 @@ mod disk;
 mod held;
 mod host;
 mod interface;
+mod poll;
+mod review;
+mod schedule;
 mod shard;
+mod status;
 
 pub use config::{BusConfig, Config, Settings};
 pub use host::Host;
-pub use interface::{ForecastKind, Now, Output, Record, Refusal, Status, Tap, Terms};
+pub use interface::{Asker, ForecastKind, Now, Output, Record, Refusal, Tap};
+pub use status::{BusStatus, Status};

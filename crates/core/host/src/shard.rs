@@ -8,15 +8,21 @@
 //! | standbys | while this host holds the lease | are left alone: a standby keeps them up |
 //! | only witnesses | always, since nobody else would | keep their setpoints, as the third promise demands |
 
-use crate::interface::NEVER;
-use crate::{Now, Terms};
+use crate::Now;
 use feederwide_failover::{Group, Lease};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Epoch, Instant};
+use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_supervisor::Terms;
+use std::collections::BTreeSet;
+
+const NEVER: Instant = Instant::from_micros(u64::MAX);
 
 pub(crate) struct Shard {
+    pub home: HostId,
     /// Its buses, by their places among the host's.
     pub places: Vec<usize>,
+    /// The places of those whose supervisors wait for the lease to be renewed.
+    pub awaiting_lease: BTreeSet<usize>,
     pub guard: Guard,
     state: State,
     /// The lease while it is held, and when it was gained. All former leases had ended by then.
@@ -49,19 +55,28 @@ enum State {
 
 impl Shard {
     /// `former` is the same shard before a reload.
-    pub fn new(group: Option<&Group>, places: Vec<usize>, former: Option<Self>) -> Self {
+    pub fn new(home: HostId, group: Option<&Group>, places: Vec<usize>, former: Option<Self>) -> Self {
         let guard = match group {
             Some(group) if group.has_standbys() => Guard::Standbys,
             Some(_) => Guard::Witnesses,
             None => Guard::Nobody,
         };
+        let awaiting_lease = BTreeSet::new();
         let Some(former) = former else {
-            return Self { places, guard, state: State::Stopped, lease: None, forecast_at: None };
+            return Self {
+                home,
+                places,
+                awaiting_lease,
+                guard,
+                state: State::Stopped,
+                lease: None,
+                forecast_at: None,
+            };
         };
         // Neighbours accept the controllers that the reload restarts only with a higher epoch.
         let state =
             former.epoch().map_or(former.state, |epoch| State::Running(Epoch(epoch.0.saturating_add(1))));
-        Self { places, guard, state, ..former }
+        Self { places, awaiting_lease, guard, state, ..former }
     }
 
     /// The epoch for its controllers, if it is running.
@@ -133,21 +148,21 @@ impl Shard {
     }
 
     /// The latest time at which no other copy of the host is known to have had the lease.
-    pub fn confirmed_at(&self) -> Option<Instant> {
-        self.lease.map(|(lease, _)| lease.confirmed_at())
+    pub fn confirmed_at(&self) -> Instant {
+        self.lease.map(|(lease, _)| lease.confirmed_at()).unwrap_or_default()
     }
 
     /// What may be done to a bus's devices. Until its controller has caught up, they only keep what they already hold.
-    pub fn terms(&self, is_caught_up: bool) -> Terms {
+    pub fn terms(&self, is_caught_up: bool, all_heard_since: Instant) -> Terms {
         let expires = self.lease.map(|(lease, _)| lease.expires).unwrap_or_default();
         let renew_until = if self.guard == Guard::Standbys { expires } else { NEVER };
         match self.lease {
-            _ if self.epoch().is_none() => Terms::ENDED,
             Some((lease, gained)) if is_caught_up => Terms {
                 change_until: expires,
                 renew_until,
                 confirmed_at: lease.confirmed_at(),
                 former_until: Some(gained),
+                all_heard_since,
             },
             _ => Terms { renew_until, ..Terms::RENEW_ONLY },
         }

@@ -1,8 +1,8 @@
 //! What the HTTP API says of a node and its buses.
 
-use crate::devices::{DeviceState, DeviceStatus, DeviceStatuses};
+use crate::devices::{DeviceState, DeviceStatus};
 use crate::{StoreCounters, WireCounters};
-use feederwide_controller::{Cause, EventKind, LinkStatus, Phase, Status};
+use feederwide_controller::{Cause, EventKind, LinkStatus, Phase};
 use feederwide_failover::Status as FailoverStatus;
 use feederwide_model::{BusId, DeviceId, Epoch, KW_PER_MW, Power, Session};
 use serde::{Deserialize, Serialize};
@@ -145,7 +145,9 @@ impl AppliedSetpoints {
 }
 
 impl BusStatus {
-    pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: &DeviceStatuses) -> Self {
+    pub(crate) fn new(bus: feederwide_host::BusStatus) -> Self {
+        let (status, statuses) = (bus.controller, bus.devices);
+        let devices = &Vec::from_iter(bus.site.devices.iter().map(|device| device.id));
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,
             age_s: applied.age_s,
@@ -165,7 +167,7 @@ impl BusStatus {
                 .filter_map(|(&device, power)| power.is_none().then_some(device))
                 .collect(),
         });
-        let (has_devices, devices) = (!devices.is_empty(), statuses.of(devices));
+        let (has_devices, devices) = (!devices.is_empty(), statuses);
         let deviating = applied.as_ref().and_then(|applied| applied.deviating_device(&devices));
         let proof_void =
             status.held_up_by.filter(|_| has_devices).map(|hold_up| hold_up.to_string()).or(deviating);

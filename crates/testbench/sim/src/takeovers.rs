@@ -1,9 +1,9 @@
 //! How often shards changed machines, and how long their buses had no controller.
 
 use crate::log::{Entry, HostEvent};
-use feederwide_model::{HostId, Instant};
+use feederwide_model::{Epoch, HostId, Instant};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A machine started the controllers of a shard, which is the set of buses provisioned on one machine.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -21,6 +21,7 @@ pub struct Takeover {
 #[derive(Default)]
 pub(crate) struct TakeoverLog {
     pub takeovers: Vec<Takeover>,
+    seen: BTreeSet<(HostId, Epoch)>,
     /// By bus.
     down_since: BTreeMap<usize, Instant>,
 }
@@ -29,14 +30,12 @@ impl TakeoverLog {
     pub fn see(&mut self, entry: &Entry) {
         match entry.what {
             HostEvent::Down(_) => _ = self.down_since.insert(entry.bus, entry.at),
-            HostEvent::LeaseGained { shard: home, host } => {
+            HostEvent::LeaseGained { shard: home, host, epoch } => {
                 let gap = entry.at - self.down_since.remove(&entry.bus).unwrap_or(entry.at);
                 let takeover =
                     Takeover { time_s: entry.at.as_secs_f64(), home, host, gap_s: gap.as_secs_f64() };
-                // Every bus of the shard says so, in the same instant.
-                let mut same_instant =
-                    self.takeovers.iter().rev().take_while(|known| known.time_s == takeover.time_s);
-                if !same_instant.any(|known| known.home == home) {
+                // Every bus of the shard says so.
+                if self.seen.insert((home, epoch)) {
                     self.takeovers.push(takeover);
                 }
             }

@@ -17,7 +17,7 @@ pub mod files;
 
 pub use config::{
     BrokerConfig, DEFAULT_PORT, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, SunSpecConfig,
-    SunSpecUnit, TlsConfig,
+    SunSpecUnit, TlsConfig, default_revert_s,
 };
 pub use endpoint::{BadEndpoint, Endpoint};
 pub use failover::FailoverPlan;
@@ -26,11 +26,10 @@ pub use files::BundleError;
 use crate::mqtt::{self, Broker};
 use feederwide_controller::{ClockId, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
-use feederwide_model::{BusId, HostId, Site};
+use feederwide_model::{BusId, DeviceTiming, HostId, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 /// The version of the bundle format that this build reads and writes.
 pub const BUNDLE_VERSION: u32 = 2;
@@ -192,15 +191,21 @@ impl Bundle {
         self.dir.join(path)
     }
 
-    /// What its host is told. `write_delay` is that of its devices' driver.
+    /// What its host is told. `devices` are the timings of its driver, if it has one.
     pub(crate) fn host_config(
         &self,
-        write_delay: Option<Duration>,
+        devices: Option<DeviceTiming>,
     ) -> Result<feederwide_host::Config, BundleError> {
         let NodeConfig { solver: method, safe_but_unproved, session_limit, .. } = self.config;
         let (rate_bit_s, clock) = (self.config.links.rate_bit_s, ClockId::of_host(&self.config.name));
-        let settings =
-            Settings { method, safe_but_unproved, link_rate_bit_s: rate_bit_s, session_limit, clock };
+        let settings = Settings {
+            method,
+            safe_but_unproved,
+            link_rate_bit_s: rate_bit_s,
+            session_limit,
+            clock,
+            devices,
+        };
         let shard_of = self.part.shard_of();
         let bus = |site: &Site| {
             Ok(BusConfig { site: site.clone(), keys: self.keys.of(site)?, home: shard_of[&site.bus] })
@@ -217,7 +222,7 @@ impl Bundle {
         let keys = plan.peers().into_iter().map(key).collect::<Result<_, _>>()?;
         let FailoverPlan { host, groups, revisions, .. } = plan;
         let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s };
-        Ok(feederwide_host::Config { settings, buses, failover, write_delay })
+        Ok(feederwide_host::Config { settings, buses, failover })
     }
 
     /// Without standbys, the other host is adjacent, and the key is that of the first link between the two.

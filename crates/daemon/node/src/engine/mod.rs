@@ -1,6 +1,6 @@
 //! The event loop: gives the [`Host`] its inputs, and carries out what it asks for.
 
-mod drivers;
+mod devices;
 mod event_log;
 mod handle;
 mod status;
@@ -8,15 +8,16 @@ mod status;
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Timer};
-use crate::devices;
+use crate::devices::configured;
 use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{Routes, Wire};
 use crate::{Bundle, Keyring, NodeError};
-use drivers::Drivers;
+use devices::Devices;
 use event_log::EventLog;
-use feederwide_host::{Host, Output};
+use feederwide_host::{Asker, Host, Output};
 use feederwide_model::{HostId, Instant};
+use feederwide_supervisor::Answer;
 use handle::{Refusals, Request};
 use std::collections::VecDeque;
 use std::io;
@@ -37,7 +38,7 @@ pub(crate) struct Engine {
     outputs: Vec<Output>,
     wire: Wire,
     store: Store,
-    drivers: Drivers,
+    devices: Devices,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -53,11 +54,12 @@ impl Engine {
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
-        let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
+        let mut devices = Devices::default();
+        devices.load(extensions.driver.or_else(|| configured(&bundle.config.devices)), &bundle.part);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).map_err(NodeError::while_trying("to draw random bytes"))?;
-        let config = bundle.host_config(driver.write_delay())?;
-        let host = Host::boot(config, saved.collect(), (entropy, ()), clock::read(), &mut outputs);
+        let config = bundle.host_config(devices.timing())?;
+        let host = Host::boot(config, saved.collect(), entropy, (), clock::read(), &mut outputs);
         let mut observer = extensions.observer;
         if let Some(observer) = &mut observer {
             observer.started().map_err(NodeError::while_trying("to start recording events"))?;
@@ -71,7 +73,7 @@ impl Engine {
             outputs,
             wire,
             store,
-            drivers: Drivers::new(driver),
+            devices,
             event_log: EventLog::default(),
             observer,
             requests,
@@ -98,7 +100,8 @@ impl Engine {
         loop {
             self.wire.dispatch(clock::now(), |datagram| self.host.on_datagram(clock::now(), datagram));
             self.turn();
-            let next = self.wire.next_due().map_or(self.host.wake(), |due| due.min(self.host.wake()));
+            let next =
+                self.wire.next_due().map_or(self.host.next_timer(), |due| due.min(self.host.next_timer()));
             // A busy engine must not starve the runtime's other tasks, nor keep it from noticing input.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
@@ -108,7 +111,7 @@ impl Engine {
                 }
                 outcome = timer.ring_by(next) => outcome?,
                 () = self.store.attempted() => self.host.on_synced(clock::now(), self.store.synced()),
-                notice = self.drivers.notice() => self.drivers.take_notice(notice, &mut self.host),
+                answers = self.devices.answers() => self.take_answers(answers),
                 Some(request) = self.requests.recv() => self.answer(request),
             }
         }
@@ -116,7 +119,7 @@ impl Engine {
 
     /// Does all that is due. Nothing that a controller asks for here leaves the process before its reports do.
     fn turn(&mut self) {
-        self.host.wake_controllers(clock::now());
+        self.host.wake(clock::now());
         loop {
             let has_stepped = self.host.step(clock::read(), &mut self.outputs);
             self.carry_out_all();
@@ -148,11 +151,14 @@ impl Engine {
                 self.wire.transmit_to_host(clock::now(), host, datagram.into(), train)
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
-            Output::Command { bus, ticket, order, already_released } => {
-                self.drivers.command(bus, ticket, order, &already_released)
+            Output::Request { asker, device, request } => self.devices.request(asker, device, request),
+            Output::DeviceProblem(device, Some(problem)) => {
+                tracing::warn!(device = device.0, problem, "a device has a problem")
             }
-            Output::ProbeDevices(bus) => self.drivers.probe(bus),
-            Output::Terms(bus, terms) => self.drivers.set_terms(bus, terms),
+            Output::DeviceProblem(device, None) => {
+                tracing::info!(device = device.0, "a device is well again")
+            }
+            Output::Ordered(..) => {}
             Output::Report(bus, event) => {
                 self.event_log.note(bus, &event);
                 if let Some(observer) = &mut self.observer {
@@ -161,15 +167,19 @@ impl Engine {
             }
             Output::Started(home, epoch) => {
                 tracing::info!(shard = home.0, epoch = epoch.0, "starting a shard's controllers");
-                self.drivers.start(home, &mut self.host);
+                self.devices.start(home);
                 self.note_lease(home, true);
             }
             Output::Stopped(home) => {
                 tracing::warn!(shard = home.0, "a shard's lease has ended, or another copy has displaced it");
-                self.drivers.stop(home);
+                self.devices.stop(home);
                 self.note_lease(home, false);
             }
         }
+    }
+
+    fn take_answers(&mut self, answers: Vec<(Asker, Answer)>) {
+        answers.into_iter().for_each(|(asker, answer)| self.host.on_answer(asker, answer));
     }
 
     fn note_lease(&mut self, home: HostId, is_held: bool) {
@@ -208,7 +218,7 @@ impl Engine {
     pub fn reload_keys(&mut self) -> Result<(), NodeError> {
         let (keys, host_keys) = (Keyring::read(&self.bundle.dir)?, Keyring::read_hosts(&self.bundle.dir)?);
         let bundle = Bundle { keys, host_keys, ..self.bundle.clone() };
-        let config = bundle.host_config(self.drivers.driver.write_delay())?;
+        let config = bundle.host_config(self.devices.timing())?;
         self.wire.reload(None)?;
         self.host.reload(config, clock::read(), &mut self.outputs);
         self.bundle = bundle;
@@ -223,14 +233,15 @@ impl Engine {
                 "a new links.listen or data_dir needs a restart",
             ));
         }
-        let driver = extensions.driver.unwrap_or_else(|| devices::configured(&bundle.config.devices));
-        let config = bundle.host_config(driver.write_delay())?;
+        let driver = extensions.driver.or_else(|| configured(&bundle.config.devices));
+        let config = bundle.host_config(driver.as_ref().map(|driver| driver.timing()))?;
         let routes = Routes::new(&bundle)?;
         self.turn();
         self.wire.reload(Some(routes))?;
         self.host.reload(config, clock::read(), &mut self.outputs);
         self.carry_out_all();
-        self.drivers.reload(driver, &mut self.host);
+        let unanswered = self.devices.load(driver, &bundle.part);
+        self.take_answers(unanswered);
         (self.bundle, self.started) = (bundle, clock::now());
         Ok(())
     }

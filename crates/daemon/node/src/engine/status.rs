@@ -3,17 +3,13 @@
 use super::Engine;
 use crate::{BusStatus, NodeStatus, clock};
 use feederwide_controller::Phase;
-use feederwide_model::{BusId, Site};
+use feederwide_model::BusId;
 use std::collections::BTreeMap;
 
 impl Engine {
     /// The status of one bus, if its controller is running here, or of all that are.
     pub(super) fn bus_statuses(&self, only: Option<BusId>) -> Vec<BusStatus> {
-        let status = |(site, status): (&Site, _)| {
-            let devices = Vec::from_iter(site.devices.iter().map(|device| device.id));
-            BusStatus::new(status, &devices, &self.drivers.statuses(site.bus))
-        };
-        self.host.bus_statuses(only, clock::now()).map(status).collect()
+        self.host.bus_statuses(only, clock::now()).map(BusStatus::new).collect()
     }
 
     pub(super) fn status(&self) -> NodeStatus {

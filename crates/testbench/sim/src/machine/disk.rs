@@ -1,25 +1,23 @@
-//! A controller's store: atomic saves in order, synced in groups, and what a crash can do to them.
+//! One bus's part of a machine's disk: atomic writes in order, and what a crash can do to them.
 
-use feederwide_controller::{Slot, Ticket};
+use feederwide_controller::Slot;
 use feederwide_faults::DiskDamage;
+use feederwide_host::Record;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, VecDeque};
 
-type Contents = BTreeMap<Slot, Vec<u8>>;
+type Contents = BTreeMap<Slot, Record>;
 
 #[derive(Debug, Default)]
 pub(super) struct Disk {
     durable: Contents,
-    waiting: VecDeque<(Ticket, Slot, Vec<u8>)>,
-    /// How many of the waiting saves the sync under way covers.
-    syncing: usize,
+    waiting: VecDeque<(Slot, Record)>,
     written_last: Option<Slot>,
     backups: Option<Box<Backups>>,
-    is_write_only: bool,
 }
 
-/// Copies that could be restored: one from a few syncs ago, and one from any time at all.
+/// Copies that could be restored: one from a few writes ago, and one from any time at all.
 #[derive(Debug, Default)]
 struct Backups {
     copies: [Contents; 2],
@@ -27,11 +25,6 @@ struct Backups {
 }
 
 impl Disk {
-    /// Stops keeping what is saved, for a controller that will never boot again to read it.
-    pub fn make_write_only(&mut self) {
-        self.is_write_only = true;
-    }
-
     /// Starts taking the copies that [`DiskDamage::Old`] needs.
     pub fn keep_backups(&mut self) {
         self.backups.get_or_insert_with(|| {
@@ -39,30 +32,16 @@ impl Disk {
         });
     }
 
-    pub fn contents(&self) -> Vec<(Slot, Vec<u8>)> {
-        self.durable.clone().into_iter().collect()
+    pub fn contents(&self) -> &Contents {
+        &self.durable
     }
 
-    pub fn save(&mut self, ticket: Ticket, slot: Slot, record: Vec<u8>) {
-        self.waiting.push_back((ticket, slot, record));
+    pub fn write(&mut self, slot: Slot, record: Record) {
+        self.waiting.push_back((slot, record));
     }
 
-    /// Keeps a record that no controller waits for.
-    pub fn put(&mut self, slot: Slot, record: Vec<u8>) {
-        self.durable.insert(slot, record);
-    }
-
-    /// Begins a sync of all that waits, unless nothing does or one is under way.
-    pub fn begin_sync(&mut self) -> bool {
-        let begins = self.syncing == 0 && !self.waiting.is_empty();
-        if begins {
-            self.syncing = self.waiting.len();
-        }
-        begins
-    }
-
-    /// Ends the sync under way, and tells `saved` of each save that it has made durable.
-    pub fn finish_sync(&mut self, random: &mut impl Rng, mut saved: impl FnMut(Ticket)) {
+    /// Makes the oldest of the waiting writes durable.
+    pub fn sync_next(&mut self, random: &mut impl Rng) {
         if let Some(backups) = &mut self.backups {
             backups.syncs += 1;
             for (copy, one_in) in backups.copies.iter_mut().zip([6, backups.syncs]) {
@@ -71,18 +50,15 @@ impl Disk {
                 }
             }
         }
-        for _ in 0..std::mem::take(&mut self.syncing) {
-            saved(self.land_next());
-        }
+        self.land_next();
     }
 
-    /// The controller has died.
+    /// The process has died.
     pub fn crash(&mut self, damage: DiskDamage, random: &mut impl Rng) {
         let waiting = self.waiting.len();
         let landed = if damage == DiskDamage::Intact { waiting } else { random.random_range(0..=waiting) };
-        (0..landed).for_each(|_| _ = self.land_next());
+        (0..landed).for_each(|_| self.land_next());
         self.waiting.clear();
-        self.syncing = 0;
         match damage {
             DiskDamage::Intact | DiskDamage::PowerLoss => {}
             DiskDamage::Torn => self.tear(random),
@@ -95,18 +71,15 @@ impl Disk {
         }
     }
 
-    fn land_next(&mut self) -> Ticket {
-        let (ticket, slot, record) = self.waiting.pop_front().expect("only waiting saves land");
-        if !self.is_write_only {
-            self.durable.insert(slot, record);
-        }
+    fn land_next(&mut self) {
+        let (slot, record) = self.waiting.pop_front().expect("only waiting writes land");
+        self.durable.insert(slot, record);
         self.written_last = Some(slot);
-        ticket
     }
 
     fn tear(&mut self, random: &mut impl Rng) {
         if let Some(content) = self.written_last.and_then(|slot| self.durable.get_mut(&slot)) {
-            content.truncate(random.random_range(0..content.len().max(1)));
+            *content = content[..random.random_range(0..content.len().max(1))].into();
         }
     }
 
@@ -114,7 +87,7 @@ impl Disk {
         if let Some(content) = self.durable.values_mut().filter(|content| !content.is_empty()).choose(random)
         {
             let byte = random.random_range(0..content.len());
-            content[byte] ^= 1 << random.random_range(0..8);
+            Record::make_mut(content)[byte] ^= 1 << random.random_range(0..8);
         }
     }
 }
@@ -132,12 +105,13 @@ mod tests {
             let (mut disk, mut random) = (Disk::default(), Pcg64Mcg::seed_from_u64(seed));
             disk.keep_backups();
             for version in 1..=9 {
-                disk.finish_sync(&mut random, |_| {});
-                disk.save(Ticket(0), Slot(0), vec![version; 2]);
-                assert!(disk.begin_sync());
+                if version > 1 {
+                    disk.sync_next(&mut random);
+                }
+                disk.write(Slot(0), vec![version; 2].into());
             }
             disk.crash(damage, &mut random);
-            disk.contents().pop().map(|(_, content)| content)
+            disk.contents().get(&Slot(0)).map(|content| content.to_vec())
         };
         (0..200).map(outcome).collect()
     }
