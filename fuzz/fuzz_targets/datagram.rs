@@ -27,7 +27,7 @@ fn sealed(kind: u8, body: &[u8], context: &[u8]) -> Vec<u8> {
 }
 
 fn hello(body: &[u8]) -> Vec<u8> {
-    sealed(0x20, body, b"\x05hello")
+    sealed(0x30, body, b"\x05hello")
 }
 
 /// Answers the link's first hello, and returns the context of the key for data.
@@ -56,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 assert_eq!((link.wake(), link.status(now).counters.received), before);
             }
             Step::Hello(body) => drop(link.receive(&hello(body), now)),
-            Step::Data(body) => drop(link.receive(&sealed(0x21, body, &context), now)),
+            Step::Data(body) => drop(link.receive(&sealed(0x31, body, &context), now)),
             Step::Offer { lane, latency_budget_ms } => {
                 link.offer(
                     usize::from(lane) % LANES,

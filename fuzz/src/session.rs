@@ -137,7 +137,7 @@ impl Recording {
         let (to, from) = (usize::from(datagram[1]), usize::from(datagram[2]));
         let (controller, port) = (buses[to].clone(), usize::from(to > 0 && from > to));
         buses[to].on_datagram(at, port, &datagram);
-        if datagram[0] == 0x20 {
+        if datagram[0] == 0x30 {
             incarnations[from][to].copy_from_slice(&datagram[4..21]);
         } else {
             let context = [b"\x04data", &datagram[1..3], &incarnations[from][to], &incarnations[to][from]].concat();
