@@ -3,7 +3,7 @@
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
 use crate::schedule::{Schedule, Task};
-use crate::shard::{Shard, clock_epoch};
+use crate::shard::{NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, ForecastKind, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, Fingerprint, ForecastError, Slot, WIRE_VERSION, addressee, version_of,
@@ -95,12 +95,14 @@ impl<T: Tap> Host<T> {
         }
         let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;
         let place = self.place_of(to).ok_or(Refusal::Stray)?;
-        let Bus { config, running, .. } = &mut self.buses[place];
+        let Bus { config, shard, running, .. } = &mut self.buses[place];
         let port = config.site.neighbours.iter().position(|&other| other == from).ok_or(Refusal::Stray)?;
         if version_of(datagram) != Some(WIRE_VERSION) {
             return Err(Refusal::OtherVersion);
         }
-        if let Some(Running { controller, .. }) = running {
+        if let Some(Running { controller, .. }) =
+            running.as_mut().filter(|_| self.shards[*shard].may_act(now))
+        {
             controller.on_datagram(now, port, datagram);
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
@@ -120,11 +122,13 @@ impl<T: Tap> Host<T> {
             self.place_of(bus).ok_or_else(|| ForecastError::Invalid("the host has no such bus".into()))?;
         self.schedule.mark(Task::Controller(place));
         let bus = &mut self.buses[place];
-        bus.give((forecast.clone(), kind, trees), &self.settings, now, &mut self.tap)?;
+        let shard = &mut self.shards[bus.shard];
+        if shard.may_act(now.instant) {
+            bus.give((forecast.clone(), kind, trees), &self.settings, now, &mut self.tap)?;
+        }
         if bus.held.take(forecast, kind, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
-        let shard = &mut self.shards[bus.shard];
         if let ForecastKind::Real(_) = kind {
             shard.forecast_at = Some(now.instant);
         }
@@ -184,8 +188,9 @@ impl<T: Tap> Host<T> {
     }
 
     /// When to wake it, if no input comes first.
-    pub fn next_timer(&self) -> Instant {
-        self.schedule.next_timer().map_or(self.review_due, |time| time.min(self.review_due))
+    pub fn next_timer(&self) -> Option<Instant> {
+        let review_due = Some(self.review_due).filter(|&due| due < NEVER);
+        self.schedule.next_timer().into_iter().chain(review_due).min()
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {

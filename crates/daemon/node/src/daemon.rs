@@ -4,7 +4,7 @@ use crate::engine::{Engine, Handle};
 use crate::extensions::Extensions;
 use crate::forecast::Intake;
 use crate::mqtt::{self, Subscription};
-use crate::wire::Routes;
+use crate::wire::Wire;
 use crate::{Bundle, BundleError, Part, StoreError, http};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use std::fmt::Display;
@@ -53,7 +53,7 @@ pub fn run(
 pub fn validate(bundle: &Bundle) -> Result<(), NodeError> {
     bundle.config.http.tls.as_ref().map(|tls| http::tls_acceptor(bundle, tls)).transpose()?;
     bundle.broker()?;
-    Routes::new(bundle).map(drop)
+    Wire::check(bundle)
 }
 
 /// Has the kernel kill this process when the process `parent` ends, however it ends.

@@ -4,6 +4,7 @@ use crate::engine::Engine;
 use crate::log::Entry;
 use crate::machine::Machine;
 use crate::traffic::Traffic;
+use crate::view::{self, Viewer};
 use crate::{Error, Options, Work, placement};
 use feederwide_controller::Phase;
 use feederwide_grid::Case;
@@ -29,14 +30,16 @@ pub(crate) enum News {
 pub(crate) fn simulate(
     case: &Case,
     options: &Options,
+    mut viewer: Option<Viewer>,
     listener: impl FnMut(News) -> Result<(), Error>,
 ) -> Result<Vec<(Traffic, Work)>, Error> {
     let mut engine = placement::engine(case, options)?;
     engine.visit(|machine, queue| machine.boot(Instant::default(), queue));
     while !is_ready(&mut engine, case) && engine.now() - Instant::default() < LONGEST_WAIT {
-        engine.run_until(engine.now() + STRETCH);
+        let until = engine.now() + STRETCH;
+        view::run_until(&mut engine, until, &mut viewer);
     }
-    let mut run = Run { origin: engine.now(), engine, listener };
+    let mut run = Run { origin: engine.now(), engine, viewer, listener };
     let costs = case
         .sessions()
         .map(|session| run.session(case, session, options.period))
@@ -51,14 +54,15 @@ pub(crate) fn simulate(
     Ok(costs)
 }
 
-struct Run<Listener> {
+struct Run<'a, Listener> {
     engine: Engine,
     /// The engine's time at the first forecast.
     origin: Instant,
+    viewer: Option<Viewer<'a>>,
     listener: Listener,
 }
 
-impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
+impl<Listener: FnMut(News) -> Result<(), Error>> Run<'_, Listener> {
     fn session(&mut self, case: &Case, session: Session, period: Duration) -> Result<(Traffic, Work), Error> {
         let now = self.engine.now();
         let shown = self.shown(now);
@@ -76,7 +80,7 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
         let end = self.engine.now() + span;
         while self.engine.now() < end {
             let until = end.min(self.engine.now() + STRETCH);
-            let mut log = self.engine.run_until(until);
+            let mut log = view::run_until(&mut self.engine, until, &mut self.viewer);
             log.iter_mut().for_each(|entry| entry.at = self.shown(entry.at));
             let shown = self.shown(until);
             (self.listener)(News::Log(shown, log))?;
@@ -103,12 +107,16 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<Listener> {
 /// Whether every controller has caught up, and could confirm a release at once.
 fn is_ready(engine: &mut Engine, case: &Case) -> bool {
     let now = engine.now();
-    engine.machines().all(|machine| machine.is_ready(now))
+    engine.machines().all(|machine| machine.status(now).is_some_and(|status| status.is_ready))
         && count_buses(engine, |phase| phase != Phase::Joining) == case.sites().len()
 }
 
 /// How many running controllers are in such a phase.
 fn count_buses(engine: &mut Engine, is_such: impl Fn(Phase) -> bool) -> usize {
     let now = engine.now();
-    engine.machines().flat_map(|machine| machine.phases(now)).filter(|&phase| is_such(phase)).count()
+    engine
+        .machines()
+        .flat_map(|machine| machine.controllers(now))
+        .filter(|status| is_such(status.phase))
+        .count()
 }

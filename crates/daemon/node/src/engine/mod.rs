@@ -100,8 +100,7 @@ impl Engine {
         loop {
             self.wire.dispatch(clock::now(), |datagram| self.host.on_datagram(clock::now(), datagram));
             self.turn();
-            let next =
-                self.wire.next_due().map_or(self.host.next_timer(), |due| due.min(self.host.next_timer()));
+            let next = self.wire.next_due().into_iter().chain(self.host.next_timer()).min();
             // A busy engine must not starve the runtime's other tasks, nor keep it from noticing input.
             tokio::task::coop::consume_budget().await;
             tokio::select! {
@@ -109,7 +108,7 @@ impl Engine {
                     readable?;
                     self.wire.receive(|datagram| self.host.on_datagram(clock::now(), datagram));
                 }
-                outcome = timer.ring_by(next) => outcome?,
+                outcome = timer.ring_by(next.unwrap_or(Instant::from_micros(u64::MAX))) => outcome?,
                 () = self.store.attempted() => self.host.on_synced(clock::now(), self.store.synced()),
                 answers = self.devices.answers() => self.take_answers(answers),
                 Some(request) = self.requests.recv() => self.answer(request),

@@ -9,7 +9,16 @@ use std::collections::BTreeMap;
 impl Engine {
     /// The status of one bus, if its controller is running here, or of all that are.
     pub(super) fn bus_statuses(&self, only: Option<BusId>) -> Vec<BusStatus> {
-        self.host.bus_statuses(only, clock::now()).map(BusStatus::new).collect()
+        self.host
+            .bus_statuses(only, clock::now())
+            .map(|bus| {
+                BusStatus::new(
+                    bus.controller,
+                    &Vec::from_iter(bus.site.devices.iter().map(|device| device.id)),
+                    bus.devices,
+                )
+            })
+            .collect()
     }
 
     pub(super) fn status(&self) -> NodeStatus {

@@ -40,7 +40,11 @@ pub(crate) enum Visit {
 
 impl Equipment {
     pub fn new(case: &Case, bus: usize, options: DeviceOptions, candidates: Vec<(HostId, usize)>) -> Self {
-        let devices = vec![Registers::new(options.resolution); case.sites()[bus].devices.len()];
+        let devices = case.sites()[bus]
+            .devices
+            .iter()
+            .map(|device| Registers::new(device, options.resolution))
+            .collect();
         Self { devices, meter: Meter::new(case, bus), alarm: None, candidates }
     }
 

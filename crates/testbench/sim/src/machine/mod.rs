@@ -21,7 +21,7 @@ use clock::{Clock, unix_time};
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{ITERATE_SLOT, Phase, ProvisionalForecasts};
+use feederwide_controller::{ITERATE_SLOT, ProvisionalForecasts};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, ForecastKind, Host, Now};
@@ -154,16 +154,19 @@ impl Machine {
         self.wires.iter().flat_map(|wire| &wire.ends).map(|end| end.host.0)
     }
 
-    pub fn is_ready(&self, now: Instant) -> bool {
-        self.process.as_ref().is_some_and(|process| process.host.status(self.clock.read(now)).is_ready)
+    /// What a status client would see of the host, unless that is dead or frozen.
+    pub fn status(&self, now: Instant) -> Option<feederwide_host::Status> {
+        Some(self.answering_host()?.status(self.clock.read(now)))
     }
 
-    /// The phases that a status client would see.
-    pub fn phases(&self, now: Instant) -> impl Iterator<Item = Phase> {
-        let process = self.process.iter().filter(|_| !self.faults.now.paused);
-        process
-            .flat_map(move |process| process.host.bus_statuses(None, self.clock.read(now)))
-            .map(|bus| bus.controller.phase)
+    /// Likewise of the controllers that it runs.
+    pub fn controllers(&self, now: Instant) -> impl Iterator<Item = feederwide_controller::Status> {
+        let buses = self.answering_host().map(|host| host.bus_statuses(None, self.clock.read(now)));
+        buses.into_iter().flatten().map(|bus| bus.controller)
+    }
+
+    fn answering_host(&self) -> Option<&Host<Probe>> {
+        self.process.as_ref().filter(|_| !self.faults.now.paused).map(|process| &process.host)
     }
 
     /// Starts a process, on a clock that has nothing to do with that of the last.
@@ -283,7 +286,7 @@ impl Machine {
             self.faults.busy_until = now + self.faults.slowed(HANDLING);
         }
         self.begin_sync(now, queue);
-        if let Some(timer) = self.process.as_ref().map(|process| process.host.next_timer()) {
+        if let Some(timer) = self.process.as_ref().and_then(|process| process.host.next_timer()) {
             // A host that asks for the very time it was polled at must not stop time.
             self.set_alarm(self.clock.when(timer, now).max(now + Duration::from_micros(1)), queue);
         }
