@@ -5,8 +5,11 @@ An entry describes the code as it was when the entry was written. For how things
 [the architecture](../docs/architecture.md).
 
 [The glossary](../docs/glossary.md) explains the terms. Older entries use words that have since been replaced, and
-[Standard words](words.md) translates them. The *referee* is a generator of cases and a checker of records that shares no code
-with this project, and is not in this repository.
+[Standard words](words.md) translates them.
+
+Many records were checked twice. The *second check* recomputed each commit's AC power flow and the relaxation's optimum in Python, from the
+record's files alone and with no code from this project. That script and its networks are not part of this project. `feederwide verify` makes the same
+checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-enough); `feederwide generate` makes networks of the same shapes.
 
 ## Finding the setpoints
 - [The baseline](baseline.md): the textbook method, against which the solver is measured.
@@ -58,8 +61,10 @@ with this project, and is not in this repository.
 - [HTTP connections](http-connections.md): letting a forecast in while other clients hold every connection.
 - [The runbook, tried out](operating.md): what carrying out its procedures showed.
 - [The live view](live-view.md): showing a running fleet on a map.
+- [The demo, and one verdict](demo.md): a false alarm in the report, and 12,000 buses on two cores.
 - [Switching](switching.md): changing the network while the controllers run.
 - [The Python package](python.md): using the project from a notebook.
+- [Importing from OpenDSS](opendss.md): reading the solved circuit, and checking every import.
 - [Standard words](words.md): the renaming of the project's private terms.
 
 ## Testing and measuring

@@ -220,7 +220,7 @@ impl Model for Scenario {
             Step::StoppedTick => {
                 (world.now, world.lost) = world.spend(0).map(|()| (now + TICK, before.lost + TICK))?
             }
-            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, Epoch(1), clock(host)),
+            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, |_| true, Epoch(1), clock(host)),
             Step::Send(from, to) => self.deliver(&mut world, before.compose(from, to)?),
             Step::HoldBack(from, to) => {
                 world.spend(1)?;

@@ -1,7 +1,7 @@
-//! The shipped controllers in deterministic virtual time.
+//! The shipped hosts in deterministic virtual time.
 //!
 //! ```text
-//! Options --> simulation --> engine (regions, threads) --> host (clock, disk, links, faults) --> Controller
+//! Options --> simulation --> engine (regions, threads) --> machine (clock, disk, links, devices, faults) --> Host
 //!                 |
 //!                 `-- log --> observer (record, outcomes, watch), plant
 //! ```
@@ -12,8 +12,8 @@
 
 mod deliveries;
 mod engine;
-mod host;
 mod log;
+mod machine;
 mod observer;
 mod options;
 mod outcome;
@@ -25,18 +25,20 @@ mod sweep;
 mod takeovers;
 mod traffic;
 mod trial;
+mod view;
 mod watch;
 mod work;
 
 pub use observer::run;
 pub use options::{Bug, DeviceOptions, Faults, Options};
 pub use outcome::{Outcome, Verdict};
-pub use recording::record;
+pub use recording::{record, record_in_view};
 pub use summary::Summary;
 pub use sweep::{Totals, seed_of_this_thread, sweep};
 pub use takeovers::Takeover;
 pub use traffic::Traffic;
 pub use trial::{Finding, Trial, shrink, small_failover_scenario, small_scenario, trial};
+pub use view::{MachineStatus, Viewer};
 pub use work::Work;
 
 /// Why a run could not be made.

@@ -131,7 +131,7 @@ fn a_takeover_late_in_a_session_does_not_wait_for_a_device_that_the_last_one_lef
     let (_, bus) = largest_solar(&case);
     let script = losing_it(&case, "session = 1")
         + &format!(
-            "[[fault]]\nsession = 3\nfor_s = 25\nwho = 'centre'\ndo = {{ kind = 'disk_full' }}\n\
+            "[[fault]]\nsession = 3\nfor_s = 25\nwho = 'centre'\ndo = {{ kind = 'forecast', delivery = 'late' }}\n\
              [[fault]]\nsession = 3\nafter_s = 20\nwho = {{ buses = [{bus}] }}\ndo = {{ kind = 'kill' }}"
         );
     let sessions = checked(&case, &Options { machines: Some(8), failover: true, ..with_script(&script) });

@@ -1,0 +1,382 @@
+//! A simulated machine around the shipped [`Host`]: its clocks, disk, links and devices.
+
+mod clock;
+mod devices;
+mod disk;
+mod faults;
+mod inspector;
+mod outages;
+mod outputs;
+mod tap;
+mod wire;
+
+pub(crate) use devices::{Equipment, Visit};
+pub(crate) use inspector::{IterateDigest, SavedIterates};
+pub(crate) use wire::{End, Wire};
+
+use crate::Bug;
+use crate::engine::{EventQueue, Input, Origin};
+use crate::log::{Entry, HostEvent, Outage};
+use clock::{Clock, unix_time};
+use disk::Disk;
+use faults::Faults;
+use feederwide_channel::Profile;
+use feederwide_controller::{ITERATE_SLOT, ProvisionalForecasts};
+use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
+use feederwide_grid::Case;
+use feederwide_host::{Config, ForecastKind, Host, Now};
+use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session};
+use rand::Rng;
+use rand_pcg::Pcg64Mcg;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+use tap::Probe;
+
+/// What a healthy machine takes to handle a datagram. It is added to every link's delay, so that `lan` has one too.
+pub(crate) const HANDLING: Duration = Duration::from_micros(100);
+
+/// What a healthy disk takes to sync.
+const SYNC_MICROS: std::ops::Range<u64> = 1000..2000;
+
+/// The datagrams that a socket holds, for each of its buses, while the process is not reading them.
+const SOCKET_DATAGRAMS: usize = 256;
+
+pub(crate) struct Machine {
+    /// Its buses are in the order of their numbers, and so are the next field's.
+    config: Config,
+    buses: Vec<Bus>,
+    /// Those of each bus in turn, by port, and then those to the other members of its groups.
+    wires: Vec<Wire>,
+    world: World,
+    /// `None` while it is dead.
+    process: Option<Process>,
+    /// Counts its deaths.
+    incarnation: u32,
+    clock: Clock,
+    /// The earliest [`Input::Wake`] in the event queue. A timer that moves later needs no new one.
+    alarm: Option<Instant>,
+    faults: Faults,
+    random: Pcg64Mcg,
+    origin: Origin,
+}
+
+/// All that is lost when a machine dies.
+struct Process {
+    host: Host<Probe>,
+    /// Inputs that came while it was paused or busy.
+    backlog: Vec<Input>,
+    /// The epoch with which each shard was last started.
+    epochs: BTreeMap<HostId, Epoch>,
+    /// The bus of each write that is not durable yet.
+    unsynced: VecDeque<usize>,
+    /// How many of those the sync under way covers.
+    syncing: usize,
+    synced: u64,
+}
+
+/// What all the machines of a run have in common.
+#[derive(Clone, Copy)]
+pub(crate) struct World {
+    pub links: Profile,
+    pub has_standbys: bool,
+    pub bug: Option<Bug>,
+}
+
+/// One bus that a machine can run.
+pub(crate) struct Bus {
+    /// Its index in the case.
+    index: usize,
+    /// The index of its first wire.
+    first_wire: usize,
+    /// Only its home has its devices.
+    equipment: Option<Equipment>,
+    /// Only runs with faults are inspected, since that costs time.
+    saved_iterates: Option<SavedIterates>,
+    disk: Disk,
+    /// The newest forecasts, which the client offers again after a restart.
+    forecast: Option<Box<(Forecast, ForecastKind)>>,
+    provisional: ProvisionalForecasts,
+    /// Why its controller is not running here, as far as this machine has put that on record.
+    outage: Option<Outage>,
+}
+
+impl Bus {
+    pub fn new(
+        index: usize,
+        first_wire: usize,
+        equipment: Option<Equipment>,
+        saved_iterates: Option<SavedIterates>,
+    ) -> Self {
+        let (disk, forecast, provisional, outage) = Default::default();
+        Self { index, first_wire, equipment, saved_iterates, disk, forecast, provisional, outage }
+    }
+}
+
+impl Machine {
+    pub fn new(
+        config: Config,
+        mut buses: Vec<Bus>,
+        wires: Vec<Wire>,
+        world: World,
+        scheduled_faults: &[ScheduledFault],
+        random: Pcg64Mcg,
+    ) -> Self {
+        for bus in &mut buses {
+            if scheduled_faults
+                .iter()
+                .any(|scheduled| scheduled.effect == Effect::Kill { disk: DiskDamage::Old })
+            {
+                bus.disk.keep_backups();
+            }
+            bus.outage = world.has_standbys.then_some(Outage::Lease);
+        }
+        Self {
+            origin: Origin::new(config.failover.host.0),
+            config,
+            buses,
+            wires,
+            world,
+            process: None,
+            incarnation: 0,
+            clock: Clock::showing(Instant::default(), Instant::default()),
+            alarm: None,
+            faults: Faults::new(scheduled_faults),
+            random,
+        }
+    }
+
+    pub fn wires(&self) -> &[Wire] {
+        &self.wires
+    }
+
+    /// The machines that it can cause events for.
+    pub fn peers(&self) -> impl Iterator<Item = u32> {
+        self.wires.iter().flat_map(|wire| &wire.ends).map(|end| end.host.0)
+    }
+
+    /// What a status client would see of the host, unless that is dead or frozen.
+    pub fn status(&self, now: Instant) -> Option<feederwide_host::Status> {
+        Some(self.answering_host()?.status(self.clock.read(now)))
+    }
+
+    /// Likewise of the controllers that it runs.
+    pub fn controllers(&self, now: Instant) -> impl Iterator<Item = feederwide_controller::Status> {
+        let buses = self.answering_host().map(|host| host.bus_statuses(None, self.clock.read(now)));
+        buses.into_iter().flatten().map(|bus| bus.controller)
+    }
+
+    fn answering_host(&self) -> Option<&Host<Probe>> {
+        self.process.as_ref().filter(|_| !self.faults.now.paused).map(|process| &process.host)
+    }
+
+    /// Starts a process, on a clock that has nothing to do with that of the last.
+    pub fn boot(&mut self, now: Instant, queue: &mut EventQueue) {
+        self.clock = Clock::showing(Instant::from_micros(self.random.random_range(0..1 << 36)), now);
+        self.clock.set_skew(self.faults.now.skew_ppm, now);
+        let (mut saved, mut probe) = (BTreeMap::new(), Probe::new(self.world.bug));
+        for (config, bus) in self.config.buses.iter().zip(&self.buses) {
+            saved.insert(config.site.bus, bus.disk.contents().clone());
+            probe.watch(
+                config.site.bus,
+                bus.saved_iterates.clone(),
+                bus.disk.contents().get(&ITERATE_SLOT).cloned(),
+            );
+        }
+        let host = Host::boot(
+            self.config.clone(),
+            saved,
+            self.random.random(),
+            probe,
+            self.read(now),
+            &mut queue.outputs,
+        );
+        let (backlog, epochs, unsynced) = Default::default();
+        self.process = Some(Process { host, backlog, epochs, unsynced, syncing: 0, synced: 0 });
+        self.carry_out_all(now, queue);
+        // Real machines do not start in the same instant, so their heartbeats are not in step.
+        let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
+        self.set_alarm(now + Duration::from_micros(offset), queue);
+        for (place, bus) in self.buses.iter().enumerate() {
+            let provisional = bus
+                .provisional
+                .iter()
+                .map(|forecast| Box::new((forecast.clone(), ForecastKind::Provisional)));
+            for post in bus.forecast.clone().into_iter().chain(provisional) {
+                self.origin.schedule(now, Input::Forecast(place, post), queue);
+            }
+        }
+    }
+
+    /// Sets off the faults that begin with a session, and sends its forecasts to every machine that can run this one's buses.
+    pub fn start_session(&mut self, case: &Case, session: Session, now: Instant, queue: &mut EventQueue) {
+        for (index, at) in self.faults.arm(session, now) {
+            self.origin.schedule(at, Input::FaultBegins(index), queue);
+        }
+        for bus in &mut self.buses {
+            let Some(equipment) = &mut bus.equipment else { continue };
+            let forecast = equipment.narrowed(case, bus.index, session, now, queue);
+            let real = self.faults.forecast_waits(bus.index, session).into_iter();
+            let real =
+                real.map(|wait| (now + wait, forecast.clone(), ForecastKind::Real(unix_time(now, 0.0))));
+            // The first session has no period before it, so its provisional forecast comes at the last moment.
+            let ahead =
+                (session == Session(1)).then_some(session).into_iter().chain([Session(session.0 + 1)]);
+            let provisional = ahead.filter_map(|session| case.provisional_at(session, bus.index));
+            for (at, forecast, kind) in
+                real.chain(provisional.map(|forecast| (now, forecast, ForecastKind::Provisional)))
+            {
+                for &(host, place) in &equipment.candidates {
+                    self.origin.post(
+                        at,
+                        host.0,
+                        Input::Forecast(place, Box::new((forecast.clone(), kind))),
+                        queue,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Takes one input. [`react`](Self::react) follows the last input of each instant.
+    pub fn take(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
+        match input {
+            Input::Wake => self.alarm = self.alarm.filter(|&alarm| alarm > now),
+            Input::Revert(place) => self.note_device_changes(place, now, queue),
+            Input::FaultBegins(scheduled) => self.begin_fault(scheduled, now, queue),
+            Input::FaultEnds(scheduled) => self.end_fault(scheduled, now, queue),
+            Input::Datagram { wire, ref bytes } => {
+                let impairment = self.wires[wire as usize].impairment;
+                if impairment.is_deaf {
+                    return;
+                }
+                if impairment.is_recorded {
+                    self.faults.overhear(End { host: self.config.failover.host, wire }, bytes);
+                }
+                self.offer(now, input, queue);
+            }
+            Input::Forecast(place, ref post) => {
+                self.buses[place].remember(post);
+                self.offer(now, input, queue);
+            }
+            Input::Visit(visit) => self.take_visit(*visit, now, queue),
+            Input::Synced { incarnation } if incarnation != self.incarnation => {}
+            Input::Synced { .. } => self.offer(now, input, queue),
+        }
+    }
+
+    /// Lets the host act on its inputs and its timers, if it can.
+    pub fn react(&mut self, now: Instant, queue: &mut EventQueue) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.faults.now.paused) else { return };
+        if now < self.faults.busy_until {
+            return self.set_alarm(self.faults.busy_until, queue);
+        }
+        std::mem::take(&mut process.backlog).into_iter().for_each(|input| self.deliver(now, input, queue));
+        let (reading, mut has_stepped) = (self.read(now), false);
+        if let Some(process) = &mut self.process {
+            process.host.wake(reading.instant);
+        }
+        // A report can set off the machine's death, or a pause.
+        while let Some(process) = self.process.as_mut().filter(|_| !self.faults.now.paused)
+            && process.host.step(reading, &mut queue.outputs)
+        {
+            self.carry_out_all(now, queue);
+            has_stepped = true;
+        }
+        if has_stepped && self.faults.now.slowdown.is_some() {
+            self.faults.busy_until = now + self.faults.slowed(HANDLING);
+        }
+        self.begin_sync(now, queue);
+        if let Some(timer) = self.process.as_ref().and_then(|process| process.host.next_timer()) {
+            // A host that asks for the very time it was polled at must not stop time.
+            self.set_alarm(self.clock.when(timer, now).max(now + Duration::from_micros(1)), queue);
+        }
+    }
+
+    fn read(&self, now: Instant) -> Now {
+        Now { instant: self.clock.read(now), wall: unix_time(now, self.faults.now.wall_clock_error_s) }
+    }
+
+    fn offer(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
+        let Some(Process { backlog, .. }) = &mut self.process else { return };
+        if !self.faults.now.paused && now >= self.faults.busy_until && backlog.is_empty() {
+            self.deliver(now, input, queue);
+        } else if backlog.len() < SOCKET_DATAGRAMS * self.buses.len()
+            || !matches!(input, Input::Datagram { .. })
+        {
+            backlog.push(input);
+        }
+    }
+
+    fn deliver(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
+        let reading = self.read(now);
+        let Some(process) = &mut self.process else { return };
+        match input {
+            Input::Datagram { bytes, .. } => _ = process.host.on_datagram(reading.instant, &bytes),
+            Input::Forecast(place, post) => {
+                let ((mut forecast, kind), bus) = (*post, self.config.buses[place].site.bus);
+                if let (Some(Bug::Forecast(tamper)), ForecastKind::Real(_)) = (self.world.bug, kind) {
+                    tamper(&mut forecast);
+                }
+                // Refusing a forecast that comes out of order is the host's job, and no error of the run.
+                let _ = process.host.on_forecast(reading, bus, (forecast, kind, &[]), &mut queue.outputs);
+                self.carry_out_all(now, queue);
+            }
+            Input::Visit(visit) => match *visit {
+                Visit::Answer { asker, answer, .. } => process.host.on_answer(asker, answer),
+                other => unreachable!("{other:?} is for the devices"),
+            },
+            Input::Synced { .. } => {
+                process.synced += process.syncing as u64;
+                for place in process.unsynced.drain(..std::mem::take(&mut process.syncing)) {
+                    self.buses[place].disk.sync_next(&mut self.random);
+                }
+                process.host.on_synced(reading.instant, process.synced);
+            }
+            other => unreachable!("{other:?} is for the machine"),
+        }
+    }
+
+    /// Begins a sync of all that waits, unless nothing does or one is under way.
+    fn begin_sync(&mut self, now: Instant, queue: &mut EventQueue) {
+        let Some(process) = self.process.as_mut().filter(|_| !self.faults.now.disk_full) else { return };
+        if process.syncing == 0 && !process.unsynced.is_empty() {
+            process.syncing = process.unsynced.len();
+            let healthy = Duration::from_micros(self.random.random_range(SYNC_MICROS));
+            let takes = self.faults.slowed(healthy).max(self.faults.now.sync);
+            self.origin.schedule(now + takes, Input::Synced { incarnation: self.incarnation }, queue);
+        }
+    }
+
+    fn set_alarm(&mut self, at: Instant, queue: &mut EventQueue) {
+        if self.alarm.is_none_or(|alarm| at < alarm) {
+            self.alarm = Some(at);
+            self.origin.schedule(at, Input::Wake, queue);
+        }
+    }
+
+    fn place_of(&self, bus: BusId) -> usize {
+        self.config
+            .buses
+            .binary_search_by_key(&bus, |own| own.site.bus)
+            .expect("the host has the machine's buses")
+    }
+
+    fn log(&self, place: usize, at: Instant, what: HostEvent, queue: &mut EventQueue) {
+        queue.log.push(Entry { at, bus: self.buses[place].index, what });
+    }
+}
+
+impl Bus {
+    fn remember(&mut self, post: &(Forecast, ForecastKind)) {
+        let (forecast, kind) = post;
+        match kind {
+            ForecastKind::Real(_)
+                if self.forecast.as_ref().is_some_and(|newest| newest.0.session >= forecast.session) => {}
+            ForecastKind::Real(_) => self.forecast = Some(Box::new(post.clone())),
+            ForecastKind::Provisional => {
+                self.provisional.retain(|session| session.0 + 1 >= forecast.session.0);
+                self.provisional.hold(forecast.clone());
+            }
+        }
+    }
+}
