@@ -60,6 +60,7 @@ impl Circumstances {
     pub fn allowances(&self, record: &Path) -> Result<Allowances> {
         let recorded = Allowances::read(record)?;
         Ok(Allowances {
+            undatable: recorded.undatable,
             faults: self.faults || recorded.faults,
             min_delay_s: self.min_delay_ms.map_or(recorded.min_delay_s, |ms| ms / 1000.0),
             clock_error_s: self.clock_error_s.unwrap_or(recorded.clock_error_s),

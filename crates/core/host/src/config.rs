@@ -59,13 +59,10 @@ impl<T: Tap> Host<T> {
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
         for config in buses {
-            let mut bus = match former.remove(&config.site.bus) {
+            let bus = match former.remove(&config.site.bus) {
                 Some(bus) => bus.reconfigured(config, settings == self.settings),
                 None => Bus::new(config, BTreeMap::new()),
             };
-            if settings.session_limit.is_some_and(|limit| bus.held.forget_above(limit)) {
-                bus.write_held(&mut self.disk, now.instant, out);
-            }
             self.buses.push(bus);
         }
 

@@ -1,7 +1,7 @@
 //! What passes between a host and the program that drives it.
 
-use feederwide_controller::{Action, Address, Controller, Event, Order, Slot};
-use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Port, Session, Site, Train, UnixTime};
+use feederwide_controller::{Action, Address, Controller, Event, ForecastRecord, Order, Slot};
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Port, Site, Train, UnixTime};
 use feederwide_supervisor::Request;
 use std::sync::Arc;
 
@@ -15,15 +15,6 @@ pub struct Now {
     pub instant: Instant,
     /// The wall clock, which may be wrong.
     pub wall: UnixTime,
-}
-
-/// Which of the two kinds a forecast is.
-#[derive(Clone, Copy, Debug)]
-pub enum ForecastKind {
-    /// It starts its session, and was issued at this time.
-    Real(UnixTime),
-    /// It stands in if the real one does not come.
-    Provisional,
 }
 
 /// One request to the machine. Carry them out in the order given.
@@ -112,7 +103,7 @@ pub trait Tap {
     }
 
     /// A controller is about to be given a forecast.
-    fn giving_forecast(&mut self, site: &Site, session: Session, kind: ForecastKind) {}
+    fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {}
 
     /// A controller has been given a datagram.
     fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {}

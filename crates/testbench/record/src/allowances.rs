@@ -22,12 +22,22 @@ pub struct Allowances {
     pub period_s: f64,
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
+    /// The sessions in which a wall clock was wrong, while takeovers had left too few hosts to outvote it. Their forecasts
+    /// may look older than every bus.
+    pub undatable: Vec<Session>,
 }
 
 /// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
 impl Default for Allowances {
     fn default() -> Self {
-        Self { faults: false, min_delay_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
+        Self {
+            faults: false,
+            min_delay_s: 0.05,
+            clock_error_s: 0.0,
+            period_s: 300.0,
+            withheld: Vec::new(),
+            undatable: Vec::new(),
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use feederwide_failover::Group;
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, Settings};
-use feederwide_model::HostId;
+use feederwide_model::{Fingerprint, HostId};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeSet;
@@ -37,6 +37,7 @@ struct Placement<'a> {
     /// By bus.
     scheduled_faults: Vec<Vec<ScheduledFault>>,
     saved_iterates: Vec<SavedIterates>,
+    trees: Vec<Option<Fingerprint>>,
     machines: Vec<Plan>,
 }
 
@@ -106,6 +107,7 @@ impl<'a> Placement<'a> {
             seats,
             scheduled_faults: options.scheduled_faults(case)?,
             saved_iterates,
+            trees: Fingerprint::of_trees(sites),
             machines,
         })
     }
@@ -120,7 +122,7 @@ impl<'a> Placement<'a> {
             let seat = self.seats[bus].iter().find(|seat| seat.host == host).expect("it can run its buses");
             let candidates = self.seats[bus].iter().map(|seat| (seat.host, seat.place)).collect();
             let equipment = (self.home_of(bus) == host)
-                .then(|| Equipment::new(self.case, bus, options.devices, candidates));
+                .then(|| Equipment::new(self.case, bus, options.devices, self.trees[bus], candidates));
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
             Bus::new(bus, seat.first_wire, equipment, saved_iterates)
         };

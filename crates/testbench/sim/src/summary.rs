@@ -2,6 +2,7 @@
 
 use crate::{Faults, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
+use feederwide_model::Session;
 use feederwide_plant::StageTotal;
 use feederwide_record::{Allowances, Breach};
 use serde::Serialize;
@@ -21,6 +22,8 @@ pub struct Summary {
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
     pub takeovers: Vec<Takeover>,
+    /// The sessions in which takeovers had left too few hosts to outvote a wrong wall clock.
+    pub undatable: Vec<Session>,
     /// The excursions of the plant.
     pub excursions: Vec<StageTotal>,
 }
@@ -39,6 +42,7 @@ impl Summary {
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
+            undatable: self.undatable.clone(),
             withheld: withheld.map(|session| session.session).collect(),
         }
     }

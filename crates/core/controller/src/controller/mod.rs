@@ -13,10 +13,12 @@ use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
-use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
+use crate::{
+    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
+};
 use feederwide_agreement::Sole;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
+use feederwide_model::{Epoch, Fingerprint, HostId, Instant, Port, Session, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -61,8 +63,9 @@ pub struct Controller {
     session_limit: SessionLimit,
     /// The session of the newest forecast that is not a provisional one.
     newest_real: Session,
-    provisional: ProvisionalForecasts,
-    is_provisional_unsaved: bool,
+    /// The trees that the forecast being solved is meant for.
+    trees: Vec<Fingerprint>,
+    forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
     waiting_since: Option<(Session, Instant)>,
     booted_at: Instant,
@@ -73,7 +76,6 @@ pub struct Controller {
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
     checkpoint_due: Option<Instant>,
-    saved_session: Session,
     corrupt_records: u32,
     solves: u64,
 }
@@ -92,9 +94,10 @@ impl Controller {
             .collect();
 
         let records = Records::new(&site);
-        let Saved { checkpoint, provisional, agreement: votes, corrupt_records, rewrites } =
+        let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
             Saved::read(saved, (&site, &records), session_limit);
         let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
+        let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method, safe_but_unproved }, links.len(), now);
         header.into_iter().for_each(|header| tree_wide.set_header(header, now));
@@ -115,8 +118,8 @@ impl Controller {
             tree_wide,
             session_limit: SessionLimit { fixed: session_limit },
             newest_real,
-            provisional,
-            is_provisional_unsaved: false,
+            trees,
+            forecasts: Forecasts::default(),
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
@@ -124,7 +127,6 @@ impl Controller {
             pending_io,
             records,
             checkpoint_due: None,
-            saved_session: newest_real,
             corrupt_records,
             solves: 0,
         }
@@ -204,15 +206,8 @@ impl Controller {
             Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
                 self.voting.agreement.on_done(receipt)
             }
-            Some(IoRequest::Checkpoint(session)) => self.saved_session = session,
-            Some(IoRequest::Provisional | IoRequest::Rewrite) | None => {}
+            Some(IoRequest::Checkpoint | IoRequest::Rewrite) | None => {}
         }
-    }
-
-    /// The session of the newest forecast that is durable. Behind a slow disk its save may not even have been asked
-    /// for yet, so a host must wait for this before it tells a client that a forecast is safe.
-    pub fn saved_session(&self) -> Session {
-        self.saved_session
     }
 
     /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
@@ -241,7 +236,6 @@ impl Controller {
             return None;
         }
         self.rewrite(out);
-        self.save_provisional(out);
         // First, so that no iterate of the former session is sent in the same poll.
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
@@ -255,7 +249,6 @@ impl Controller {
             self.prepare_if_idle(now),
             self.transmit(now, out),
         ];
-        assert!(self.saved_session <= self.iteration.session(), "only a forecast that was taken is saved");
         assert!(
             self.iteration.session() <= self.voting.agreement.session(),
             "the agreement sees every forecast"
@@ -267,6 +260,7 @@ impl Controller {
         let (stepped, wake) = self.iteration.advance(&mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
+            self.voting.agreement.set_objection(self.objection(now));
             self.voting.agreement.on_setpoints_changed();
             self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
         }
@@ -276,6 +270,7 @@ impl Controller {
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.agreement.set_machine(self.tree_wide.clock().machine());
         let basis = Basis {
+            trees: &self.trees,
             digest: self.tree_wide.digest(),
             safe_but_unproved: self.tree_wide.settings().safe_but_unproved,
             is_provisional: self.is_provisional(),
@@ -291,7 +286,7 @@ impl Controller {
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
         let (urgency, diameter) = (self.voting.urgency(), self.voting.agreement.diameter());
         self.iteration.advance_scenarios(
-            (&self.site, &self.provisional),
+            (&self.site, &self.forecasts),
             &mut self.links,
             (urgency, diameter),
             now,
@@ -306,15 +301,17 @@ impl Controller {
 
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_checkpoint_open())?;
+        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_open(IoRequest::Checkpoint))?;
         if due > now {
             return Some(due);
         }
         self.checkpoint_due = None;
         let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
-        let record =
-            self.records.seal(ITERATE_SLOT, &SavedIterate { header, newest_real: self.newest_real, iterate });
-        let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.newest_real));
+        let record = self.records.seal(
+            ITERATE_SLOT,
+            &SavedIterate { header, newest_real: self.newest_real, trees: self.trees.clone(), iterate },
+        );
+        let ticket = self.pending_io.issue(IoRequest::Checkpoint);
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
         None
     }
@@ -340,7 +337,7 @@ impl Controller {
             bus: self.site.bus,
             session: agreed.session,
             forecast: self.newest_real,
-            provisional_forecast: self.provisional.newest(),
+            provisional_forecast: self.forecasts.newest(ForecastKind::Provisional),
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),

@@ -192,15 +192,10 @@ impl Engine {
 
     fn answer(&mut self, request: Request) {
         match request {
-            Request::Forecast(forecasts, kind, trees, answer) => {
+            Request::Forecast(records, answer) => {
                 let mut refusals = Refusals::new();
-                for (bus, forecast) in forecasts {
-                    let outcome = self.host.on_forecast(
-                        clock::read(),
-                        bus,
-                        (forecast, kind, &trees),
-                        &mut self.outputs,
-                    );
+                for (bus, record) in records {
+                    let outcome = self.host.on_forecast(clock::read(), bus, record, &mut self.outputs);
                     refusals.extend(outcome.err().map(|refusal| (bus, refusal)));
                 }
                 self.carry_out_all();

@@ -250,7 +250,9 @@ impl SessionCheck<'_> {
         let is_voteless = |bus: usize| voted[bus] > doubted[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
-        if !(self.allowances.faults && decided_s == NEVER && self.have_all_restarted_by(first_s)) {
+        let looks_old =
+            self.have_all_restarted_by(first_s) || self.allowances.undatable.contains(&self.session);
+        if !(self.allowances.faults && decided_s == NEVER && looks_old) {
             self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
         }
     }

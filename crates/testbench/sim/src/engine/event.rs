@@ -2,8 +2,8 @@
 
 use super::EventQueue;
 use crate::machine::Visit;
-use feederwide_host::ForecastKind;
-use feederwide_model::{Forecast, Instant};
+use feederwide_controller::ForecastRecord;
+use feederwide_model::Instant;
 use std::cmp::Ordering;
 
 /// One input to one machine. Machines are the *actors* of the engine, and are known by their numbers.
@@ -23,7 +23,7 @@ pub(crate) enum Input {
     /// It arrives over the wire with this index among the machine's own.
     Datagram { wire: u32, bytes: Vec<u8> },
     /// For the bus with this index among the machine's own.
-    Forecast(usize, Box<(Forecast, ForecastKind)>),
+    Forecast(usize, Box<ForecastRecord>),
     /// A timer of the host may be due.
     Wake,
     /// The revert timer of a device of that bus may have run out.

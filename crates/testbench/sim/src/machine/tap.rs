@@ -3,8 +3,8 @@
 use super::inspector::{Inspector, SavedIterates};
 use crate::Bug;
 use crate::log::HostEvent;
-use feederwide_controller::{Action, Controller, Slot};
-use feederwide_host::{ForecastKind, Record, Tap};
+use feederwide_controller::{Action, Controller, ForecastKind, ForecastRecord, Slot};
+use feederwide_host::{Record, Tap};
 use feederwide_model::{BusId, Port, Session, Site};
 
 /// Buses are known by their places among the machine's.
@@ -71,9 +71,10 @@ impl Tap for Probe {
         controller
     }
 
-    fn giving_forecast(&mut self, site: &Site, session: Session, kind: ForecastKind) {
-        self.inspect(site, |inspector| match kind {
-            ForecastKind::Real(_) => inspector.given_forecast(session),
+    fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {
+        let session = record.forecast.session;
+        self.inspect(site, |inspector| match record.kind {
+            ForecastKind::Real => inspector.given_forecast(session),
             ForecastKind::Provisional => inspector.given_provisional(session),
         });
     }
