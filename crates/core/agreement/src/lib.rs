@@ -41,7 +41,7 @@ pub use interface::{
 pub use machine::Agreement;
 pub use message::{MachineId, Message, OfferedVote, Proposal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
-pub use recovery::{RecoveryReply, Sole};
+pub use recovery::RecoveryReply;
 pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, PathDelay, Timing};
 pub use topology::Subtree;

@@ -145,7 +145,7 @@ impl<O: Copy> Entry<O> {
         if now < deadline {
             return false;
         }
-        if let Some(reason) = failure.filter(|_| past.was_sole_in(session, deadline)) {
+        if let Some(reason) = failure.filter(|_| past.was_sole_until(deadline)) {
             events.push(Event::Failed(Failure { session, reason }));
             return true;
         }

@@ -152,6 +152,11 @@ impl AppliedSetpoints {
 }
 
 impl BusStatus {
+    /// Of a controller whose `devices` are simulated, so that no driver reports on them.
+    pub fn simulated(status: Status, devices: &[DeviceId]) -> Self {
+        Self::new(status, devices, Vec::new())
+    }
+
     pub(crate) fn new(status: Status, devices: &[DeviceId], statuses: Vec<DeviceStatus>) -> Self {
         let applied = status.applied.map(|applied| AppliedSetpoints {
             session: applied.session,

@@ -59,12 +59,12 @@ impl ScheduledFault {
         use Effect::*;
         match self.effect {
             Kill { .. } | Pause {} | Straggle { .. } | ClockSkew { .. } | ClockStep { .. } => true,
-            DiskFull {} | DiskSlow { .. } => true,
+            DiskFull {} | DiskSlow { .. } | WallClock { .. } => true,
             Cut { neighbour, .. } | Delay { neighbour, .. } => {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
             Loss { .. } | Duplicate {} | Replay {} => self.is_aimed_at_machine,
-            Unreachable {} | Forecast { .. } | WallClock { .. } => false,
+            Unreachable {} | Forecast { .. } => false,
         }
     }
 }

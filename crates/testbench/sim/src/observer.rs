@@ -8,6 +8,7 @@ use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Summary, Verdict};
 use feederwide_grid::Case;
+use feederwide_model::Session;
 use feederwide_record::{Recorder, Sink};
 use std::io;
 
@@ -40,7 +41,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             recorder,
             tally,
             watch: Watch::new(case),
-            takeovers: TakeoverLog::default(),
+            takeovers: TakeoverLog::new(options.groups(case)?.len()),
             deliveries,
         })
     }
@@ -64,7 +65,12 @@ impl<'a, S: Sink> Observer<'a, S> {
                 outcome.outcome = Verdict::Withheld;
             }
         }
+        let is_undatable = |&session: &Session| {
+            let issued = self.deliveries.issued(session);
+            self.deliveries.has_wrong_wall_clock(issued) && self.takeovers.leaves_few_hosts(issued)
+        };
         let summary = Summary {
+            undatable: self.case.sessions().filter(is_undatable).collect(),
             sessions,
             breaches: self.watch.breaches,
             takeovers: self.takeovers.takeovers,

@@ -1,7 +1,8 @@
 //! One run, from the first boot until the last outcome has reached every live bus.
 
-use crate::engine::{Actor, Engine};
+use crate::engine::Engine;
 use crate::log::Entry;
+use crate::machine::Machine;
 use crate::traffic::Traffic;
 use crate::view::{self, Viewer};
 use crate::{Error, Options, Work, placement};
@@ -33,13 +34,8 @@ pub(crate) fn simulate(
     listener: impl FnMut(News) -> Result<(), Error>,
 ) -> Result<Vec<(Traffic, Work)>, Error> {
     let mut engine = placement::engine(case, options)?;
-    engine.visit(|actor, queue| match actor {
-        Actor::Host(host) => host.power_on(Instant::default(), queue),
-        Actor::Machine(machine) => machine.boot(Instant::default(), queue),
-    });
-    while count_buses(&mut engine, |phase| phase != Phase::Joining) < case.sites().len()
-        && engine.now() - Instant::default() < LONGEST_WAIT
-    {
+    engine.visit(|machine, queue| machine.boot(Instant::default(), queue));
+    while !is_ready(&mut engine, case) && engine.now() - Instant::default() < LONGEST_WAIT {
         let until = engine.now() + STRETCH;
         view::run_until(&mut engine, until, &mut viewer);
     }
@@ -71,27 +67,7 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<'_, Listener> {
         let now = self.engine.now();
         let shown = self.shown(now);
         (self.listener)(News::Session(shown, session))?;
-        self.engine.visit(|actor, queue| match actor {
-            Actor::Host(host) => {
-                host.start_session(session, now, queue);
-                if host.is_home() {
-                    let forecast = host.narrowed(case.forecast_at(session, host.bus()), now, queue);
-                    host.send_forecast(&forecast, now, queue);
-                    // The first session has no period before it, so its provisional forecast comes at the last moment.
-                    let ahead = [session]
-                        .into_iter()
-                        .filter(|&first| first == Session(1))
-                        .chain([Session(session.0 + 1)]);
-                    for provisional in ahead
-                        .filter_map(|session| case.provisional_at(session, host.bus()))
-                        .collect::<Vec<_>>()
-                    {
-                        host.send_provisional_forecast(&provisional, now, queue);
-                    }
-                }
-            }
-            Actor::Machine(machine) => machine.start_session(session, now, queue),
-        });
+        self.engine.visit(|machine, queue| machine.start_session(case, session, now, queue));
         let (tail, at_start, work_before) = (period / 5, self.link_bytes(case), self.engine.work());
         self.run_for(period - tail)?;
         let at_tail = self.link_bytes(case);
@@ -115,9 +91,9 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<'_, Listener> {
     /// The bytes so far on each link, both ways together.
     fn link_bytes(&mut self, case: &Case) -> Vec<u64> {
         let mut bytes = vec![None; case.sites().len()];
-        for host in self.engine.hosts() {
-            for (wire, &(peer, _)) in host.wires().iter().zip(case.network().links(host.bus())) {
-                *bytes[host.bus().max(peer)].get_or_insert(0) += wire.sent_bytes;
+        for wire in self.engine.machines().flat_map(Machine::wires) {
+            if let Some((own, other)) = wire.buses {
+                *bytes[own.max(other)].get_or_insert(0) += wire.sent_bytes;
             }
         }
         bytes.into_iter().flatten().collect()
@@ -128,8 +104,19 @@ impl<Listener: FnMut(News) -> Result<(), Error>> Run<'_, Listener> {
     }
 }
 
+/// Whether every controller has caught up, and could confirm a release at once.
+fn is_ready(engine: &mut Engine, case: &Case) -> bool {
+    let now = engine.now();
+    engine.machines().all(|machine| machine.status(now).is_some_and(|status| status.is_ready))
+        && count_buses(engine, |phase| phase != Phase::Joining) == case.sites().len()
+}
+
 /// How many running controllers are in such a phase.
 fn count_buses(engine: &mut Engine, is_such: impl Fn(Phase) -> bool) -> usize {
     let now = engine.now();
-    engine.hosts().filter_map(|host| host.status(now)).filter(|status| is_such(status.phase)).count()
+    engine
+        .machines()
+        .flat_map(|machine| machine.controllers(now))
+        .filter(|status| is_such(status.phase))
+        .count()
 }

@@ -2,7 +2,6 @@
 
 use super::Agreement;
 use crate::peer::Peer;
-use crate::recovery::Sole;
 use crate::recovery::UPTIME_ERROR;
 use crate::timing::Start;
 use crate::topology::Topology;
@@ -162,13 +161,13 @@ impl<P: Payload> Agreement<P> {
         self.peers[port].verdict = None;
     }
 
-    /// Says that a second copy of this bus may be running, and how far this one is sure to have been alone.
+    /// Says that a second copy of this bus may be running, and until when this one is sure to have been alone.
     ///
     /// "I never voted" proves nothing about the other copy. So from the first call on, the bus reports and shows a
-    /// session as failed only once it has caught up, and `sole` covers that session or its deadline. Until then it is in
+    /// session as failed only once it has caught up, and that time has reached its deadline. Until then it is in
     /// doubt, whether it has voted or not.
-    pub fn set_sole(&mut self, sole: Sole) {
-        self.dirty |= self.sole.replace(sole) != Some(sole);
+    pub fn set_sole(&mut self, until: Instant) {
+        self.dirty |= self.sole.replace(until) != Some(until);
     }
 
     /// The link layer has new measurements.

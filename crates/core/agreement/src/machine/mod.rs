@@ -11,7 +11,7 @@ mod witness;
 use crate::forecasts::Forecasts;
 use crate::open_sessions::OpenSessions;
 use crate::peer::Peer;
-use crate::recovery::{Sole, Watermark};
+use crate::recovery::Watermark;
 use crate::switch::Switch;
 use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
@@ -42,7 +42,7 @@ pub struct Agreement<P: Payload> {
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`set_sole`](Self::set_sole).
-    sole: Option<Sole>,
+    sole: Option<Instant>,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: Session,

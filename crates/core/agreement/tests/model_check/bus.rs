@@ -4,7 +4,7 @@ use crate::history::{History, Promise};
 use crate::scenario::{Bug, Disk, Network, Scenario};
 use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request,
-    Sole, VoteRate,
+    VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, SessionId as Session};
 use std::collections::{BTreeMap, VecDeque};
@@ -67,8 +67,6 @@ pub struct Bus {
     pub following: Option<Session>,
     /// Whether its orders reach the devices.
     pub has_lease: bool,
-    /// What its neighbours have confirmed, if it is a former incarnation.
-    sole: Sole,
     /// For how long its clock has stood still.
     pub lost: Duration,
 }
@@ -90,7 +88,6 @@ impl Bus {
             orders: VecDeque::new(),
             following: None,
             has_lease: true,
-            sole: Sole::default(),
             lost: Duration::ZERO,
         }
     }
@@ -208,11 +205,6 @@ impl Bus {
         let _ = self.agreement.on_forecast(now, session, &scenario.trees(session), Arrival::Provisional);
         self.back_up(scenario);
         self.store.provisional = Some(session);
-    }
-
-    pub fn confirm(&mut self, sole: Sole) {
-        self.sole = self.sole.merge(sole);
-        self.agreement.set_sole(self.sole);
     }
 
     pub fn move_setpoints(&mut self) {

@@ -100,11 +100,13 @@ keeps_every_promise! {
     change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
     change_of_devices_and_a_lost_disk: REFITTED_PAIR { history: 1, restarts: 1, lossy_disks: true, deadline: true };
     change_of_devices_with_everything_slow: REFITTED_PAIR { history: 1, slow_disks: true, slow_devices: true, deadline: true };
-    change_that_moves_the_centre: MOVED_CENTRE { history: 1 };
+    #[ignore = "deep"]
+    deep_change_that_moves_the_centre: MOVED_CENTRE { history: 1 };
     change_that_moves_a_bus_to_another_tree: MOVED_BUS { history: 1, deadline: true };
     change_that_moves_a_bus_after_its_forecast: MOVED_BUS { history: 1, changed_in: 2, deadline: true };
     change_that_moves_a_centre_to_another_tree: MOVED_COORDINATOR { history: 1, deadline: true };
-    change_that_joins_two_trees: JOINED_PAIRS { history: 1 };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees: JOINED_PAIRS { history: 1 };
     change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 
     #[ignore = "deep"]
@@ -167,7 +169,7 @@ finds_the_bug! {
     };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
-    finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_COORDINATOR { history: 1, deadline: true };
+    finds_untagged_failures: UntaggedFailures breaks FailedForGood on REFITTED_CHAIN { history: 1, sessions: 2, changed_in: 3, deadline: true };
     finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
     finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
     finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };

@@ -3,7 +3,7 @@
 use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
-use feederwide_agreement::{Message, Sole, Timing};
+use feederwide_agreement::{Message, Timing};
 use feederwide_model::{Instant, SessionId as Session};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
@@ -44,7 +44,7 @@ pub enum Step {
     FormerForecast(Session),
     /// Its devices' confirmation of an order reaches it.
     FormerConfirm,
-    /// A neighbour that still accepts it answers a probe.
+    /// Its lease is renewed, since the new one has yet to catch up.
     FormerProbe,
     Tick,
     /// The deadline passes while the machine is paused.
@@ -239,9 +239,7 @@ impl World {
                 self.run_former(scenario, |bus| bus.take_forecast(scenario, session, now, issued));
             }
             Step::FormerConfirm => self.run_former(scenario, Bus::confirm_order),
-            Step::FormerProbe => {
-                self.run_former(scenario, |bus| bus.confirm(Sole { until: now, ..Sole::default() }))
-            }
+            Step::FormerProbe => self.run_former(scenario, |bus| bus.agreement.set_sole(now)),
             Step::Provisional(bus) => {
                 self.mark_dirty(scenario, bus, |bus| bus.take_provisional_forecast(scenario, now))
             }
@@ -395,17 +393,11 @@ impl World {
             (Some(Bug::UntaggedCommits), _) => message.versions.commit = own.session,
             _ => {}
         }
-        let sole = Sole { up_to: message.outcomes.over_up_to(), ..Sole::default() };
         // What has waited out a pause looks new.
         let sent_at = sent_at.min(self.buses[to].clock(self.now()));
         let hear = |bus: &mut Bus| bus.agreement.hear(port, message, timing, sent_at);
         if self.is_former(to, from) {
-            self.run_former(scenario, |bus| {
-                hear(bus);
-                if scenario.bug != Some(Bug::UnconfirmedFailures) {
-                    bus.confirm(sole);
-                }
-            })
+            self.run_former(scenario, hear)
         } else {
             self.mark_dirty(scenario, to, hear)
         }
@@ -437,11 +429,9 @@ impl World {
             self.wires = wires;
             self.former = Some(Former { index: bus, bus: former, neighbours });
             // No higher incarnation is to come, so the new one has only to catch up.
-            self.mark_dirty(scenario, bus, |bus| {
-                bus.agreement.set_sole(Sole { until: Instant::from_micros(u64::MAX), ..Sole::default() })
-            });
+            self.mark_dirty(scenario, bus, |bus| bus.agreement.set_sole(Instant::from_micros(u64::MAX)));
             if scenario.bug != Some(Bug::UnconfirmedFailures) {
-                self.run_former(scenario, |bus| bus.agreement.set_sole(Sole::default()));
+                self.run_former(scenario, |bus| bus.agreement.set_sole(Instant::default()));
             }
         }
         if self.restarts_left == 0 {

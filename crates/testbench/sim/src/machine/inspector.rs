@@ -1,7 +1,8 @@
 //! The fourth promise, as far as one host can see it. [`crate::watch`] joins up both ends of each link.
 
 use crate::log::Observation;
-use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Message, Slot, Solver};
+use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Message, Solver};
+use feederwide_host::Record;
 use feederwide_model::{Port, Session};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -13,12 +14,14 @@ pub(crate) type IterateDigest = (Session, u64);
 
 /// What a bus's controller held when it saved each iterate, by a digest of the saved bytes. A standby reads an entry
 /// only after the copy has reached it, so sharing this between threads cannot change a run.
-pub(super) type SavedIterates = Arc<Mutex<BTreeMap<u64, IterateDigest>>>;
+pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<u64, IterateDigest>>>;
 
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
-pub(super) struct Inspector {
+pub(crate) struct Inspector {
     pub saved: SavedIterates,
+    /// The iterate that the machine has last written for the bus, or has found on its disk.
+    pub on_disk: Option<Record>,
     /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
     /// The newest session that this incarnation has resumed or asked to save.
@@ -33,10 +36,13 @@ pub(super) struct Inspector {
 }
 
 impl Inspector {
+    pub fn new(saved: SavedIterates, on_disk: Option<Record>) -> Self {
+        Self { saved, on_disk, ..Self::default() }
+    }
+
     /// A controller must resume from exactly the iterate on its disk, or from none if that is damaged.
-    pub fn booted(&mut self, controller: &Controller, disk: &[(Slot, Vec<u8>)], ports: usize) {
-        let on_disk = disk.iter().find(|(slot, _)| *slot == ITERATE_SLOT);
-        let expected = on_disk.and_then(|(_, bytes)| self.saved.lock().get(&digest(bytes)).copied());
+    pub fn booted(&mut self, controller: &Controller, ports: usize) {
+        let expected = self.on_disk.as_ref().and_then(|bytes| self.saved.lock().get(&digest(bytes)).copied());
         let (session, solver) = controller.iterate();
         if expected.map_or(session != Session(0), |expected| expected != (session, estimate_digest(solver))) {
             let saved = expected.map_or(Session(0), |(session, _)| session);

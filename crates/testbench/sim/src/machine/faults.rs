@@ -1,22 +1,21 @@
-//! How faults begin and end at a host.
+//! How faults begin and end at a machine.
 //!
 //! Every fault belongs to one bus or one machine, and is set off by the clock or by that bus's own events, so faults
 //! need no contact between regions.
 
-use super::wire::Detour;
-use super::{HANDLING, Host, Wire};
+use super::wire::{End, Impairment};
+use super::{HANDLING, Machine, Wire};
 use crate::engine::{EventQueue, Input, Origin};
-use crate::log::{HostEvent, Outage};
+use crate::log::Outage;
 use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
-use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Forecast, Instant, Session};
+use feederwide_model::{BusId, Instant, Session};
 use rand::Rng;
 use std::time::Duration;
 
-/// The most datagrams that one host records for a replay.
+/// The most datagrams that one machine records for a replay.
 const RECORDING_DATAGRAMS: usize = 512;
 
 #[derive(Debug, Default)]
@@ -25,8 +24,8 @@ pub(super) struct Faults {
     /// Until when a straggler is busy with its last poll.
     pub busy_until: Instant,
     scheduled_faults: Vec<(ScheduledFault, Stage)>,
-    /// Datagrams to be replayed, each with the host and port it was for.
-    recording: Vec<(u32, u32, Vec<u8>)>,
+    /// Datagrams to be replayed, each with where it went.
+    recording: Vec<(End, Vec<u8>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,7 +46,6 @@ pub(super) struct Conditions {
     pub wall_clock_error_s: f64,
     pub disk_full: bool,
     pub sync: Duration,
-    pub duplicating: bool,
     pub recording: bool,
 }
 
@@ -76,11 +74,13 @@ impl Faults {
         timed
     }
 
-    /// After what waits the forecast of `session` arrives: usually once, at once.
-    fn forecast_waits(&self, session: Session) -> Vec<Duration> {
+    /// After what waits the forecast of `session` arrives at the bus with this index in the case: usually once, at once.
+    pub fn forecast_waits(&self, bus: usize, session: Session) -> Vec<Duration> {
         let mut waits = vec![Duration::ZERO];
-        for (scheduled, _) in
-            self.scheduled_faults.iter().filter(|(scheduled, _)| scheduled.session == session)
+        for (scheduled, _) in self
+            .scheduled_faults
+            .iter()
+            .filter(|(scheduled, _)| (scheduled.bus, scheduled.session) == (bus, session))
         {
             match scheduled.effect {
                 Effect::Forecast { delivery: Delivery::Late } => waits = Vec::from_iter(scheduled.lasts),
@@ -101,24 +101,29 @@ impl Faults {
     }
 
     /// Brings a wire into line with the active faults. It leads to the bus `other`, or else to a machine.
-    pub fn impair(&self, wire: &mut Wire, other: Option<BusId>, links: Profile) {
-        let mut loss = links.loss();
-        (wire.deaf, wire.detour) = (false, Detour::default());
-        let is_spared = wire.is_internal;
-        for scheduled in self.active().filter(|scheduled| !(is_spared && scheduled.is_machine_wide())) {
+    fn impair(&self, wire: &mut Wire, other: Option<BusId>, links: Profile) {
+        let (mut loss, mut impairment) = (links.loss(), Impairment::default());
+        let is_hit = |scheduled: &ScheduledFault| {
+            scheduled.is_machine_wide() || wire.buses.is_some_and(|(own, _)| own == scheduled.bus)
+        };
+        for scheduled in self.active().filter(is_hit) {
             match scheduled.effect {
+                Effect::Duplicate {} => impairment.is_duplicating = true,
+                Effect::Replay {} => impairment.is_recorded = true,
+                _ if wire.is_internal && scheduled.is_machine_wide() => {}
                 Effect::Loss { share } => loss = loss.max(share),
                 Effect::Cut { neighbour, direction } if neighbour.is_none() || neighbour == other => {
-                    wire.deaf |= direction != Direction::Out;
+                    impairment.is_deaf |= direction != Direction::Out;
                     loss = if direction == Direction::In { loss } else { 1.0 };
                 }
                 Effect::Delay { neighbour, by_s, jitter_s } if neighbour.is_none() || neighbour == other => {
-                    wire.detour.least_s += by_s;
-                    wire.detour.jitter_s += jitter_s;
+                    impairment.detour.least_s += by_s;
+                    impairment.detour.jitter_s += jitter_s;
                 }
                 _ => {}
             }
         }
+        wire.impairment = impairment;
         wire.channel.set_loss(loss);
     }
 
@@ -133,9 +138,9 @@ impl Faults {
         if self.now.recording {
             return;
         }
-        for (actor, port, bytes) in std::mem::take(&mut self.recording) {
+        for (End { host, wire }, bytes) in std::mem::take(&mut self.recording) {
             let delay = HANDLING + Duration::from_millis(random.random_range(0..2000));
-            origin.post(earliest + delay, actor, Input::Datagram { port, bytes }, queue);
+            origin.post(earliest + delay, host.0, Input::Datagram { wire, bytes }, queue);
         }
     }
 
@@ -144,10 +149,10 @@ impl Faults {
         self.now.slowdown.map_or(healthy, |factor| healthy.mul_f64(factor))
     }
 
-    /// Notes a datagram that is on its way to `host`.
-    pub fn overhear(&mut self, host: u32, port: u32, bytes: &[u8]) {
-        if self.now.recording && self.recording.len() < RECORDING_DATAGRAMS {
-            self.recording.push((host, port, bytes.to_vec()));
+    /// Notes a datagram that is on a wire that is being recorded.
+    pub fn overhear(&mut self, to: End, bytes: &[u8]) {
+        if self.recording.len() < RECORDING_DATAGRAMS {
+            self.recording.push((to, bytes.to_vec()));
         }
     }
 
@@ -169,9 +174,9 @@ impl Faults {
                 Effect::WallClock { ahead_s } => all.wall_clock_error_s = ahead_s,
                 Effect::DiskFull {} => all.disk_full = true,
                 Effect::DiskSlow { sync_s } => all.sync = all.sync.max(Duration::from_secs_f64(sync_s)),
-                Effect::Duplicate {} => all.duplicating = true,
                 Effect::Replay {} => all.recording = true,
                 Effect::ClockStep { .. }
+                | Effect::Duplicate {}
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
                 | Effect::Delay { .. }
@@ -189,55 +194,12 @@ impl Conditions {
     }
 }
 
-impl Host {
-    pub fn plan_faults(&mut self, scheduled_faults: &[ScheduledFault]) {
-        if scheduled_faults.iter().any(|scheduled| scheduled.effect == Effect::Kill { disk: DiskDamage::Old })
-        {
-            self.disk.keep_backups();
-        }
-        if self.candidacy.is_none()
-            && !scheduled_faults.iter().any(|scheduled| matches!(scheduled.effect, Effect::Kill { .. }))
-        {
-            self.disk.make_write_only();
-        }
-        self.faults = Faults::new(scheduled_faults);
-    }
-
-    /// Sets off the faults that begin with a session, and arms those that wait for an event of it.
-    pub fn start_session(&mut self, session: Session, now: Instant, queue: &mut EventQueue) {
-        for (index, at) in self.faults.arm(session, now) {
-            self.schedule(at, Input::FaultBegins(index), queue);
-        }
-    }
-
-    /// Sends a session's forecast on its way to every machine that can run the bus.
-    pub fn send_forecast(&mut self, forecast: &Forecast, now: Instant, queue: &mut EventQueue) {
-        let record = self.record(ForecastKind::Real, forecast, now);
-        for wait in self.faults.forecast_waits(forecast.session) {
-            self.post_to_candidates(now + wait, || Input::Forecast(record.clone()), queue);
-        }
-    }
-
-    /// Likewise for a provisional forecast, which no fault holds up.
-    pub fn send_provisional_forecast(&mut self, forecast: &Forecast, now: Instant, queue: &mut EventQueue) {
-        let record = self.record(ForecastKind::Provisional, forecast, now);
-        self.post_to_candidates(now, || Input::Forecast(record.clone()), queue);
-    }
-
-    fn record(&self, kind: ForecastKind, forecast: &Forecast, now: Instant) -> Box<ForecastRecord> {
-        let (issued, trees) = (super::unix_time(now, 0.0), Vec::from_iter(self.place.tree));
-        Box::new(ForecastRecord::new(&self.config.site, kind, issued, trees, forecast.clone()))
-    }
-
-    fn post_to_candidates(&mut self, at: Instant, input: impl Fn() -> Input, queue: &mut EventQueue) {
-        let actors =
-            if self.candidacy.is_some() { self.candidates().to_vec() } else { vec![self.place.actor] };
-        actors.into_iter().for_each(|actor| self.origin.post(at, actor, input(), queue));
-    }
-
-    /// The controller has just reported an event. A fault with no wait hits before its next action.
+impl Machine {
+    /// The controller of the bus with this index in the case has just reported an event. A fault with no wait hits before
+    /// the host's next output.
     pub(super) fn set_off_faults(
         &mut self,
+        bus: usize,
         kind: EventKind,
         session: Session,
         now: Instant,
@@ -246,71 +208,55 @@ impl Host {
         let Some(trigger) = Trigger::pulled_by(kind) else { return };
         for index in 0..self.faults.scheduled_faults.len() {
             let (scheduled, stage) = self.faults.scheduled_faults[index];
-            if (scheduled.bus, scheduled.on, scheduled.session) == (self.place.bus, trigger, session)
+            if (scheduled.bus, scheduled.on, scheduled.session) == (bus, trigger, session)
                 && matches!(stage, Stage::Armed(until) if now <= until)
             {
                 self.faults.scheduled_faults[index].1 = Stage::Dormant;
-                let machine = self
-                    .candidacy
-                    .as_ref()
-                    .filter(|_| scheduled.is_machine_wide())
-                    .map(|own| own.machine.clone());
-                for actor in machine.unwrap_or_default().filter(|&actor| actor != self.place.actor) {
-                    self.origin.post(now + scheduled.after, actor, Input::FaultBegins(index), queue);
-                }
                 if scheduled.after.is_zero() {
                     self.begin_fault(index, now, queue);
                 } else {
-                    self.schedule(now + scheduled.after, Input::FaultBegins(index), queue);
+                    self.origin.schedule(now + scheduled.after, Input::FaultBegins(index), queue);
                 }
             }
         }
     }
 
     pub(super) fn begin_fault(&mut self, index: usize, now: Instant, queue: &mut EventQueue) {
-        let (scheduled, _) = self.faults.scheduled_faults[index];
+        let scheduled = self.faults.scheduled(index);
         match scheduled.effect {
             Effect::Kill { disk } => self.kill(disk),
             Effect::ClockStep { by_s } => self.clock.step(by_s, now),
             _ => {}
         }
         if let Some(lasts) = scheduled.lasts {
-            self.schedule(now + lasts, Input::FaultEnds(index), queue);
+            self.origin.schedule(now + lasts, Input::FaultEnds(index), queue);
         }
         self.enter(index, Stage::Active, now, queue);
     }
 
     pub(super) fn end_fault(&mut self, index: usize, now: Instant, queue: &mut EventQueue) {
         self.enter(index, Stage::Dormant, now, queue);
-        self.faults.replay(now + self.place.links.min_delay(), &mut self.random, &mut self.origin, queue);
-        if self.controller.is_none() && !self.faults.now.dead {
-            self.power_on(now, queue);
+        self.faults.replay(now + self.world.links.min_delay(), &mut self.random, &mut self.origin, queue);
+        if self.process.is_none() && !self.faults.now.dead {
+            self.boot(now, queue);
         }
-        self.begin_sync(now, queue);
     }
 
-    pub(super) fn kill(&mut self, damage: DiskDamage) {
-        (self.controller, self.supervisor) = (None, None);
+    fn kill(&mut self, damage: DiskDamage) {
+        self.process = None;
         self.incarnation += 1;
-        self.timer = None;
-        self.backlog.clear();
-        self.disk.crash(damage, &mut self.random);
+        self.buses.iter_mut().for_each(|bus| bus.disk.crash(damage, &mut self.random));
     }
 
-    /// Moves a scheduled fault on, and brings the host into line with the faults that are active then.
+    /// Moves a scheduled fault on, and brings the machine into line with the faults that are active then.
     fn enter(&mut self, index: usize, stage: Stage, now: Instant, queue: &mut EventQueue) {
-        let before = self.faults.now;
         self.faults.enter(index, stage);
         self.cut_off_device(self.faults.scheduled(index), stage == Stage::Active, now, queue);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
-        for (wire, &other) in self.wires.iter_mut().zip(&self.config.site.neighbours) {
-            self.faults.impair(wire, Some(other), self.place.links);
+        let of_buses = self.config.buses.iter().flat_map(|bus| bus.site.neighbours.iter().copied().map(Some));
+        for (wire, other) in self.wires.iter_mut().zip(of_buses.chain(std::iter::repeat(None))) {
+            self.faults.impair(wire, other, self.world.links);
         }
-        if self.candidacy.is_some() {
-            self.follow_lease(now, queue);
-        } else if before.outage() != self.faults.now.outage() {
-            let changes = [before.outage().map(HostEvent::Up), self.faults.now.outage().map(HostEvent::Down)];
-            changes.into_iter().flatten().for_each(|change| self.log(now, change, queue));
-        }
+        self.record_outages(now, queue);
     }
 }

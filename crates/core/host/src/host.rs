@@ -1,0 +1,199 @@
+//! A host's state, and its inputs.
+
+use crate::bus::{Bus, Running};
+use crate::disk::Disk;
+use crate::schedule::{Schedule, Task};
+use crate::shard::{NEVER, Shard, clock_epoch};
+use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
+use feederwide_controller::{
+    Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
+};
+use feederwide_failover::{Failover, sender_of};
+use feederwide_model::{BusId, HostId, Instant};
+use feederwide_supervisor::Answer;
+use std::collections::BTreeMap;
+
+/// One run of one machine's process.
+///
+/// After the boot, after any batch of inputs, and at the time of [`next_timer`](Self::next_timer), call
+/// [`wake`](Self::wake), and then [`step`](Self::step) until it returns `false`.
+pub struct Host<T = ()> {
+    /// What looks into its controllers.
+    pub tap: T,
+    pub(crate) number: HostId,
+    pub(crate) settings: Settings,
+    /// In the order of their numbers. A bus's *place* is its index here.
+    pub(crate) buses: Vec<Bus>,
+    pub(crate) shards: Vec<Shard>,
+    pub(crate) failover: Failover,
+    pub(crate) disk: Disk,
+    pub(crate) schedule: Schedule,
+    /// The places of the controllers that may be waiting for a save.
+    pub(crate) saving: Vec<usize>,
+    /// When the leases and shards are next to be looked after.
+    pub(crate) review_due: Instant,
+    pub(crate) handback_check_due: Instant,
+    /// Whether a shard may be running while one of its controllers is not.
+    pub(crate) has_boots_pending: bool,
+    pub(crate) has_seen_second_copy: bool,
+    pub(crate) entropy: Entropy,
+    /// Room for a controller's actions, kept to save allocations.
+    pub(crate) actions: Vec<Action>,
+}
+
+/// A stream of random bytes, stretched from a seed.
+pub(crate) struct Entropy(blake3::OutputReader);
+
+impl Entropy {
+    pub fn draw<const BYTES: usize>(&mut self) -> [u8; BYTES] {
+        let mut bytes = [0; BYTES];
+        self.0.fill(&mut bytes);
+        bytes
+    }
+}
+
+impl<T: Tap> Host<T> {
+    /// Starts a process. `saved` is what the disk holds, and may be old or damaged. `seed` must be random.
+    pub fn boot(
+        config: Config,
+        mut saved: BTreeMap<BusId, BTreeMap<Slot, Record>>,
+        seed: [u8; 32],
+        tap: T,
+        now: Now,
+        out: &mut Vec<Output>,
+    ) -> Self {
+        let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
+        let nonce = u64::from_le_bytes(entropy.draw());
+        let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
+        let mut host = Self {
+            tap,
+            number: config.failover.host,
+            settings: config.settings,
+            buses: config.buses.iter().map(bus).collect(),
+            shards: Vec::new(),
+            failover: Failover::boot(config.failover.clone(), nonce, clock_epoch(now), now.instant),
+            disk: Disk::default(),
+            schedule: Schedule::default(),
+            saving: Vec::new(),
+            review_due: now.instant,
+            handback_check_due: now.instant,
+            has_boots_pending: false,
+            has_seen_second_copy: false,
+            entropy,
+            actions: Vec::new(),
+        };
+        host.reload(config, now, out);
+        host
+    }
+
+    /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
+    pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
+        if sender_of(datagram).is_some() {
+            self.failover.on_datagram(datagram, now);
+            self.review_due = now;
+            return Ok(());
+        }
+        let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;
+        let place = self.place_of(to).ok_or(Refusal::Stray)?;
+        let Bus { config, shard, running, .. } = &mut self.buses[place];
+        let port = config.site.neighbours.iter().position(|&other| other == from).ok_or(Refusal::Stray)?;
+        if version_of(datagram) != Some(WIRE_VERSION) {
+            return Err(Refusal::OtherVersion);
+        }
+        if let Some(Running { controller, .. }) =
+            running.as_mut().filter(|_| self.shards[*shard].may_act(now))
+        {
+            controller.on_datagram(now, port, datagram);
+            self.tap.given_datagram(&config.site, controller, port);
+            self.schedule.mark(Task::Controller(place));
+        }
+        Ok(())
+    }
+
+    /// Takes one bus's share of a forecast. Unless it is refused, it is safe once all the writes so far are durable.
+    pub fn on_forecast(
+        &mut self,
+        now: Now,
+        bus: BusId,
+        record: ForecastRecord,
+        out: &mut Vec<Output>,
+    ) -> Result<(), ForecastError> {
+        let place =
+            self.place_of(bus).ok_or_else(|| ForecastError::Invalid("the host has no such bus".into()))?;
+        self.schedule.mark(Task::Controller(place));
+        let bus = &mut self.buses[place];
+        let shard = &mut self.shards[bus.shard];
+        if shard.may_act(now.instant) {
+            bus.give(record.clone(), &self.settings, now, &mut self.tap)?;
+        }
+        if record.kind == ForecastKind::Real {
+            shard.forecast_at = Some(now.instant);
+        }
+        if bus.held.keep(record, now.wall) {
+            bus.write_held(&mut self.disk, now.instant, out);
+        }
+        if shard.is_displaced() {
+            self.review_due = now.instant;
+        }
+        Ok(())
+    }
+
+    /// This many of the writes since the boot are durable.
+    pub fn on_synced(&mut self, now: Instant, writes: u64) {
+        self.disk.on_synced(writes, now);
+        self.saving.retain(|&place| {
+            let Some(Running { controller, saves, .. }) = &mut self.buses[place].running else {
+                return false;
+            };
+            while let Some((_, ticket)) = saves.pop_front_if(|(write, _)| *write <= writes) {
+                controller.on_saved(now, ticket);
+                self.schedule.mark(Task::Controller(place));
+            }
+            !saves.is_empty()
+        });
+        if self.has_boots_pending {
+            self.review_due = now;
+        }
+    }
+
+    /// Takes a device's answer to a request. One for a supervisor that has stopped since is dropped.
+    pub fn on_answer(&mut self, asker: Asker, answer: Answer) {
+        let Some(place) = self.place_of(asker.bus) else { return };
+        if let Some(own) = self.buses[place].supervising.as_mut().filter(|own| own.epoch == asker.epoch) {
+            own.supervisor.on_answer(asker.position, answer);
+            self.schedule.mark(Task::Supervisor(place));
+        }
+    }
+
+    /// Takes note of the timers that have run out. That is no part of a step, so that a busy host's steps come to an end.
+    pub fn wake(&mut self, now: Instant) {
+        self.schedule.wake(now);
+    }
+
+    /// Does one thing that is due, and appends what follows from it. Returns whether there was any.
+    ///
+    /// Read the clocks anew for each step, since the process may be paused between two.
+    pub fn step(&mut self, now: Now, out: &mut Vec<Output>) -> bool {
+        if self.review_due <= now.instant {
+            self.review(now, out);
+            return true;
+        }
+        let Some(task) = self.schedule.next() else { return false };
+        let timer = match task {
+            Task::Controller(place) => self.poll_controller(place, now, out),
+            Task::Supervisor(place) => self.poll_supervisor(place, now.instant, out),
+        };
+        self.schedule.set_timer(task, timer);
+        true
+    }
+
+    /// When to wake it, if no input comes first.
+    pub fn next_timer(&self) -> Option<Instant> {
+        let review_due = Some(self.review_due).filter(|&due| due < NEVER);
+        self.schedule.next_timer().into_iter().chain(review_due).min()
+    }
+
+    pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {
+        self.buses.binary_search_by_key(&bus, |own| own.config.site.bus).ok()
+    }
+}
