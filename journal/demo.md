@@ -21,14 +21,15 @@ demo all read it. `merge` cannot know the clocks' error, so for its records both
 The test missed all this because it ran the demo without the takeover, and only looked for the report's file. `tests/test_demo.py` runs `scripts/demo` itself, and reads both pages in a browser.
 
 ## Twelve thousand buses on any machine
-Three sessions, 60 s apart, with one of 32 hosts killed in the second. Each row is one run, with the live view open, on a machine whose 32 cores had a load average of 27 to 64.
+Three sessions, 60 s apart, with one of 32 hosts killed in the second. Each row is one run, with the live view open, on a machine whose 32 cores had a load average of 27 to 74.
 
 | command | hosts | after the build | processor time | sessions applied after |
 | --- | --- | --- | --- | --- |
 | `taskset -c 18-29 scripts/demo` | real processes | 204 s | 698 s | 43.5, 36.9 and 38.5 s |
 | `taskset -c 30,31 scripts/demo` | simulated | 143 s | 233 s | 41.8, 34.1 and 30.4 s |
+| the same, with the browser on those two cores as well | simulated | 145 s | 223 s | the same |
 
-Real processes kept 3.4 cores busy on average, and cannot stretch time as the simulator can. We ask for 12 cores because that is the fewest on which we have run this case. Fewer may do.
+In another run the simulated demo held 2.3 GB at most. Real processes kept 3.4 cores busy on average, and cannot stretch time as the simulator can. We ask for 12 cores because that is the fewest on which we have run this case. Fewer may do.
 
 **The live view of a simulation** is the same page, fed by the simulated controllers' own `status` once every virtual second. Replaying the
 finished record would have needed a second reading of every state, and would have shown nothing for the first two minutes. Looking does not change the run, which a test checks. The
