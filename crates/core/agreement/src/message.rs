@@ -1,7 +1,7 @@
 //! All that one bus has to say to a neighbour.
 
 use crate::{Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
-use feederwide_model::{Fingerprint, SessionId as Session};
+use feederwide_model::{BusId, Fingerprint, SessionId as Session};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
@@ -38,11 +38,13 @@ pub struct Message<S, O> {
     pub offered_vote: Option<OfferedVote<S>>,
 }
 
-/// The fingerprints in a [`Message`].
+/// The fingerprints in a [`Message`], which change only when the network does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Versions {
     /// With a `subtree`: of the sender's side of the link.
     pub side: Fingerprint,
+    /// Likewise: the bus on that side's longest path whose height is the greatest power of two. It shows up rings.
+    pub landmark: BusId,
     /// Of the tree that the offered vote is for, and whose failures and closed sessions the outcomes tell of.
     pub session: Option<Fingerprint>,
     /// Of the tree that made the commit in the outcomes.

@@ -16,7 +16,7 @@ pub(crate) struct Peer<S, O> {
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: Session,
     pub subtree: Option<Subtree>,
-    /// Its `side` is the one that came with the `subtree`.
+    /// Its `side` and `landmark` are those that came with the `subtree`.
     pub versions: Versions,
     /// Its outcomes and the vote that they choose, as long as some belong to another tree than this bus's.
     pub foreign: Option<(Outcomes<O>, Option<VoteRef>)>,

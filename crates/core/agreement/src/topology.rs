@@ -8,8 +8,8 @@ use feederwide_model::{BusId, Port};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
-/// No tree has a path this long. But hosts that have missed changes can form a ring, in which heights would rise for ever.
-pub(crate) const HEIGHT_MAX: u16 = 4096;
+/// The height of a side that contains a ring.
+pub(crate) const ENDLESS: u16 = u16::MAX;
 
 /// The sender's side of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,9 +61,14 @@ impl Topology {
         self.tallest_except(self.inward).map(|(_, port)| port)
     }
 
+    /// The port with the longest path behind it, other than this `port`.
+    pub fn tallest_besides(&self, port: Port) -> Option<Port> {
+        self.tallest_except(Some(port)).map(|(_, port)| port)
+    }
+
     /// The height of this bus's side, as seen from `port`.
     pub fn height_from(&self, port: Port) -> u16 {
-        self.tallest_except(Some(port)).map_or(0, |(height, _)| height).saturating_add(1).min(HEIGHT_MAX)
+        self.tallest_except(Some(port)).map_or(0, |(height, _)| height).saturating_add(1)
     }
 
     /// The slack of the link at `port`, whose far side has this `height`.

@@ -239,11 +239,11 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn hear_shape(&mut self, port: Port, subtree: Option<Subtree>, versions: Versions) {
-        let before = self.peers[port].versions.side;
-        let side = if subtree.is_some() { versions.side } else { before };
-        self.peers[port].versions = Versions { side, ..versions };
-        if side != before {
-            self.view = self.view.minus(before).plus(side);
+        let before = self.peers[port].versions;
+        let Versions { side, landmark, .. } = if subtree.is_some() { versions } else { before };
+        self.peers[port].versions = Versions { side, landmark, ..versions };
+        if side != before.side {
+            self.view = self.view.minus(before.side).plus(side);
             self.votes.note(Change::Own);
         }
         if subtree.is_some() && subtree != self.peers[port].subtree {

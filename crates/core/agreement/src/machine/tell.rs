@@ -3,8 +3,7 @@
 use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
-use crate::topology::HEIGHT_MAX;
-use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Versions, Vote, VoteRef};
+use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Vote, VoteRef};
 use feederwide_model::{Instant, Port, SessionId as Session};
 use std::time::Duration;
 
@@ -115,7 +114,7 @@ impl<P: Payload> Agreement<P> {
     fn compose(&self, port: Port, others_have_answered: bool) -> Message<P::Summary, P::Obstacle> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
-        let height = self.topology.height_from(port);
+        let (height, versions) = self.shape_for(port, others_have_answered);
         Message {
             caught_up: self.is_caught_up(),
             subtree: others_have_answered.then_some(Subtree { height, slack }),
@@ -124,15 +123,7 @@ impl<P: Payload> Agreement<P> {
             restarted_since: Session(0),
             session: self.session,
             dated: self.start.is_some(),
-            versions: Versions {
-                side: if others_have_answered && height < HEIGHT_MAX {
-                    self.view.minus(peer.versions.side)
-                } else {
-                    Default::default()
-                },
-                session: self.version,
-                commit: self.commit_record.tree,
-            },
+            versions,
             outcomes: self.outcomes,
             chosen: self.chosen(port),
             verdict: self.verdict(port),

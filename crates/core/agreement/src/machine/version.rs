@@ -15,6 +15,7 @@
 //! A bus with an empty disk cannot tell where it has been, and takes the word of the first neighbour that it hears.
 
 use super::Agreement;
+use crate::topology::ENDLESS;
 use crate::{Commit, Outcomes, Payload, Reason, Versions, Vote, VoteRef};
 use feederwide_model::{Fingerprint, Port};
 
@@ -22,6 +23,22 @@ impl<P: Payload> Agreement<P> {
     /// The fingerprint of the whole tree as this bus sees it, once it has caught up.
     pub fn view(&self) -> Option<Fingerprint> {
         self.is_caught_up().then_some(self.view)
+    }
+
+    /// The height and the versions to tell the neighbour on `port`, with this bus's side if that `is_known`.
+    ///
+    /// Hosts that have missed changes can close a ring, around which heights and sums would grow for ever. A bus that
+    /// hears of itself as the landmark has found one (Brent's method), and puts an end to that.
+    pub(super) fn shape_for(&self, port: Port, is_known: bool) -> (u16, Versions) {
+        let sideless =
+            Versions { session: self.version, commit: self.commit_record.tree, ..Versions::default() };
+        let height = self.topology.height_from(port);
+        let beyond = self.topology.tallest_besides(port).map(|port| self.peers[port].versions.landmark);
+        if !is_known || height == ENDLESS || beyond == Some(self.bus) {
+            return (ENDLESS, sideless);
+        }
+        let landmark = beyond.filter(|_| !height.is_power_of_two()).unwrap_or(self.bus);
+        (height, Versions { side: self.view.minus(self.peers[port].versions.side), landmark, ..sideless })
     }
 
     /// Whether the tree is still the version that the current session belongs to.

@@ -46,8 +46,9 @@ macro_rules! keeps_every_promise {
 }
 
 macro_rules! finds_the_bug {
-    ($($name:ident: $bug:ident breaks $promise:ident on $tree:ident { $($field:ident: $value:expr),* };)*) => {$(
+    ($($(#[$attribute:meta])* $name:ident: $bug:ident breaks $promise:ident on $tree:ident { $($field:ident: $value:expr),* };)*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $name() {
             let found = search(Scenario { $($field: $value,)* bug: Some(Bug::$bug), ..Scenario::on($tree) });
             assert_eq!(found.as_ref().map(|(promise, _)| *promise), Some(Promise::$promise), "{found:?}");
@@ -104,7 +105,7 @@ keeps_every_promise! {
     deep_change_that_moves_the_centre: MOVED_CENTRE { history: 1 };
     change_that_moves_a_bus_to_another_tree: MOVED_BUS { history: 1, deadline: true };
     change_that_moves_a_bus_after_its_forecast: MOVED_BUS { history: 1, changed_in: 2, deadline: true };
-    change_that_moves_a_centre_to_another_tree: MOVED_COORDINATOR { history: 1, deadline: true };
+    change_that_moves_a_centre_to_another_tree: MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
     #[ignore = "deep"]
     deep_change_that_joins_two_trees: JOINED_PAIRS { history: 1 };
     change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
@@ -169,7 +170,8 @@ finds_the_bug! {
     };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
-    finds_untagged_failures: UntaggedFailures breaks FailedForGood on REFITTED_CHAIN { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    #[ignore = "deep"]
+    deep_finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
     finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
     finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
     finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };

@@ -107,7 +107,7 @@ fn a_bus_that_is_moved_does_not_make_its_new_tree_release_for_the_commit_of_its_
 fn links_that_form_a_ring_fall_silent() {
     let mut feeder = Feeder::after(1);
     switch(&mut feeder, &[(0, &[1, 5]), (5, &[0, 4])]);
-    feeder.run(60.0);
+    feeder.run(1.0);
     let sent = |feeder: &Feeder| feeder.status(2).links[0].counters.sent;
     let before = sent(&feeder);
     feeder.run(10.0);
