@@ -65,6 +65,7 @@ impl Circumstances {
             clock_error_s: self.clock_error_s.unwrap_or(recorded.clock_error_s),
             period_s: self.period_s.unwrap_or(recorded.period_s),
             withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),
+            stopped_clocks: recorded.stopped_clocks,
         })
     }
 }

@@ -15,6 +15,9 @@ const MOST_FAULTS_A_SESSION: u32 = 6;
 /// The share of scripts in which devices go out of reach too.
 const DEVICE_FAULT_SHARE: f64 = 0.5;
 
+/// The share in which virtual machines are paused too.
+const PAUSED_MACHINE_SHARE: f64 = 0.4;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -34,6 +37,13 @@ impl Script {
                 let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
                 (0..draw.random.random_range(0..=2))
                     .for_each(|_| draw.lose_devices(Session(session), left_s));
+            }
+        }
+        if draw.random.random_bool(PAUSED_MACHINE_SHARE) {
+            for session in 1..=faulty {
+                let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
+                (0..draw.random.random_range(0..=1))
+                    .for_each(|_| draw.pause_machine(Session(session), left_s));
             }
         }
         Self { faults: draw.faults }
@@ -144,6 +154,39 @@ impl Draw<'_> {
             who,
             effect,
         });
+    }
+
+    /// Pauses a virtual machine, most often the centre's. Its monotonic clock stands still, and its datagrams wait or
+    /// are lost. If no wall clock is wrong yet, its own may stand still too, and stay behind.
+    fn pause_machine(&mut self, session: Session, left_s: f64) {
+        use Trigger::{Apply, Converged, Release, Start};
+        let on = self.pick(&[Start, Start, Start, Converged, Release, Apply]);
+        let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
+        let left_s = 0.99 * if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
+        let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
+        let longest_s = self.pick(&[10.0_f64, 100.0, 500.0]);
+        let for_s = self.random.random_range(longest_s / 10.0..longest_s).min(left_s - after_s);
+        let bus = self.layout.sites.choose(&mut self.random).expect("a case has a bus").bus;
+        let who = if self.random.random_bool(0.6) { Who::Centre } else { Who::Buses(vec![bus]) };
+
+        let mut effects = vec![(Effect::ClockStep { by_s: -for_s }, for_s), (Effect::Pause {}, for_s)];
+        if self.random.random_bool(0.5) {
+            effects.push((Effect::Cut { neighbour: None, direction: Direction::In }, for_s));
+        }
+        let is_wrong = |fault: &Fault| matches!(fault.effect, Effect::WallClock { .. });
+        if self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
+            effects.push((Effect::WallClock { ahead_s: -for_s }, left_s - after_s));
+        }
+        self.faults.extend(effects.into_iter().map(|(effect, for_s)| Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s,
+            spread_s: 0.0,
+            for_s: Some(for_s),
+            who: who.clone(),
+            effect,
+        }));
     }
 
     fn who(&mut self) -> Who {

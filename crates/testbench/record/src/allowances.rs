@@ -1,7 +1,7 @@
 //! `allowances.json`: how a run was made, as far as that bears on its verdict. Whatever judges a record starts from it.
 
 use feederwide_grid::InputError;
-use feederwide_model::Session;
+use feederwide_model::{BusId, Session};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::{fs, io};
@@ -22,12 +22,32 @@ pub struct Allowances {
     pub period_s: f64,
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
+    /// When clocks stood still. No bus can count that time towards its deadline, so its report may be later by as much.
+    pub stopped_clocks: Vec<StoppedClock>,
+}
+
+/// A spell in which the clock of a bus's controller stood still.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoppedClock {
+    /// The bus.
+    pub bus: BusId,
+    /// When it stopped.
+    pub from_s: f64,
+    /// When it went on.
+    pub until_s: f64,
 }
 
 /// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
 impl Default for Allowances {
     fn default() -> Self {
-        Self { faults: false, min_delay_s: 0.05, clock_error_s: 0.0, period_s: 300.0, withheld: Vec::new() }
+        Self {
+            faults: false,
+            min_delay_s: 0.05,
+            clock_error_s: 0.0,
+            period_s: 300.0,
+            withheld: Vec::new(),
+            stopped_clocks: Vec::new(),
+        }
     }
 }
 

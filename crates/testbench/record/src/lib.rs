@@ -18,7 +18,7 @@ mod rows;
 mod verify;
 mod votes;
 
-pub use allowances::Allowances;
+pub use allowances::{Allowances, StoppedClock};
 pub use entry::{Entry, What};
 pub use files::{Files, read_assumed, read_events, read_setpoints};
 pub use machines::write_machines;

@@ -7,6 +7,7 @@ use feederwide_model::{Epoch, HostId, Instant, Port, Session};
 use feederwide_plant::Mode;
 use feederwide_record::{ChargeRow, Recorder, Sink, What};
 use std::io;
+use std::time::Duration;
 
 /// One thing that happened at one bus.
 #[derive(Debug)]
@@ -29,6 +30,8 @@ pub(crate) enum HostEvent {
     Metered(ChargeRow),
     /// The solver ran at this time scale, for the first time in this session.
     SpedUp(Session, u32),
+    /// The controller's clock stands still for this long.
+    ClockStopped(Duration),
     Down(Outage),
     Up(Outage),
     /// This machine started the controller, having gained the lease of its shard.
@@ -67,7 +70,10 @@ impl Entry {
         let mut push = |what| recorder.push(feederwide_record::Entry { time_s, bus: site.bus, what });
         match self.what {
             HostEvent::Report(event) => push(What::Report(*event)),
-            HostEvent::Told(_) | HostEvent::SpedUp(..) | HostEvent::Observation(_) => Ok(()),
+            HostEvent::Told(_)
+            | HostEvent::ClockStopped(_)
+            | HostEvent::SpedUp(..)
+            | HostEvent::Observation(_) => Ok(()),
             HostEvent::Device(device, mode) => push(mode.observed_at(site.devices[device].id)),
             HostEvent::Metered(row) => push(What::Metered(row)),
             HostEvent::Down(Outage::Kill) => push(What::Crash),

@@ -1,14 +1,14 @@
 //! All that listens to a run's log, and the plainest way to make a run.
 
 use crate::deliveries::Deliveries;
-use crate::log::Entry;
+use crate::log::{Entry, HostEvent};
 use crate::outcome::OutcomeCounter;
 use crate::simulation::{News, simulate};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Summary, Verdict};
 use feederwide_grid::Case;
-use feederwide_record::{Recorder, Sink};
+use feederwide_record::{Recorder, Sink, StoppedClock};
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
@@ -29,6 +29,7 @@ pub(crate) struct Observer<'a, S> {
     watch: Watch<'a>,
     takeovers: TakeoverLog,
     deliveries: Deliveries,
+    stopped_clocks: Vec<StoppedClock>,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
@@ -42,6 +43,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             watch: Watch::new(case),
             takeovers: TakeoverLog::default(),
             deliveries,
+            stopped_clocks: Vec::new(),
         })
     }
 
@@ -50,6 +52,10 @@ impl<'a, S: Sink> Observer<'a, S> {
         self.watch.see(&entry);
         self.takeovers.see(&entry);
         self.deliveries.see(&entry);
+        if let HostEvent::ClockStopped(span) = entry.what {
+            let (from_s, until_s) = (entry.at.as_secs_f64(), (entry.at + span).as_secs_f64());
+            self.stopped_clocks.push(StoppedClock { bus: self.case.sites()[entry.bus].bus, from_s, until_s });
+        }
         entry.record(self.case, &mut self.recorder)
     }
 
@@ -68,6 +74,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             sessions,
             breaches: self.watch.breaches,
             takeovers: self.takeovers.takeovers,
+            stopped_clocks: self.stopped_clocks,
             ..Summary::default()
         };
         Ok((self.recorder.finish()?, summary))

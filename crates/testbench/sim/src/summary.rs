@@ -3,7 +3,7 @@
 use crate::{Faults, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_plant::StageTotal;
-use feederwide_record::{Allowances, Breach};
+use feederwide_record::{Allowances, Breach, StoppedClock};
 use serde::Serialize;
 
 /// What `summary.json` holds. Like the record, it depends on nothing but the case and the options.
@@ -21,6 +21,8 @@ pub struct Summary {
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
     pub takeovers: Vec<Takeover>,
+    /// When faults had the clock of a running controller stand still.
+    pub stopped_clocks: Vec<StoppedClock>,
     /// The excursions of the plant.
     pub excursions: Vec<StageTotal>,
 }
@@ -40,6 +42,7 @@ impl Summary {
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
             withheld: withheld.map(|session| session.session).collect(),
+            stopped_clocks: self.stopped_clocks.clone(),
         }
     }
 

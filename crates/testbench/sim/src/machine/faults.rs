@@ -6,7 +6,7 @@
 use super::wire::{End, Impairment};
 use super::{HANDLING, Machine, Wire};
 use crate::engine::{EventQueue, Input, Origin};
-use crate::log::Outage;
+use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
@@ -225,7 +225,7 @@ impl Machine {
         let scheduled = self.faults.scheduled(index);
         match scheduled.effect {
             Effect::Kill { disk } => self.kill(disk),
-            Effect::ClockStep { by_s } => self.clock.step(by_s, now),
+            Effect::ClockStep { by_s } => self.step_clock(by_s, now, queue),
             _ => {}
         }
         if let Some(lasts) = scheduled.lasts {
@@ -239,6 +239,13 @@ impl Machine {
         self.faults.replay(now + self.world.links.min_delay(), &mut self.random, &mut self.origin, queue);
         if self.process.is_none() && !self.faults.now.dead {
             self.boot(now, queue);
+        }
+    }
+
+    fn step_clock(&mut self, by_s: f64, now: Instant, queue: &mut EventQueue) {
+        self.clock.step(by_s, now);
+        for place in (0..self.buses.len()).filter(|&place| by_s < 0.0 && self.buses[place].outage.is_none()) {
+            self.log(place, now, HostEvent::ClockStopped(Duration::from_secs_f64(-by_s)), queue);
         }
     }
 

@@ -1,0 +1,222 @@
+//! Incarnations of a supervisor that contend for one simulated device.
+
+use feederwide_controller::{Order, Ticket};
+use feederwide_model::{DeviceId, DeviceTiming, Instant, Power, Session};
+use feederwide_plant::{Mode, Registers};
+use feederwide_supervisor::{Change, Failure, Output, Request, Supervisor, Terms};
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(100);
+const LEASE: Duration = Duration::from_secs(5);
+
+struct Incarnation {
+    supervisor: Supervisor,
+    /// Its own clock, which stands still whenever it is not run.
+    now: Instant,
+    began: Instant,
+    /// When its lease was last confirmed. That goes on unless it is cut off.
+    confirmed_at: Instant,
+    is_cut_off: bool,
+    /// A request that the device has not answered, and when it times out.
+    unanswered: Option<(Request, Instant)>,
+    confirmed: Option<Ticket>,
+}
+
+#[derive(Default)]
+struct Bench {
+    now: Instant,
+    device: Registers,
+    modes: Vec<Mode>,
+}
+
+fn setpoint(session: u32) -> Power {
+    Power { p: session.into(), q: 0.0 }
+}
+
+fn holding(session: u32) -> Mode {
+    Mode::Setpoint(Session(session), setpoint(session))
+}
+
+impl Incarnation {
+    fn new() -> Self {
+        let now = Instant::default();
+        let supervisor = Supervisor::new([DeviceId(0)], DeviceTiming::default(), now);
+        Self {
+            supervisor,
+            now,
+            began: now,
+            confirmed_at: now,
+            is_cut_off: false,
+            unanswered: None,
+            confirmed: None,
+        }
+    }
+
+    fn release(&mut self) {
+        self.order(&Order::Release);
+    }
+
+    fn apply(&mut self, session: u32) {
+        self.order(&Order::Apply { session: Session(session), setpoints: vec![Some(setpoint(session))] });
+    }
+
+    fn order(&mut self, order: &Order) {
+        self.confirmed = None;
+        self.supervisor.command(Ticket(0), order, &[]);
+    }
+
+    /// Another candidate for the lease is silent.
+    fn terms(&self) -> Terms {
+        let (until, confirmed_at) = (self.confirmed_at + LEASE, self.confirmed_at);
+        let (former_until, all_heard_since) = (Some(self.began), self.now);
+        Terms { change_until: until, renew_until: until, confirmed_at, former_until, all_heard_since }
+    }
+}
+
+impl Bench {
+    /// An incarnation that has applied session 1.
+    fn following() -> (Self, Incarnation) {
+        let (mut bench, mut own) = (Self::default(), Incarnation::new());
+        bench.change_over(&mut own, 1);
+        (bench, own)
+    }
+
+    fn change_over(&mut self, own: &mut Incarnation, session: u32) {
+        own.release();
+        self.seconds_to_confirm(own);
+        own.apply(session);
+        self.seconds_to_confirm(own);
+        assert_eq!(std::mem::take(&mut self.modes).last(), Some(&holding(session)));
+    }
+
+    fn seconds_to_confirm(&mut self, own: &mut Incarnation) -> f64 {
+        let began = self.now;
+        while own.confirmed.is_none() {
+            assert!(self.now - began < Duration::from_secs(100), "it is never confirmed");
+            self.tick(own);
+        }
+        (self.now - began).as_secs_f64()
+    }
+
+    fn run(&mut self, own: &mut Incarnation, seconds: f64) {
+        (0..(seconds / TICK.as_secs_f64()).round() as u32).for_each(|_| self.tick(own));
+    }
+
+    fn tick(&mut self, own: &mut Incarnation) {
+        (self.now, own.now) = (self.now + TICK, own.now + TICK);
+        own.confirmed_at = if own.is_cut_off { own.confirmed_at } else { own.now };
+        if let Some((request, _)) = own.unanswered.take_if(|(_, at)| *at <= own.now) {
+            own.supervisor.on_answer(0, Err(Failure::silence(request)));
+        }
+        while let Some(request) = poll(own) {
+            match self.device.serve(self.now, request) {
+                Some(answer) => own.supervisor.on_answer(0, answer),
+                None => own.unanswered = Some((request, own.now + DeviceTiming::ANSWER_TIME)),
+            }
+        }
+        self.modes.extend(self.device.take_changes(self.now));
+    }
+}
+
+fn poll(own: &mut Incarnation) -> Option<Request> {
+    let (mut outputs, mut asked) = (Vec::new(), None);
+    own.supervisor.poll(own.now, own.terms(), &mut outputs);
+    for output in outputs {
+        match output {
+            Output::Request(_, request) => asked = Some(request),
+            Output::Confirmed(ticket) => own.confirmed = Some(ticket),
+            Output::Condition(..) | Output::Problem(..) => {}
+        }
+    }
+    asked
+}
+
+#[test]
+fn a_changeover_of_an_untouched_device_waits_for_no_other_host() {
+    let (mut bench, mut own) = Bench::following();
+    own.is_cut_off = true;
+    bench.change_over(&mut own, 2);
+    assert!(own.now - own.confirmed_at <= 2 * TICK);
+}
+
+#[test]
+fn a_successor_keeps_the_setpoint_up_and_waits_out_the_former_s_writes() {
+    let (mut bench, mut successor) = (Bench::following().0, Incarnation::new());
+    bench.run(&mut successor, 100.0);
+    assert_eq!(bench.modes, []);
+
+    let mut next = Incarnation::new();
+    next.release();
+    assert_eq!(bench.seconds_to_confirm(&mut next), DeviceTiming::default().write_delay.as_secs_f64());
+}
+
+#[test]
+fn a_holder_whose_clock_stood_still_leaves_its_successor_s_device_alone_whatever_it_had_in_hand() {
+    let in_hand: [fn(&mut Bench, &mut Incarnation); 3] = [
+        |_, _| {},
+        |_, former| former.release(),
+        |bench, former| {
+            former.release();
+            bench.seconds_to_confirm(former);
+            former.apply(2);
+        },
+    ];
+    for (prepare, is_released) in in_hand.into_iter().flat_map(|prepare| [(prepare, false), (prepare, true)])
+    {
+        let ((mut bench, mut former), mut successor) = (Bench::following(), Incarnation::new());
+        prepare(&mut bench, &mut former);
+        bench.run(&mut successor, 1.0);
+        if is_released {
+            successor.release();
+            bench.seconds_to_confirm(&mut successor);
+        } else {
+            bench.change_over(&mut successor, 3);
+        }
+        bench.modes.clear();
+        former.is_cut_off = true;
+        bench.run(&mut former, 10.0);
+        assert_eq!(bench.modes, []);
+    }
+}
+
+#[test]
+fn the_one_write_that_was_on_its_way_is_put_right_within_a_second_and_a_round_trip() {
+    let (mut bench, mut own) = Bench::following();
+    bench.change_over(&mut own, 2);
+    for wait_s in [100.0, 3.0, 0.5] {
+        bench.run(&mut own, wait_s);
+        let stale =
+            Request::Write { change: Change::Hold(Session(1), setpoint(1)), timer_s: 30, until: bench.now };
+        bench.device.serve(bench.now, stale);
+        bench.run(&mut own, 1.1);
+        assert_eq!(std::mem::take(&mut bench.modes), [holding(1), holding(2)]);
+    }
+}
+
+#[test]
+fn a_device_out_of_reach_meets_a_release_only_after_its_timer() {
+    let (mut bench, mut own) = Bench::following();
+    bench.device.cut_off(true);
+    own.release();
+    assert!(bench.seconds_to_confirm(&mut own) < 40.0);
+    assert_eq!(bench.modes, [Mode::Fallback]);
+
+    // An apply is saved only once it is confirmed, so it must not wait for a device that it leaves out.
+    let mut successor = Incarnation::new();
+    successor.order(&Order::Apply { session: Session(2), setpoints: vec![None] });
+    assert_eq!(bench.seconds_to_confirm(&mut successor), TICK.as_secs_f64());
+}
+
+#[test]
+fn a_release_waits_for_a_write_that_got_no_answer() {
+    let (mut bench, mut own) = Bench::following();
+    own.release();
+    bench.seconds_to_confirm(&mut own);
+    own.apply(2);
+    let reading = bench.device.serve(bench.now, poll(&mut own).unwrap()).unwrap();
+    own.supervisor.on_answer(0, reading);
+    own.unanswered = Some((poll(&mut own).unwrap(), own.now + DeviceTiming::ANSWER_TIME));
+    own.release();
+    let allowed = DeviceTiming::ANSWER_TIME + DeviceTiming::default().write_delay;
+    assert_eq!(bench.seconds_to_confirm(&mut own), allowed.as_secs_f64());
+}
