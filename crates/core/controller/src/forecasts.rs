@@ -93,17 +93,18 @@ impl Forecasts {
 
     /// Keeps `record` unless later ones leave no room for it. Returns whether anything has changed.
     ///
-    /// One that claims to be from after the `wall` clock's time ranks last, or it would keep out all others until then.
+    /// One that claims to be from after the `wall` clock's time would keep out all others until then. But it may be the
+    /// clock that is wrong. So such records are kept beside the others, and a controller judges them by its tree's time.
     pub fn keep(&mut self, record: ForecastRecord, wall: UnixTime) -> bool {
         let (before, kind) = (self.clone(), record.kind);
         let (mut rivals, others): (Vec<_>, Vec<_>) = self.0.drain(..).partition(|kept| kept.kind == kind);
         rivals.insert(0, record);
-        rivals.sort_by_key(|kept| {
-            Reverse((kept.issued - wall <= LONGEST_LEAD, kept.issued, kept.forecast.session))
-        });
+        let is_ahead = |kept: &ForecastRecord| kept.issued - wall > LONGEST_LEAD;
+        rivals.sort_by_key(|kept| (is_ahead(kept), Reverse((kept.issued, kept.forecast.session))));
         for rival in rivals {
             let is_repeated = self.iter().any(|kept| kept.forecast.session == rival.forecast.session);
-            if !is_repeated && self.0.len() < kind.kept_max() {
+            let alike = self.iter().filter(|kept| is_ahead(kept) == is_ahead(&rival)).count();
+            if !is_repeated && alike < kind.kept_max() {
                 self.0.push(rival);
             }
         }
@@ -112,7 +113,7 @@ impl Forecasts {
         *self != before
     }
 
-    /// The real one, and then the provisional ones from the newest to the oldest.
+    /// The real ones, and then the provisional ones from the newest to the oldest.
     pub fn iter(&self) -> impl Iterator<Item = &ForecastRecord> {
         self.0.iter()
     }
@@ -137,8 +138,8 @@ impl Forecasts {
 mod tests {
     use super::*;
 
-    /// Gives real forecasts, each with its session and how many seconds from now it was issued. Returns which is kept.
-    fn kept_after(posts: &[(u32, i64)]) -> usize {
+    /// Gives real forecasts, each with its session and how many seconds from now it was issued. Returns which are kept.
+    fn kept_after(posts: &[(u32, i64)]) -> Vec<usize> {
         let mut forecasts = Forecasts::default();
         for (index, &(session, issued_s)) in posts.iter().enumerate() {
             let forecast = Forecast {
@@ -153,17 +154,22 @@ mod tests {
             let record = ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast };
             forecasts.keep(record, UnixTime::default());
         }
-        forecasts.0[0].forecast.energy_price as usize
+        forecasts.iter().map(|kept| kept.forecast.energy_price as usize).collect()
     }
 
     #[test]
     fn one_that_is_late_is_dropped() {
-        assert_eq!(kept_after(&[(6, -300), (7, -5), (6, -300), (7, -6)]), 1);
+        assert_eq!(kept_after(&[(6, -300), (7, -5), (6, -300), (7, -6)]), [1]);
+    }
+
+    #[test]
+    fn a_wall_clock_that_is_behind_loses_none() {
+        assert_eq!(kept_after(&[(6, -280), (7, 20)]), [0, 1]);
     }
 
     #[test]
     fn one_that_corrects_a_time_in_the_future_or_a_number_is_kept() {
-        assert_eq!(kept_after(&[(7, 3600), (7, 0)]), 1);
-        assert_eq!(kept_after(&[(7000, -300), (8, 0)]), 1);
+        assert_eq!(kept_after(&[(7, 3600), (7, 0)]), [1]);
+        assert_eq!(kept_after(&[(7000, -300), (8, 0)]), [1]);
     }
 }
