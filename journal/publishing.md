@@ -51,6 +51,12 @@ A `publish` that was started at that moment got only 2 messages through in its 4
 session. In a fleet of three it costs none, which `a_broker_that_restarts_mid_session_does_not_even_cost_that_session` shows. A broker with
 more threads, or a TLS proxy in front of this one, should shorten that minute. Neither was tried.
 
+## What the publisher sees
+It read every host's `sites.json`, so the one machine that runs every five minutes held every line, limit and cost. It used them for three things: to cut the
+table, to check it, and to work out the trees' fingerprints. `provision` and `change` now write the answers into `roster.json`. Checking needs only each bus's
+devices and phases, and the nodes check by the same code. Leaving the check to the nodes would have been less code, but one bad row would then start a session
+on all the other hosts, and that session must fail. The publisher still sees every load, which is its job.
+
 ## A dead host that is covered
 `publish` waited 40 s for such a host and exited with 1, in every session until the repair. It would be simplest to excuse a host once one of its standbys has the
 forecast, which the bundles alone can tell. But a host that runs and merely cannot be reached by the publisher keeps its buses, and its session then fails for want of the forecast.

@@ -90,11 +90,31 @@ pub fn run(args: &Args) -> Result<Exit> {
         io::stdout(),
         "Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys."
     )?;
+    report_exposure(&division)?;
     if let Some(address) = &args.broker {
         provision_broker(&args.broker_out, address, &bundles)?;
         writeln!(io::stdout(), "Wrote the broker's files into {}.", args.broker_out.display())?;
     }
     Ok(Exit::Success)
+}
+
+/// Says how much of the network an intruder could learn from one machine.
+fn report_exposure(division: &Division) -> io::Result<()> {
+    let ((host, buses), all) = (division.most_exposed(), division.case().sites().len());
+    let percent = 100.0 * buses as f64 / all as f64;
+    writeln!(
+        io::stdout(),
+        "The host that sees most is {}: {buses} of {all} buses, or {percent:.1}%.",
+        host.name
+    )?;
+    if buses == all {
+        let least = if division.has_standbys() { "five hosts with standbys" } else { "two hosts" };
+        eprintln!(
+            "warning: {} sees the whole network. It takes at least {least} to prevent that.",
+            host.name
+        );
+    }
+    Ok(())
 }
 
 impl Args {

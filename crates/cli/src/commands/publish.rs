@@ -16,8 +16,8 @@ const NAMED_HOSTS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder of all the bundles. Their keys are not needed, and their tokens only without a broker.
-    bundles: PathBuf,
+    /// A folder with the `roster.json` that `provision` wrote beside the bundles, and without a broker its `tokens.json`.
+    roster: PathBuf,
     /// The session's rows for the whole network, with the columns of `forecast.csv`.
     table: PathBuf,
     /// The session's number.
@@ -47,14 +47,14 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let fleet = Fleet::read(&args.bundles).map_err(bad_input)?;
+    let fleet = Fleet::read(&args.roster).map_err(bad_input)?;
     let batches = args.batches(&fleet).map_err(bad_input)?;
     let issued = batches[0].id.issued_unix_s.unwrap_or_default();
     writeln!(io::stdout(), "Session {} is issued at {issued}.", args.session)?;
     let wait = Duration::from_secs(args.wait_s.into());
     let outcomes = match &args.broker {
         Some(dir) => through_broker(dir, &fleet, &batches, wait)?,
-        None => over_http(args.trust.as_deref(), &fleet, &batches, wait).map_err(bad_input)?,
+        None => over_http(&args.roster, args.trust.as_deref(), &fleet, &batches, wait).map_err(bad_input)?,
     };
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         io::stdout().write_all(describe(&fleet, batch, outcomes).as_bytes())?;

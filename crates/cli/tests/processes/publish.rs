@@ -34,7 +34,11 @@ fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
     let hosts = bench.provision(3, "--links lan --failover");
     let mut nodes = start_all(&bench, &hosts);
 
-    let first = publish(&bench, 1);
+    fs::create_dir(bench.path("publisher")).unwrap();
+    for file in ["roster.json", "tokens.json"] {
+        bench.write(&format!("publisher/{file}"), &bench.read(&format!("bundles/{file}")));
+    }
+    let first = publish(&bench, 1).replace("publish bundles", "publish publisher");
     let good = bench.read("session-1.csv");
     bench.write("session-1.csv", &format!("{good}\n1,999,,1,1,,"));
     assert!(bench.refusal(&first).contains("bus 999"));
@@ -56,6 +60,15 @@ fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
     nodes.pop();
     let said = failure(&bench, &format!("{} --wait-s 2", publish(&bench, 2)), 1);
     assert!(said.contains(&format!("{} did not answer", hosts[2].name())), "{said}");
+}
+
+#[test]
+fn provision_says_what_the_worst_host_sees_and_warns_if_that_is_everything() {
+    let bench = Bench::new(1);
+    let few = bench.succeed("provision case --nodes 3 --failover --out few");
+    assert!(few.contains("30 of 30 buses, or 100.0%") && few.contains("sees the whole network"), "{few}");
+    let many = bench.succeed("provision case --nodes 30 --out many");
+    assert!(many.contains("1 of 30 buses, or 3.3%") && !many.contains("warning"), "{many}");
 }
 
 #[test]

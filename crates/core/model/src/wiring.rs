@@ -154,6 +154,30 @@ impl From<Power> for Complex {
     }
 }
 
+impl PhaseLoad {
+    /// As [`Wiring::check_load`], for whoever knows no more of the bus than its phases and whether it is a source.
+    pub fn check(&self, phases: &Phases, is_source: bool, earlier: &[PhaseLoad]) -> Result<(), String> {
+        if !phases.has(self.connection) {
+            return Err(format!("has the phases {}, and so no connection {}", phases, self.connection));
+        }
+        let is_tapped = |other: &PhaseLoad| other.connection == self.connection && other.tap_pu.is_some();
+        match (self.tap_pu, self.connection) {
+            (None, _) => Ok(()),
+            _ if is_source => Err("is a source, and so has no tap_pu".to_owned()),
+            (Some(tap), _) if !TAP_RANGE_PU.contains(&tap) => {
+                Err(format!("has a tap_pu of {tap}, which is not within {TAP_RANGE_PU:?}"))
+            }
+            _ if earlier.iter().any(is_tapped) => {
+                Err(format!("has two values of tap_pu for phase {}", self.connection))
+            }
+            (_, Connection::Ground(_)) => Ok(()),
+            (_, connection) => {
+                Err(format!("has a tap_pu on connection {connection}, which is not one phase"))
+            }
+        }
+    }
+}
+
 impl Wiring {
     /// The legs that `devices` and the forecast's loads are on.
     ///
@@ -215,24 +239,7 @@ impl Wiring {
     /// Checks that `part` fits this bus, beside the `earlier` parts of the same session. The text of an error
     /// follows "bus 7 ".
     pub fn check_load(&self, part: &PhaseLoad, earlier: &[PhaseLoad]) -> Result<(), String> {
-        if !self.phases.has(part.connection) {
-            return Err(format!("has the phases {}, and so no connection {}", self.phases, part.connection));
-        }
-        let is_tapped = |other: &PhaseLoad| other.connection == part.connection && other.tap_pu.is_some();
-        match (part.tap_pu, part.connection) {
-            (None, _) => Ok(()),
-            _ if self.branch.is_none() => Err("is a source, and so has no tap_pu".to_owned()),
-            (Some(tap), _) if !TAP_RANGE_PU.contains(&tap) => {
-                Err(format!("has a tap_pu of {tap}, which is not within {TAP_RANGE_PU:?}"))
-            }
-            _ if earlier.iter().any(is_tapped) => {
-                Err(format!("has two values of tap_pu for phase {}", part.connection))
-            }
-            (_, Connection::Ground(_)) => Ok(()),
-            (_, connection) => {
-                Err(format!("has a tap_pu on connection {connection}, which is not one phase"))
-            }
-        }
+        part.check(&self.phases, self.branch.is_none(), earlier)
     }
 
     /// Checks that this is a whole and finite circuit for `site`, as one from a file might not be.

@@ -32,7 +32,7 @@ pub use bundle::{
 pub use clock::unix_micros;
 pub use daemon::{NodeError, die_with_parent, run, validate};
 pub use feederwide_controller::ForecastKind;
-pub use forecast::{BadForecast, Heading, Row, Submission};
+pub use forecast::{BadForecast, Heading, Row, RowsWanted, Submission};
 pub use http::crypto_provider;
 pub use status::{AppliedSetpoints, BusStatus, NodeStatus, Setpoint};
 pub use store::{STORE_VERSION, StoreCounters, StoreError};

@@ -4,6 +4,7 @@ mod broker;
 mod failover;
 mod hosts;
 mod partition;
+mod roster;
 mod rotation;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ pub use broker::{
 };
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
+pub use roster::{Recipient, Roster};
 pub use rotation::{RotationStep, rotate_keys};
 pub use update::{Effect, Update, hosts_in};
 
@@ -31,9 +33,6 @@ use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-
-/// Beside the bundles: the fingerprints of the trees, with commas between them, as a forecast's `trees` needs them.
-const TREES_FILE: &str = "trees";
 
 /// In a bundle: the host's own share of the case's forecasts, one JSON body a line.
 pub const FORECASTS_FILE: &str = "forecasts.jsonl";
@@ -99,7 +98,7 @@ impl<'a> Division<'a> {
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
     pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         let bundles = self.write_bundles(dir, settings)?;
-        self.write_trees(dir)?;
+        self.write_roster(dir)?;
         bundles
             .par_iter()
             .enumerate()
@@ -181,12 +180,10 @@ impl<'a> Division<'a> {
         Vec::from_iter(BTreeSet::from_iter(buses.iter().filter_map(|&bus| self.trees[bus])))
     }
 
-    /// Writes [`TREES_FILE`] into the folder of the bundles.
-    fn write_trees(&self, dir: &Path) -> Result<()> {
-        let trees = self.trees_of(&Vec::from_iter(0..self.host_of.len()));
-        let (path, numbers) =
-            (dir.join(TREES_FILE), Vec::from_iter(trees.iter().map(|tree| tree.0.to_string())));
-        fs::write(&path, numbers.join(",") + "\n").with_context(|| format!("writing {}", path.display()))
+    /// The host that is told of the most buses, and how many those are.
+    pub fn most_exposed(&self) -> (&Host, usize) {
+        let told = self.hosts.iter().zip(self.runnable_on.iter().map(Vec::len));
+        told.max_by_key(|&(_, buses)| buses).expect("there is a host")
     }
 
     /// The case.

@@ -103,7 +103,6 @@ impl<'a> Update<'a> {
 
     /// Writes the affected bundles, and deletes those of retired hosts.
     pub fn write(&self) -> Result<()> {
-        self.division.write_trees(&self.dir)?;
         for (_, _, step) in &self.steps {
             match step {
                 Step::Rewrite { host, dir, part, keys } => {
@@ -127,7 +126,7 @@ impl<'a> Update<'a> {
                 }
             }
         }
-        Ok(())
+        self.division.write_roster(&self.dir)
     }
 }
 

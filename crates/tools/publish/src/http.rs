@@ -1,11 +1,11 @@
 //! Delivery without a broker: a post to each host, with that host's token.
 
-use crate::fleet::Recipient;
 use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result};
 use feederwide_client::{Client, Transport};
 use feederwide_model::HostId;
-use feederwide_node::{Bundle, ForecastKind};
+use feederwide_node::ForecastKind;
+use feederwide_provision::{Recipient, Roster};
 use std::path::Path;
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -17,23 +17,28 @@ static POSTS_IN_FLIGHT: Semaphore = Semaphore::const_new(512);
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-/// Posts to every host until it answers or is covered, but at most for `wait`. With a PEM file to trust, it speaks HTTPS.
+/// Posts to every host until it answers or is covered, but at most for `wait`. The tokens are in `dir`. With a
+/// PEM file to trust, it speaks HTTPS.
 pub fn over_http(
+    dir: &Path,
     trusted: Option<&Path>,
     fleet: &Fleet,
     batches: &[Batch],
     wait: Duration,
 ) -> Result<Outcomes> {
-    let transport = Transport::trusting(trusted)?;
-    let clients: Vec<_> =
-        fleet.hosts.iter().map(|host| client_of(host, &transport)).collect::<Result<_>>()?;
+    let (tokens, transport) = (Roster::read_tokens(dir)?, Transport::trusting(trusted)?);
+    let client = |Recipient { name, address, .. }: &Recipient| {
+        let token = tokens.get(name).with_context(|| format!("there is no token for {name}"))?;
+        Ok(Client::writing(address, token, transport.clone()))
+    };
+    let clients: Vec<_> = fleet.hosts.iter().map(client).collect::<Result<_>>()?;
     let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
     let start = |batch: &Batch| -> Vec<_> {
         let start = |(place, body): (usize, &Vec<u8>)| {
             let mut race = JoinSet::new();
             race.spawn_on(post(clients[place].clone(), batch.kind, body.clone(), began), runtime.handle());
             for standby in fleet.standbys_of(place) {
-                let home = fleet.hosts[place].number.expect("it has standbys");
+                let home = fleet.hosts[place].number;
                 race.spawn_on(await_takeover(clients[standby].clone(), standby, home), runtime.handle());
             }
             runtime.spawn(async move {
@@ -46,12 +51,6 @@ pub fn over_http(
     let started: Vec<_> = batches.iter().map(start).collect();
     let finish = |posts: Vec<_>| posts.into_iter().map(|post| Ok(runtime.block_on(post)??)).collect();
     started.into_iter().map(finish).collect()
-}
-
-fn client_of(host: &Recipient, transport: &Transport) -> Result<Client> {
-    let address =
-        host.address.as_ref().with_context(|| format!("the bundle of {} has no address", host.name))?;
-    Ok(Client::writing(address, &Bundle::read_token(&host.bundle)?, transport.clone()))
 }
 
 async fn post(client: Client, kind: ForecastKind, body: Vec<u8>, began: Instant) -> Outcome {

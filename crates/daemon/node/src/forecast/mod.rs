@@ -10,8 +10,8 @@ pub(crate) use intake::{Intake, NotTaken};
 
 use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_model::{
-    BusId, Charge, Connection, DeviceId, DeviceRange, Fingerprint, Forecast, KW_PER_MW, PhaseLoad, Power,
-    Session, Site, UnixTime, Wiring,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Fingerprint, Forecast, KW_PER_MW, PhaseLoad, Phases,
+    Power, Session, Site, UnixTime,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -87,6 +87,32 @@ pub struct Row {
     /// The position of the regulator that feeds that phase, as a factor on its ratio.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tap_pu: Option<f64>,
+}
+
+/// All that decides which rows one bus takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RowsWanted {
+    /// The bus.
+    pub bus: BusId,
+    /// Each of these needs a row.
+    pub devices: Vec<DeviceId>,
+    /// The phases that its loads may be connected to, unless it is balanced.
+    pub phases: Option<Phases>,
+    /// A source has no regulator.
+    pub is_source: bool,
+}
+
+impl RowsWanted {
+    /// Those of a site.
+    pub fn of(site: &Site) -> Self {
+        Self {
+            bus: site.bus,
+            devices: site.devices.iter().map(|device| device.id).collect(),
+            phases: site.wiring.as_ref().map(|wiring| wiring.phases.clone()),
+            is_source: site.line.is_none(),
+        }
+    }
 }
 
 impl Row {
@@ -176,18 +202,33 @@ impl Submission {
     ) -> Result<Vec<(BusId, ForecastRecord)>, BadForecast> {
         self.check_heading(kind).map_err(BadForecast)?;
         let issued = self.issued().map_err(BadForecast)?;
-        let mut drafts = self.drafts(sites).map_err(BadForecast)?;
+        if self.trees.is_empty() {
+            let problem = "trees is missing: give the numbers in the file `trees` beside the bundles";
+            return Err(BadForecast(problem.to_owned()));
+        }
+        let mut forecasts = self.forecasts(&Vec::from_iter(sites.iter().map(RowsWanted::of)))?;
+        let record = |site: &Site| {
+            let forecast = forecasts.remove(&site.bus)?;
+            Some((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
+        };
+        Ok(sites.iter().filter_map(record).collect())
+    }
+
+    /// Refuses what a node with these buses would refuse, apart from missing `trees`.
+    pub fn check(&self, buses: &[RowsWanted]) -> Result<(), BadForecast> {
+        self.check_heading(self.kind()).and(self.issued()).map_err(BadForecast)?;
+        self.forecasts(buses).map(drop)
+    }
+
+    fn forecasts(&self, buses: &[RowsWanted]) -> Result<BTreeMap<BusId, Forecast>, BadForecast> {
+        let mut drafts = self.drafts(buses).map_err(BadForecast)?;
         for (index, row) in self.rows.iter().enumerate() {
             let draft = drafts.get_mut(&row.bus);
             let draft =
                 draft.ok_or_else(|| format!("bus {} is not on this node, or not in `buses`", row.bus));
             draft.and_then(|draft| draft.add(row)).map_err(|problem| at_row(index, &problem))?;
         }
-        let finish = |draft: Draft| {
-            let (site, forecast) = (draft.site, draft.finish(self).map_err(BadForecast)?);
-            Ok((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
-        };
-        drafts.into_values().map(finish).collect()
+        drafts.into_iter().map(|(bus, draft)| Ok((bus, draft.finish(self).map_err(BadForecast)?))).collect()
     }
 
     /// When it was issued. Without that, nodes that have all lost their disks could commit an old session again.
@@ -216,16 +257,11 @@ impl Submission {
                 (ForecastKind::Provisional, None) => {}
             }
         }
-        if self.trees.is_empty() {
-            return Err(
-                "trees is missing: give the numbers in the file `trees` beside the bundles".to_owned()
-            );
-        }
         Ok(())
     }
 
-    fn drafts<'a>(&self, sites: &'a [Site]) -> Result<BTreeMap<BusId, Draft<'a>>, String> {
-        let mut all: BTreeMap<_, _> = sites.iter().map(|site| (site.bus, Draft::new(site))).collect();
+    fn drafts<'a>(&self, wanted: &'a [RowsWanted]) -> Result<BTreeMap<BusId, Draft<'a>>, String> {
+        let mut all: BTreeMap<_, _> = wanted.iter().map(|wanted| (wanted.bus, Draft::new(wanted))).collect();
         let Some(buses) = &self.buses else { return Ok(all) };
         let choose =
             |bus| all.remove_entry(bus).ok_or(format!("buses: {bus} is repeated or not on this node"));
@@ -235,23 +271,23 @@ impl Submission {
 
 /// What the rows have said of one bus so far.
 struct Draft<'a> {
-    site: &'a Site,
+    wanted: &'a RowsWanted,
     load: Option<Power>,
     phase_loads: Vec<PhaseLoad>,
     ranges: Vec<Option<DeviceRange>>,
 }
 
 impl<'a> Draft<'a> {
-    fn new(site: &'a Site) -> Self {
-        Self { site, load: None, phase_loads: Vec::new(), ranges: vec![None; site.devices.len()] }
+    fn new(wanted: &'a RowsWanted) -> Self {
+        Self { wanted, load: None, phase_loads: Vec::new(), ranges: vec![None; wanted.devices.len()] }
     }
 
     fn add(&mut self, row: &Row) -> Result<(), String> {
-        if let Some(wiring) = self.site.wiring.as_ref().filter(|_| row.device.is_none()) {
-            return self.add_phase_load(wiring, row);
+        if let Some(phases) = self.wanted.phases.as_ref().filter(|_| row.device.is_none()) {
+            return self.add_phase_load(phases, row);
         }
         if row.capacitor_kvar.or(row.tap_pu).is_some()
-            || (row.connection.is_some() && self.site.wiring.is_none())
+            || (row.connection.is_some() && self.wanted.phases.is_none())
         {
             return Err(
                 "connection, capacitor_kvar and tap_pu are only for the load rows of a bus with phases"
@@ -262,13 +298,13 @@ impl<'a> Draft<'a> {
             let earlier = self.load.replace(row.load()?);
             return earlier.map_or(Ok(()), |_| Err(format!("bus {} has a load row already", row.bus)));
         };
-        let index = self.site.devices.iter().position(|own| own.id == device);
+        let index = self.wanted.devices.iter().position(|&own| own == device);
         let index = index.ok_or_else(|| format!("device {device} is not at bus {}", row.bus))?;
         let earlier = self.ranges[index].replace(row.range()?);
         earlier.map_or(Ok(()), |_| Err(format!("device {device} has a row already")))
     }
 
-    fn add_phase_load(&mut self, wiring: &Wiring, row: &Row) -> Result<(), String> {
+    fn add_phase_load(&mut self, phases: &Phases, row: &Row) -> Result<(), String> {
         let part = PhaseLoad {
             connection: row
                 .connection
@@ -277,14 +313,15 @@ impl<'a> Draft<'a> {
             capacitor_mvar: megawatts("capacitor_kvar", row.capacitor_kvar.or(Some(0.0)))?,
             tap_pu: row.tap_pu,
         };
-        wiring.check_load(&part, &self.phase_loads).map_err(|fault| format!("bus {} {fault}", row.bus))?;
+        part.check(phases, self.wanted.is_source, &self.phase_loads)
+            .map_err(|fault| format!("bus {} {fault}", row.bus))?;
         self.phase_loads.push(part);
         Ok(())
     }
 
     fn finish(self, submission: &Submission) -> Result<Forecast, String> {
-        let ranges = self.site.devices.iter().zip(self.ranges).map(|(device, range)| {
-            range.ok_or_else(|| format!("device {} at bus {} has no row", device.id, self.site.bus))
+        let ranges = self.wanted.devices.iter().zip(self.ranges).map(|(device, range)| {
+            range.ok_or_else(|| format!("device {device} at bus {} has no row", self.wanted.bus))
         });
         Ok(Forecast {
             session: submission.session,

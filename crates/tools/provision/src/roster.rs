@@ -1,0 +1,92 @@
+//! The files beside the bundles that a publisher needs. They tell of no line, limit, cost or link's key.
+//!
+//! | file | content |
+//! | --- | --- |
+//! | `roster.json` | which host wants which rows of a forecast |
+//! | `tokens.json` | each host's token, for publishing without a broker (secret) |
+//! | `trees` | the fingerprints of the trees, with commas between them, for a client other than `publish` |
+
+use crate::Division;
+use anyhow::Result;
+use feederwide_model::{BusId, Fingerprint, HostId};
+use feederwide_node::files::{self, PUBLIC, SECRET};
+use feederwide_node::{Bundle, RowsWanted};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+const ROSTER_FILE: &str = "roster.json";
+const TOKENS_FILE: &str = "tokens.json";
+const TREES_FILE: &str = "trees";
+
+/// Which host wants which rows.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roster {
+    /// Every host.
+    pub hosts: Vec<Recipient>,
+    /// Every bus, in the order of their numbers, which tells nothing of the lines.
+    pub buses: Vec<RowsWanted>,
+}
+
+/// A host, as far as a publisher knows it.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recipient {
+    /// Its name.
+    pub name: String,
+    /// Its `host:port`.
+    pub address: String,
+    /// Its number.
+    pub number: HostId,
+    /// The hosts that can run its buses in its place.
+    pub standbys: Vec<HostId>,
+    /// Its own buses, and those that it stands by for.
+    pub buses: BTreeSet<BusId>,
+    /// The fingerprints of their trees.
+    pub trees: Vec<Fingerprint>,
+}
+
+impl Roster {
+    /// Reads the one in `dir`.
+    pub fn read(dir: &Path) -> Result<Self> {
+        Ok(files::read_json(&dir.join(ROSTER_FILE))?)
+    }
+
+    /// Reads the tokens in `dir`, by the names of their hosts.
+    pub fn read_tokens(dir: &Path) -> Result<BTreeMap<String, String>> {
+        Ok(files::read_json(&dir.join(TOKENS_FILE))?)
+    }
+}
+
+impl Division<'_> {
+    /// Writes all three files into `dir`, where the bundles must be already.
+    pub(crate) fn write_roster(&self, dir: &Path) -> Result<()> {
+        let mut buses = Vec::from_iter(self.case.sites().iter().map(RowsWanted::of));
+        buses.sort_by_key(|wanted| wanted.bus);
+        let hosts = (0..self.hosts.len()).map(|host| self.recipient(host)).collect();
+        files::write_json(&dir.join(ROSTER_FILE), &Roster { hosts, buses }, PUBLIC)?;
+
+        let mut tokens = BTreeMap::new();
+        for host in &self.hosts {
+            tokens.insert(&host.name, Bundle::read_token(&dir.join(&host.name))?);
+        }
+        files::write_json(&dir.join(TOKENS_FILE), &tokens, SECRET)?;
+
+        let trees = self.trees_of(&Vec::from_iter(0..self.host_of.len()));
+        let numbers = Vec::from_iter(trees.iter().map(|tree| tree.0.to_string()));
+        Ok(files::write_text(&dir.join(TREES_FILE), &(numbers.join(",") + "\n"), PUBLIC)?)
+    }
+
+    fn recipient(&self, host: usize) -> Recipient {
+        let buses = &self.runnable_on[host];
+        Recipient {
+            name: self.hosts[host].name.clone(),
+            address: self.hosts[host].address.clone(),
+            number: HostId(host as u32),
+            standbys: self.groups.get(host).map(|group| group.standbys.clone()).unwrap_or_default(),
+            buses: buses.iter().map(|&bus| self.case.sites()[bus].bus).collect(),
+            trees: self.trees_of(buses),
+        }
+    }
+}
