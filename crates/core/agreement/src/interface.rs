@@ -1,7 +1,7 @@
 //! What passes between the protocol and the controller that drives it.
 
 use crate::{Commit, CostGap, Failure, Reason, Record, VoteId, VoteRate};
-use feederwide_model::{BusId, Fingerprint, Port, SessionId as Session};
+use feederwide_model::{BusId, Fingerprint, Port, SessionId};
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
 use std::time::Duration;
@@ -28,7 +28,7 @@ pub struct Boot<P: Payload> {
     /// The records that could be read from the disk. They may be old, and any may be missing.
     pub saved: Vec<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     /// The session of the forecast that the controller found on its disk.
-    pub forecast: Option<Session>,
+    pub forecast: Option<SessionId>,
     /// The trees that it is meant for.
     pub trees: Vec<Fingerprint>,
     /// A fresh random number, which keeps this incarnation's votes apart from those of former incarnations.
@@ -69,7 +69,7 @@ pub enum Intake {
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a, S> {
     /// The session, which is that of the bus's newest forecast.
-    pub session: Session,
+    pub session: SessionId,
     /// The time since its first forecast.
     pub age: Duration,
     /// The latest summary from every port but `towards`.
@@ -137,7 +137,7 @@ pub enum Receipt {
     /// The devices have dropped all setpoints older than this commit.
     Released(Commit),
     /// The devices have taken this session's setpoints.
-    Applied(Session),
+    Applied(SessionId),
 }
 
 /// What a bus tells its devices.
@@ -148,7 +148,7 @@ pub enum Order<V> {
     /// Follow these setpoints.
     Apply {
         /// The committed session.
-        session: Session,
+        session: SessionId,
         /// What this bus voted for in it.
         setpoints: V,
     },
@@ -158,11 +158,11 @@ pub enum Order<V> {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event<V, O> {
     /// The bus took up this session's forecast. One from before the boot waits until the bus can answer for it.
-    Forecast(Session),
+    Forecast(SessionId),
     /// A vote became durable.
     Converged {
         /// The session voted in.
-        session: Session,
+        session: SessionId,
         /// This vote.
         vote: VoteId,
         /// The votes of the outer neighbours that it stands on.
@@ -194,7 +194,7 @@ pub enum Event<V, O> {
     /// restarted since the forecast was issued.
     InDoubt {
         /// The session.
-        session: Session,
+        session: SessionId,
         /// What the bus knows to be wrong.
         reason: Option<Reason<O>>,
     },
@@ -228,7 +228,7 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status<O> {
     /// The newest session this bus has heard of.
-    pub session: Session,
+    pub session: SessionId,
     /// Where the bus stands in it.
     pub phase: Phase,
     /// The time since that session's first forecast, as far as this bus knows.
@@ -240,7 +240,7 @@ pub struct Status<O> {
     /// The newest commit this bus knows of.
     pub commit: Option<Commit>,
     /// The session whose setpoints the devices follow; `None` under local control, or if the bus cannot be sure.
-    pub applying: Option<Session>,
+    pub applying: Option<SessionId>,
     /// Whether this bus is the one that decides.
     pub is_centre: bool,
     /// The time to allow for a decision to be applied everywhere beyond this bus, margin included.

@@ -1,7 +1,7 @@
 //! All that one bus has to say to a neighbour.
 
 use crate::{Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
-use feederwide_model::{BusId, Fingerprint, SessionId as Session};
+use feederwide_model::{BusId, Fingerprint, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
@@ -16,9 +16,9 @@ pub struct Message<S, O> {
     /// What the sender's side can tell a receiver that is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// Every bus on the sender's side knows that it has restarted since this session began.
-    pub restarted_since: Session,
+    pub restarted_since: SessionId,
     /// The newest session the sender has heard of.
-    pub session: Session,
+    pub session: SessionId,
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
     pub dated: bool,
     /// Which trees it speaks of. They seldom change, so the link's encoding is left to send them only when they do.
@@ -31,7 +31,7 @@ pub struct Message<S, O> {
     /// Near the centre: its decision, until that is a commit.
     pub verdict: Option<Verdict>,
     /// The sender's devices follow no session older than this, and never will again.
-    pub released: Session,
+    pub released: SessionId,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
     pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
@@ -91,14 +91,14 @@ impl<S, O> Default for Message<S, O> {
             caught_up: false,
             subtree: None,
             recovery_reply: None,
-            restarted_since: Session(0),
-            session: Session(0),
+            restarted_since: SessionId(0),
+            session: SessionId(0),
             dated: false,
             versions: Versions::default(),
             outcomes: Outcomes::default(),
             chosen: None,
             verdict: None,
-            released: Session(0),
+            released: SessionId(0),
             blocker: None,
             offered_vote: None,
         }

@@ -16,7 +16,7 @@ use crate::recovery::Past;
 use crate::timing::Start;
 use crate::{Event, Failure, Outcomes, Reason};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Fingerprint, Instant, SessionId as Session};
+use feederwide_model::{Fingerprint, Instant, SessionId};
 
 /// The most sessions that can await their deadline at once. A flood of forecasts pushes out the oldest.
 const CAPACITY: usize = 256;
@@ -49,7 +49,7 @@ enum Deadline {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Entry<O> {
-    session: Session,
+    session: SessionId,
     /// No earlier than the true start.
     start: Start,
     forecast: Forecast,
@@ -67,7 +67,7 @@ struct Entry<O> {
 }
 
 impl<O: Copy> Entry<O> {
-    fn new(session: Session, start: Start) -> Self {
+    fn new(session: SessionId, start: Start) -> Self {
         Self {
             session,
             start,
@@ -169,7 +169,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Opens `session` unless it is open already.
-    pub fn open(&mut self, session: Session, start: Start) {
+    pub fn open(&mut self, session: SessionId, start: Start) {
         let place = self.entries.partition_point(|entry| entry.session < session);
         if self.entries.get(place).is_none_or(|entry| entry.session != session) {
             self.entries.insert(place, Entry::new(session, start));
@@ -180,7 +180,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Notes that the forecast of an open session has arrived.
-    pub fn receive(&mut self, session: Session, trees: &[Fingerprint], issued: Start, is_fresh: bool) {
+    pub fn receive(&mut self, session: SessionId, trees: &[Fingerprint], issued: Start, is_fresh: bool) {
         self.date(session, issued, is_fresh);
         if let Some(entry) = self.entry(session) {
             entry.forecast = Forecast::Received;
@@ -191,7 +191,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Notes when the forecast of an open session was issued.
-    pub fn date(&mut self, session: Session, issued: Start, is_fresh: bool) {
+    pub fn date(&mut self, session: SessionId, issued: Start, is_fresh: bool) {
         self.backdate(session, issued);
         if let Some(entry) = self.entry(session) {
             entry.is_fresh = is_fresh;
@@ -199,18 +199,18 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Whether `session` is open, and known only from the disk or from neighbours.
-    pub fn lacks_forecast(&self, session: Session) -> bool {
+    pub fn lacks_forecast(&self, session: SessionId) -> bool {
         self.entries.iter().any(|entry| entry.session == session && entry.forecast == Forecast::Missing)
     }
 
-    pub fn backdate(&mut self, session: Session, start: Start) {
+    pub fn backdate(&mut self, session: SessionId, start: Start) {
         if let Some(entry) = self.entry(session) {
             entry.start = entry.start.min(start);
         }
     }
 
     /// Notes a vote. Returns whether the session's forecast must be put on record first.
-    pub fn vote(&mut self, session: Session, tree: Fingerprint) -> bool {
+    pub fn vote(&mut self, session: SessionId, tree: Fingerprint) -> bool {
         self.entry(session).is_some_and(|entry| {
             (entry.part, entry.trees) = (Part::Voted, vec![tree]);
             entry.announce()
@@ -218,19 +218,19 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Closes a session that has been answered for by releasing.
-    pub fn close(&mut self, session: Session) {
+    pub fn close(&mut self, session: SessionId) {
         self.entries.retain(|entry| entry.session != session);
     }
 
     /// Closes what was taken for `session` before its era was known. It must not be reported as failed under that number.
-    pub fn close_namesakes_of(&mut self, session: Session) {
+    pub fn close_namesakes_of(&mut self, session: SessionId) {
         self.entries.retain(|entry| entry.session.number() != session.number() || entry.part == Part::Voted);
     }
 
     /// Notes failures while `outcomes` still shows them: a newer commit will hide them.
     ///
     /// They are those of `tree`, which is the bus's in the `current` session. Another tree may have committed an older one.
-    pub fn learn(&mut self, outcomes: &Outcomes<O>, tree: Option<Fingerprint>, current: Session) {
+    pub fn learn(&mut self, outcomes: &Outcomes<O>, tree: Option<Fingerprint>, current: SessionId) {
         let is_concerned = |entry: &&mut Entry<O>| {
             entry.session == current
                 || entry.part == Part::NoVote
@@ -243,17 +243,17 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     /// Whether `session` is yet to be answered for.
-    pub fn contains(&self, session: Session) -> bool {
+    pub fn contains(&self, session: SessionId) -> bool {
         self.entries.iter().any(|entry| entry.session == session)
     }
 
     /// Whether `session` is yet to be answered for, and its deadline has not come.
-    pub fn is_in_time(&self, session: Session, now: Instant) -> bool {
+    pub fn is_in_time(&self, session: SessionId, now: Instant) -> bool {
         self.entries.iter().any(|entry| entry.session == session && now < entry.start.after(DEADLINE))
     }
 
     /// Whether `session` has passed its deadline unanswered.
-    pub fn is_overdue(&self, session: Session) -> bool {
+    pub fn is_overdue(&self, session: SessionId) -> bool {
         self.entries.iter().any(|entry| entry.session == session && entry.deadline != Deadline::Ahead)
     }
 
@@ -261,7 +261,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     pub fn report<V>(
         &mut self,
         now: Instant,
-        (past, committed): (Past, Session),
+        (past, committed): (Past, SessionId),
         blocker: Option<Reason<O>>,
     ) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
@@ -288,7 +288,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().map(|entry| entry.start.after(DEADLINE)).filter(|&deadline| deadline > now).min()
     }
 
-    fn entry(&mut self, session: Session) -> Option<&mut Entry<O>> {
+    fn entry(&mut self, session: SessionId) -> Option<&mut Entry<O>> {
         self.entries.iter_mut().find(|entry| entry.session == session)
     }
 }

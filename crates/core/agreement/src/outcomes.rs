@@ -1,7 +1,7 @@
 //! How sessions ended. These facts flood the tree in both directions, and merging them only ever adds knowledge.
 
 use crate::VoteId;
-use feederwide_model::{BusId, SessionId as Session};
+use feederwide_model::{BusId, SessionId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fmt;
@@ -10,7 +10,7 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Commit {
     /// The committed session.
-    pub session: Session,
+    pub session: SessionId,
     /// The centre's vote, which stands on one vote of every other bus.
     pub candidate: VoteId,
     /// If the setpoints are proved safe but their cost is not proved, how far from the optimum it can be.
@@ -37,7 +37,7 @@ impl CostGap {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure<O> {
     /// The session.
-    pub session: Session,
+    pub session: SessionId,
     /// The most telling reason known.
     pub reason: Reason<O>,
 }
@@ -116,33 +116,33 @@ pub struct Outcomes<O> {
     /// The newest commit.
     pub commit: Option<Commit>,
     /// The centre will make no more decisions for sessions up to this one.
-    pub closed: Session,
+    pub closed: SessionId,
     /// Sessions up to this one may have had a commit that no bus remembers.
-    pub forgotten: Session,
+    pub forgotten: SessionId,
     /// The newest session known to have failed, unless a newer one is committed.
     pub failure: Option<Failure<O>>,
 }
 
 impl<O> Default for Outcomes<O> {
     fn default() -> Self {
-        Self { commit: None, closed: Session(0), forgotten: Session(0), failure: None }
+        Self { commit: None, closed: SessionId(0), forgotten: SessionId(0), failure: None }
     }
 }
 
 impl<O: Copy + Ord> Outcomes<O> {
     /// The newest committed session, or 0.
-    pub fn committed(&self) -> Session {
-        self.commit.map_or(Session(0), |commit| commit.session)
+    pub fn committed(&self) -> SessionId {
+        self.commit.map_or(SessionId(0), |commit| commit.session)
     }
 
     /// The sessions up to this one can get no further commit.
-    pub fn over_up_to(&self) -> Session {
+    pub fn over_up_to(&self) -> SessionId {
         self.committed().max(self.closed)
     }
 
     /// The newest session that these outcomes speak of.
-    pub(crate) fn newest(&self) -> Session {
-        self.over_up_to().max(self.failure.map_or(Session(0), |failure| failure.session))
+    pub(crate) fn newest(&self) -> SessionId {
+        self.over_up_to().max(self.failure.map_or(SessionId(0), |failure| failure.session))
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
@@ -162,27 +162,27 @@ impl<O: Copy + Ord> Outcomes<O> {
     }
 
     /// Whether votes in `session` can no longer lead to a commit that is news to this bus.
-    pub(crate) fn is_over(&self, session: Session) -> bool {
+    pub(crate) fn is_over(&self, session: SessionId) -> bool {
         session <= self.over_up_to() || self.why_failed(session).is_some()
     }
 
     /// The reason, if `session` is the one known to have failed.
-    pub(crate) fn why_failed(&self, session: Session) -> Option<Reason<O>> {
+    pub(crate) fn why_failed(&self, session: SessionId) -> Option<Reason<O>> {
         self.failure.filter(|failure| failure.session == session).map(|failure| failure.reason)
     }
 
     /// Whether the centre has closed `session` without a commit.
-    pub(crate) fn is_passed_over(&self, session: Session) -> bool {
+    pub(crate) fn is_passed_over(&self, session: SessionId) -> bool {
         session > self.committed().max(self.forgotten) && session <= self.closed
     }
 
     /// Whether it is known that no session above the newest commit, up to `watermark`, was committed.
-    pub(crate) fn commit_is_newest_up_to(&self, watermark: Session) -> bool {
+    pub(crate) fn commit_is_newest_up_to(&self, watermark: SessionId) -> bool {
         watermark <= self.committed() || (watermark <= self.closed && self.forgotten <= self.committed())
     }
 
     /// Says that the sessions up to this one are over, and that nobody may be able to tell how they ended.
-    pub(crate) fn forgetting(session: Session) -> Self {
+    pub(crate) fn forgetting(session: SessionId) -> Self {
         Self { closed: session, forgotten: session, ..Self::default() }
     }
 

@@ -4,7 +4,7 @@ use crate::timing::{PathDelay, Start};
 use crate::{
     Commit, Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Subtree, Verdict, Versions, VoteRef,
 };
-use feederwide_model::{BusId, SessionId as Session};
+use feederwide_model::{BusId, SessionId};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -14,7 +14,7 @@ pub(crate) struct Peer<S, O> {
     /// Whether it has caught up in its current incarnation.
     pub caught_up: bool,
     /// The newest session in which it was seen to be catching up.
-    pub restarted_in: Session,
+    pub restarted_in: SessionId,
     pub subtree: Option<Subtree>,
     /// Its `side` and `landmark` are those that came with the `subtree`.
     pub versions: Versions,
@@ -25,12 +25,12 @@ pub(crate) struct Peer<S, O> {
     /// The earliest boot in its subtree, kept only while this bus is catching up.
     pub oldest_boot: Option<Start>,
     /// Every bus in its subtree has restarted since this session began.
-    pub restarted_since: Session,
+    pub restarted_since: SessionId,
     /// The newest session it has spoken of.
-    pub session: Session,
+    pub session: SessionId,
     /// The newest session in which it has sent an offered vote.
-    pub voted: Session,
-    pub released: Session,
+    pub voted: SessionId,
+    pub released: SessionId,
     pub blocker: Option<Reason<O>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<S>>,
@@ -51,16 +51,16 @@ impl<S, O: Copy> Peer<S, O> {
             bus,
             link: Link::default(),
             caught_up: false,
-            restarted_in: Session(0),
+            restarted_in: SessionId(0),
             subtree: None,
             versions: Versions::default(),
             foreign: None,
             recovery_reply: None,
             oldest_boot: None,
-            restarted_since: Session(0),
-            session: Session(0),
-            voted: Session(0),
-            released: Session(0),
+            restarted_since: SessionId(0),
+            session: SessionId(0),
+            voted: SessionId(0),
+            released: SessionId(0),
             blocker: None,
             offered_vote: None,
             verdict: None,
@@ -72,7 +72,7 @@ impl<S, O: Copy> Peer<S, O> {
     }
 
     /// Notes whether it has `caught_up`, during `session`.
-    pub fn note_incarnation(&mut self, caught_up: bool, session: Session) {
+    pub fn note_incarnation(&mut self, caught_up: bool, session: SessionId) {
         self.caught_up = caught_up;
         if !caught_up {
             self.restarted_in = session;
@@ -87,7 +87,7 @@ impl<S, O: Copy> Peer<S, O> {
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.
-    pub fn has_joined(&self, session: Session) -> bool {
+    pub fn has_joined(&self, session: SessionId) -> bool {
         self.caught_up && self.session == session
     }
 

@@ -15,7 +15,7 @@
 
 use crate::Outcomes;
 use crate::timing::Start;
-use feederwide_model::{Instant, SessionId as Session};
+use feederwide_model::{Instant, SessionId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -26,19 +26,19 @@ pub(crate) const UPTIME_ERROR: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryReply {
     /// The newest session in which this side has voted, or has had a vote from the asking bus.
-    pub voted: Session,
+    pub voted: SessionId,
     /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
-    pub unknown_up_to: Option<Session>,
+    pub unknown_up_to: Option<SessionId>,
     /// The sender's own watermark, if it has caught up.
-    pub watermark: Option<Session>,
+    pub watermark: Option<SessionId>,
 }
 
 impl RecoveryReply {
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
-    pub(crate) fn relayed(saved_vote: Session, other: impl Iterator<Item = Self> + Clone) -> Self {
+    pub(crate) fn relayed(saved_vote: SessionId, other: impl Iterator<Item = Self> + Clone) -> Self {
         let from_survivor =
             other.clone().filter(|reply| reply.unknown_up_to.is_some()).min_by_key(|reply| reply.voted);
-        let on_disks = other.map(|reply| reply.voted).fold(saved_vote, Session::max);
+        let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         Self {
             watermark: None,
             ..from_survivor.unwrap_or(Self { voted: on_disks, unknown_up_to: None, watermark: None })
@@ -50,16 +50,16 @@ impl RecoveryReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Watermark {
     /// The newest session in which, by the answers, a former incarnation's vote may count.
-    voted: Session,
-    forgettable: Session,
+    voted: SessionId,
+    forgettable: SessionId,
     /// The newest session that the answers cannot speak for; `None` for all.
-    unknown_up_to: Option<Session>,
+    unknown_up_to: Option<SessionId>,
     oldest_boot: Start,
 }
 
 impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: Session, replies: &[RecoveryReply], oldest_boot: Start) -> Self {
+    pub fn new(saved_vote: SessionId, replies: &[RecoveryReply], oldest_boot: Start) -> Self {
         let RecoveryReply { voted, unknown_up_to, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let unrecalled =
@@ -73,22 +73,22 @@ impl Watermark {
     }
 
     /// Notes that the age of `session` is known, so that it began after some bus's boot.
-    pub fn anchor(&mut self, session: Session) {
-        self.unknown_up_to.get_or_insert(Session(session.0.saturating_sub(1)));
+    pub fn anchor(&mut self, session: SessionId) {
+        self.unknown_up_to.get_or_insert(SessionId(session.0.saturating_sub(1)));
     }
 
     /// Whether a former incarnation's vote in `session` may count.
-    pub fn may_have_voted_in(self, session: Session) -> bool {
+    pub fn may_have_voted_in(self, session: SessionId) -> bool {
         session <= self.voted
     }
 
     /// Whether `session` is newer than the last restart of the whole tree.
-    pub fn covers(self, session: Session) -> bool {
+    pub fn covers(self, session: SessionId) -> bool {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
     }
 
     /// Whether no former incarnation can have heard of a decision in `session`.
-    pub fn recalls(self, session: Session) -> bool {
+    pub fn recalls(self, session: SessionId) -> bool {
         self.covers(session) && session > self.voted
     }
 
@@ -102,12 +102,12 @@ impl Watermark {
     ///
     /// No bus acts on a commit that no neighbour has heard, not even the centre. Each neighbour recalls all that
     /// it heard of sessions above its own watermark, and has by now passed that on.
-    pub fn forgettable(self) -> Session {
+    pub fn forgettable(self) -> SessionId {
         self.forgettable
     }
 
     /// The answer to a neighbour, from a bus whose own newest vote, or that neighbour's, was in `voted`.
-    pub fn reply(self, voted: Session) -> RecoveryReply {
+    pub fn reply(self, voted: SessionId) -> RecoveryReply {
         RecoveryReply {
             voted: self.voted.max(voted),
             unknown_up_to: self.unknown_up_to,
@@ -129,7 +129,7 @@ pub(crate) struct Past {
     /// What the answers so far add up to. It is that of the watermark once there is one.
     pub answers: RecoveryReply,
     /// The newest session of which every bus says that it began before its boot.
-    pub tree_restarted_since: Session,
+    pub tree_restarted_since: SessionId,
     /// If a second copy of this bus may be running: the time until which none has.
     pub sole: Option<Instant>,
 }
@@ -141,7 +141,7 @@ impl Past {
     }
 
     /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.
-    pub fn covers(self, session: Session, issued: Option<Start>) -> bool {
+    pub fn covers(self, session: SessionId, issued: Option<Start>) -> bool {
         let by_uptime = (self.watermark.zip(issued))
             .is_some_and(|(watermark, issued)| watermark.oldest_boot < issued.earlier_by(UPTIME_ERROR));
         self.answers.unknown_up_to.is_some_and(|unknown| session > unknown)
@@ -149,7 +149,7 @@ impl Past {
     }
 
     /// Whether every bus has restarted since `session` was `issued`.
-    pub fn predates_every_boot(self, session: Session, issued: Option<Start>) -> bool {
+    pub fn predates_every_boot(self, session: SessionId, issued: Option<Start>) -> bool {
         let by_uptime = self
             .watermark
             .zip(issued)

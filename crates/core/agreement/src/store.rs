@@ -1,7 +1,7 @@
 //! What a bus keeps on its disk: one commit record, and the votes of one session.
 
 use crate::{Commit, Failure, Vote};
-use feederwide_model::{Fingerprint, SessionId as Session};
+use feederwide_model::{Fingerprint, SessionId};
 use serde::{Deserialize, Serialize};
 
 /// The number of disk slots used. The commit record is in slot 0, and each session's votes fill the rest from 1 up.
@@ -44,13 +44,13 @@ pub struct CommitRecord<S, V, O> {
     /// This bus's vote in that commit, if it knows which and still has it.
     pub chosen: Option<Vote<S, V>>,
     /// The newest session whose setpoints the devices have confirmed.
-    pub applied: Session,
+    pub applied: SessionId,
     /// The newest failure that this bus has reported.
     pub failure: Option<Failure<O>>,
 }
 
 impl<S, V, O> Default for CommitRecord<S, V, O> {
     fn default() -> Self {
-        Self { commit: None, tree: None, chosen: None, applied: Session(0), failure: None }
+        Self { commit: None, tree: None, chosen: None, applied: SessionId(0), failure: None }
     }
 }

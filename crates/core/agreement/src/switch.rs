@@ -5,33 +5,33 @@
 //! applies no session at all, and neighbours never apply different ones.
 
 use crate::{Commit, Event, Order, Output, Payload, Receipt, Vote};
-use feederwide_model::SessionId as Session;
+use feederwide_model::SessionId;
 
 /// How far the devices have got. Both sessions only ever rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Switch {
     /// The devices have confirmed that they follow nothing older than this.
-    released: Session,
+    released: SessionId,
     /// Whether an order to release awaits confirmation.
     releasing: bool,
     /// This incarnation has told the devices to follow this session.
-    ordered: Session,
+    ordered: SessionId,
 }
 
 impl Switch {
     /// Devices carry on through a restart, so they need no release for what they had `applied`. But the disk may be
     /// old, so that session is not taken to be in force until this incarnation has ordered it again.
-    pub fn restore(applied: Session) -> Self {
-        Self { released: applied, releasing: false, ordered: Session(0) }
+    pub fn restore(applied: SessionId) -> Self {
+        Self { released: applied, releasing: false, ordered: SessionId(0) }
     }
 
-    pub fn released(&self) -> Session {
+    pub fn released(&self) -> SessionId {
         self.released
     }
 
     /// The session that this incarnation has told the devices to follow, unless they have released it.
-    pub fn applying(&self) -> Option<Session> {
-        (self.ordered == self.released && self.ordered > Session(0)).then_some(self.ordered)
+    pub fn applying(&self) -> Option<SessionId> {
+        (self.ordered == self.released && self.ordered > SessionId(0)).then_some(self.ordered)
     }
 
     /// Makes way for `commit`, which must be durable here.
@@ -42,7 +42,7 @@ impl Switch {
         }
     }
 
-    pub fn on_released(&mut self, session: Session) {
+    pub fn on_released(&mut self, session: SessionId) {
         self.released = self.released.max(session);
         self.releasing = false;
     }
@@ -52,7 +52,7 @@ impl Switch {
         &mut self,
         commit: Commit,
         vote: &Vote<P::Summary, P::Setpoints>,
-        mut neighbours: impl Iterator<Item = Session>,
+        mut neighbours: impl Iterator<Item = SessionId>,
         out: &mut Vec<Output<P>>,
     ) {
         let session = commit.session;

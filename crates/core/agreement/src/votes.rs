@@ -6,7 +6,7 @@
 
 use crate::timing::Start;
 use crate::{OfferedVote, SLOTS};
-use feederwide_model::{BusId, Fingerprint, Instant, SessionId as Session};
+use feederwide_model::{BusId, Fingerprint, Instant, SessionId};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub struct VoteRef {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vote<S, V> {
     /// The session voted in.
-    pub session: Session,
+    pub session: SessionId,
     /// The version of the tree that it is for.
     pub tree: Fingerprint,
     /// The bus's own part of that. The setpoints mean nothing to a bus whose line, neighbours or devices have changed.
@@ -140,8 +140,8 @@ impl<S: Clone, V> Votes<S, V> {
     }
 
     /// The newest session voted in, or 0.
-    pub fn session(&self) -> Session {
-        self.latest().map_or(Session(0), |vote| vote.session)
+    pub fn session(&self) -> SessionId {
+        self.latest().map_or(SessionId(0), |vote| vote.session)
     }
 
     pub fn latest(&self) -> Option<&Vote<S, V>> {
@@ -153,16 +153,16 @@ impl<S: Clone, V> Votes<S, V> {
         self.site
     }
 
-    pub fn count(&self, session: Session) -> usize {
+    pub fn count(&self, session: SessionId) -> usize {
         if self.session() == session { self.cast.len() } else { 0 }
     }
 
-    pub fn find(&self, session: Session, id: VoteId) -> Option<&Vote<S, V>> {
+    pub fn find(&self, session: SessionId, id: VoteId) -> Option<&Vote<S, V>> {
         self.cast.iter().rfind(|vote| vote.session == session && vote.id == id)
     }
 
     /// The vote on offer in `session`, from a bus with this `tallest` outer neighbour.
-    pub fn offered_vote(&self, session: Session, tallest: Option<BusId>) -> Option<OfferedVote<S>> {
+    pub fn offered_vote(&self, session: SessionId, tallest: Option<BusId>) -> Option<OfferedVote<S>> {
         let vote = self.latest().filter(|vote| self.standing && vote.session == session)?;
         let onward = tallest.and_then(|bus| vote.vote_of(bus)).map(|cited| cited.id);
         Some(OfferedVote { vote: VoteRef { id: vote.id, onward }, summary: vote.summary.clone()? })
@@ -185,7 +185,7 @@ impl<S: Clone, V> Votes<S, V> {
     }
 
     /// When to try next in `session`, unless nothing has changed or the slots are used up.
-    pub fn due(&self, session: Session, start: Start, is_leaf: bool) -> Option<Instant> {
+    pub fn due(&self, session: SessionId, start: Start, is_leaf: bool) -> Option<Instant> {
         let slot = self.next_slot(session);
         if self.change == Change::None || slot >= SLOTS {
             return None;
@@ -211,7 +211,7 @@ impl<S: Clone, V> Votes<S, V> {
     pub fn draft(
         &mut self,
         now: Instant,
-        session: Session,
+        session: SessionId,
         tree: Fingerprint,
         mut used: Vec<(BusId, VoteRef)>,
         (setpoints, summary): (V, Option<S>),
@@ -245,7 +245,7 @@ impl<S: Clone, V> Votes<S, V> {
         self.standing = true;
     }
 
-    fn next_slot(&self, session: Session) -> u16 {
+    fn next_slot(&self, session: SessionId) -> u16 {
         self.latest().filter(|vote| vote.session == session).map_or(1, |vote| vote.slot.saturating_add(1))
     }
 }

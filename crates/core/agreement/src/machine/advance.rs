@@ -10,7 +10,7 @@ use crate::{
     Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, SessionId as Session};
+use feederwide_model::{Instant, SessionId};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(
@@ -252,7 +252,7 @@ impl<P: Payload> Agreement<P> {
         let failure = (self.give_up_at().is_some_and(|at| at <= now))
             .then(|| Failure { session: self.session, reason: self.blocker().unwrap_or(Reason::OutOfTime) });
         let has_failed = failure.is_some() || self.outcomes.why_failed(self.session).is_some();
-        let closed = if has_failed { self.session } else { Session(self.session.0.saturating_sub(1)) };
+        let closed = if has_failed { self.session } else { SessionId(self.session.0.saturating_sub(1)) };
         // A commit closes all before it. Saying so again would only cost a message on every link.
         if closed > self.outcomes.committed() {
             self.add_outcomes(&Outcomes { closed, failure, ..Outcomes::default() }, None);
@@ -266,8 +266,8 @@ impl<P: Payload> Agreement<P> {
         Past {
             watermark: self.watermark,
             sole: self.sole,
-            answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(Session(0))),
-            tree_restarted_since: others.fold(self.restarted_since, Session::min),
+            answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
+            tree_restarted_since: others.fold(self.restarted_since, SessionId::min),
         }
     }
 

@@ -10,7 +10,7 @@ use crate::{
     Arrival, Commit, Intake, Link, Message, OfferedVote, Outcomes, Payload, Receipt, RecoveryReply, Subtree,
     Timing, Versions, Vote, VoteId, VoteRef,
 };
-use feederwide_model::{Fingerprint, Instant, Port, SessionId as Session};
+use feederwide_model::{Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
 
 impl<P: Payload> Agreement<P> {
@@ -18,7 +18,7 @@ impl<P: Payload> Agreement<P> {
     pub fn on_forecast(
         &mut self,
         now: Instant,
-        session: Session,
+        session: SessionId,
         trees: &[Fingerprint],
         arrival: Arrival,
     ) -> Intake {
@@ -46,7 +46,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Gives the `age` of a forecast that came undated. Unless it `may_be_new`, it counts as older than the boot.
-    pub fn date_forecast(&mut self, now: Instant, session: Session, age: Duration, may_be_new: bool) {
+    pub fn date_forecast(&mut self, now: Instant, session: SessionId, age: Duration, may_be_new: bool) {
         let issued = Start::at(now).earlier_by(age);
         let is_fresh = may_be_new && issued >= self.booted_at;
         self.dirty = true;
@@ -59,7 +59,7 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn note_issue(&mut self, session: Session, issued: Start, is_fresh: bool) {
+    fn note_issue(&mut self, session: SessionId, issued: Start, is_fresh: bool) {
         if !is_fresh {
             self.restarted_since = self.restarted_since.max(session);
         } else if session == self.session {
@@ -71,7 +71,7 @@ impl<P: Payload> Agreement<P> {
     fn take_forecast(
         &mut self,
         now: Instant,
-        session: Session,
+        session: SessionId,
         trees: &[Fingerprint],
         issued: Start,
         is_fresh: bool,
@@ -121,7 +121,7 @@ impl<P: Payload> Agreement<P> {
         self.hear_shape(port, message.subtree, message.versions);
         self.hear_outcomes(port, message.outcomes, message.chosen);
         // That a bus of another tree has not voted proves nothing about this one's sessions.
-        let unproved = if self.shares_past_with(message.versions) { Session(0) } else { self.session };
+        let unproved = if self.shares_past_with(message.versions) { SessionId(0) } else { self.session };
         let reply =
             message.recovery_reply.map(|reply| RecoveryReply { voted: reply.voted.max(unproved), ..reply });
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
@@ -195,7 +195,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Moves on to `session` if it is the newest yet.
-    pub(super) fn hear_of(&mut self, session: Session, now: Instant) {
+    pub(super) fn hear_of(&mut self, session: SessionId, now: Instant) {
         if session <= self.session {
             return;
         }
@@ -204,7 +204,7 @@ impl<P: Payload> Agreement<P> {
         (self.own_start, self.start, self.obstacle) = (None, None, None);
         self.peers.iter_mut().for_each(Peer::begin_session);
         self.votes.begin_session();
-        let reported = self.commit_record.failure.map_or(Session(0), |failure| failure.session);
+        let reported = self.commit_record.failure.map_or(SessionId(0), |failure| failure.session);
         if session > reported.max(self.switch.released()) {
             self.open_sessions.open(session, self.heard_at);
         }

@@ -5,7 +5,7 @@
 
 use super::Agreement;
 use crate::{Payload, Record};
-use feederwide_model::SessionId as Session;
+use feederwide_model::SessionId;
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn assert_invariants(&self) {
@@ -22,7 +22,7 @@ impl<P: Payload> Agreement<P> {
             self.commit_record.commit, self.outcomes.commit,
             "the newest commit is the one to be saved"
         );
-        let saved = self.saved_commit.map_or(Session(0), |commit| commit.session);
+        let saved = self.saved_commit.map_or(SessionId(0), |commit| commit.session);
         assert!(saved <= committed, "a bus never forgets a commit that it has saved");
         let is_being_saved = self.commit_record_unsaved || matches!(self.saving, Some(Record::Commit(_)));
         assert!(self.saved_commit == self.outcomes.commit || is_being_saved, "every commit gets to the disk");

@@ -20,7 +20,7 @@ use crate::{
     Assessment, Boot, Commit, CommitRecord, CostGap, MachineId, Outcomes, Output, Payload, Receipt, Record,
     Request, VoteId,
 };
-use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId as Session};
+use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
 use witness::Decision;
 
@@ -38,14 +38,14 @@ pub struct Agreement<P: Payload> {
     machine: Option<MachineId>,
     booted_at: Start,
     /// The newest session that is known to have begun before this boot.
-    restarted_since: Session,
+    restarted_since: SessionId,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`set_sole`](Self::set_sole).
     sole: Option<Instant>,
 
     /// The newest session heard of, by forecast or from a neighbour.
-    session: Session,
+    session: SessionId,
     /// The version of the tree that it belongs to; see `version`.
     version: Option<Fingerprint>,
     /// When this incarnation first heard of it.
@@ -56,7 +56,7 @@ pub struct Agreement<P: Payload> {
     start: Option<Start>,
     forecasts: Forecasts,
     /// The session of a vote that was found on the disk and offered again. Its forecast may be yet to come.
-    recalled_vote: Option<Session>,
+    recalled_vote: Option<SessionId>,
     votes: Votes<P::Summary, P::Setpoints>,
     /// Why the last attempt to vote came to nothing.
     obstacle: Option<P::Obstacle>,
@@ -100,7 +100,7 @@ impl<P: Payload> Agreement<P> {
         commit_record.chosen.take_if(|vote| Some(vote.session) != committed);
         // A bus whose site has changed must release its devices, as if it had never applied anything.
         if commit_record.chosen.as_ref().is_some_and(|vote| vote.site != boot.site) {
-            commit_record.applied = Session(0);
+            commit_record.applied = SessionId(0);
         }
         let votes = Votes::restore(votes, boot.site, boot.entropy, boot.rate);
         let newer_vote = votes.latest().filter(|vote| Some(vote.session) > committed);
@@ -116,7 +116,7 @@ impl<P: Payload> Agreement<P> {
             restarted_since: boot.forecast.unwrap_or_default(),
             watermark: None,
             sole: None,
-            session: Session(0),
+            session: SessionId(0),
             version: newer_vote.map(|vote| vote.tree).or(commit_record.tree),
             heard_at: Start::at(now),
             own_start: None,
@@ -172,7 +172,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// The newest session that this bus has heard of.
-    pub fn session(&self) -> Session {
+    pub fn session(&self) -> SessionId {
         self.session
     }
 

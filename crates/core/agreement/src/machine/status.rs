@@ -2,7 +2,7 @@
 
 use super::Agreement;
 use crate::{Commit, Payload, Phase, Status};
-use feederwide_model::{BusId, Instant, SessionId as Session};
+use feederwide_model::{BusId, Instant, SessionId};
 
 impl<P: Payload> Agreement<P> {
     /// Where this bus stands, as of the last poll.
@@ -46,7 +46,7 @@ impl<P: Payload> Agreement<P> {
         let is_withheld = self.sole.is_some() && self.open_sessions.contains(session);
         if !self.is_caught_up() {
             Phase::CatchingUp
-        } else if session == Session(0) {
+        } else if session == SessionId(0) {
             Phase::Idle
         } else if self.switch.applying() == Some(session) {
             Phase::Applied

@@ -4,7 +4,7 @@ use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
 use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Vote, VoteRef};
-use feederwide_model::{Instant, Port, SessionId as Session};
+use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.
@@ -45,7 +45,7 @@ impl<P: Payload> Agreement<P> {
             let others = up_longer.iter().filter(|&&other| other != port);
             message.restarted_since = others
                 .map(|&other| self.peers[other].restarted_since)
-                .fold(self.restarted_since, Session::min);
+                .fold(self.restarted_since, SessionId::min);
             let others = silent.iter().filter(|&&other| other != port);
             message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
@@ -120,7 +120,7 @@ impl<P: Payload> Agreement<P> {
             subtree: others_have_answered.then_some(Subtree { height, slack }),
             recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
                 .then(|| self.recovery_reply(port)),
-            restarted_since: Session(0),
+            restarted_since: SessionId(0),
             session: self.session,
             dated: self.start.is_some(),
             versions,

@@ -6,7 +6,7 @@ use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request,
     VoteRate,
 };
-use feederwide_model::{BusId, Instant, Port, SessionId as Session};
+use feederwide_model::{BusId, Instant, Port, SessionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub struct Toy;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Plan {
-    pub session: Session,
+    pub session: SessionId,
     /// By bus; 0 for a bus that is not covered.
     pub setpoints: [u8; BUSES],
 }
@@ -40,8 +40,8 @@ const UNPACED: VoteRate =
 struct Store {
     slots: BTreeMap<u16, Saved>,
     /// The newest real forecast, and a newer provisional one that the bus is solving.
-    forecast: Option<Session>,
-    provisional: Option<Session>,
+    forecast: Option<SessionId>,
+    provisional: Option<SessionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -53,18 +53,18 @@ pub struct Bus {
     incarnation: u8,
     setpoints: u8,
     /// The sessions whose forecast this incarnation has been sent.
-    pub forecasts: Vec<Session>,
+    pub forecasts: Vec<SessionId>,
     /// The sessions that began before this incarnation.
-    missed: Vec<Session>,
+    missed: Vec<SessionId>,
     /// The forecasts whose ages the agreement has yet to be told, each with when it came and its age then.
-    undated: Vec<(Session, Instant, Duration)>,
+    undated: Vec<(SessionId, Instant, Duration)>,
     store: Store,
     /// Every earlier state of the store, oldest first, if the scenario may restore one.
     backups: Vec<Store>,
     writing: Option<(u16, Saved)>,
     orders: VecDeque<(Receipt, Order<Plan>)>,
     /// The session that the devices may be following: from the order to apply until a release is confirmed.
-    pub following: Option<Session>,
+    pub following: Option<SessionId>,
     /// Whether its orders reach the devices.
     pub has_lease: bool,
     /// For how long its clock has stood still.
@@ -116,7 +116,7 @@ impl Bus {
     }
 
     /// Whether this incarnation has been sent the forecast of `session`, and was up when that was issued.
-    pub fn has_fresh_forecast(&self, session: Session) -> bool {
+    pub fn has_fresh_forecast(&self, session: SessionId) -> bool {
         self.forecasts.contains(&session) && !self.missed.contains(&session)
     }
 
@@ -144,7 +144,7 @@ impl Bus {
         disks
     }
 
-    pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<Session>) {
+    pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<SessionId>) {
         (self.missed, self.lost) = (missed, Duration::ZERO);
         self.undated.clear();
         match disk {
@@ -180,7 +180,7 @@ impl Bus {
         self.backups.clear();
     }
 
-    pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant, issued: Instant) {
+    pub fn take_forecast(&mut self, scenario: &Scenario, session: SessionId, now: Instant, issued: Instant) {
         let now = self.clock(now);
         self.forecasts.push(session);
         self.forecasts.sort_unstable();

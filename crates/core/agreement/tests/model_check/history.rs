@@ -4,7 +4,7 @@ use crate::bus::{BUSES, Plan};
 use crate::scenario::{Scenario, buses_in};
 use feederwide_agreement::{Commit, Event, Request, VoteId};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, SessionId as Session};
+use feederwide_model::{Instant, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A promise of the product, or a further property that the checker holds the protocol to.
@@ -48,8 +48,8 @@ pub struct Story {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct History {
-    pub stories: BTreeMap<(Session, u8), Story>,
-    pub newest_applied: [Session; BUSES],
+    pub stories: BTreeMap<(SessionId, u8), Story>,
+    pub newest_applied: [SessionId; BUSES],
     /// The buses that have restarted, as a bit mask.
     pub restarted: u8,
     pub broken: Option<Promise>,
@@ -57,12 +57,12 @@ pub struct History {
 
 impl History {
     /// The sessions so far.
-    pub fn stories(&self) -> impl Iterator<Item = (Session, &Story)> {
+    pub fn stories(&self) -> impl Iterator<Item = (SessionId, &Story)> {
         self.stories.iter().map(|(&(session, _), story)| (session, story))
     }
 
     /// Of the tree that `bus` belongs to, according to the forecast of `session`.
-    pub fn story(&mut self, scenario: &Scenario, bus: usize, session: Session) -> &mut Story {
+    pub fn story(&mut self, scenario: &Scenario, bus: usize, session: SessionId) -> &mut Story {
         let members = scenario.named_in(session).members(bus);
         self.stories.entry((session, members)).or_insert_with(|| Story { members, ..Story::default() })
     }
@@ -114,7 +114,7 @@ impl History {
         scenario: &Scenario,
         bus: usize,
         request: &Request<'_, Plan>,
-        forecast: Option<Session>,
+        forecast: Option<SessionId>,
         now: Instant,
     ) {
         let in_time =
@@ -124,7 +124,7 @@ impl History {
         self.demand(is_fresh && forecast == Some(request.session), Promise::NothingStale);
     }
 
-    pub fn check_order(&mut self, scenario: &Scenario, bus: usize, session: Session, ordered: &Plan) {
+    pub fn check_order(&mut self, scenario: &Scenario, bus: usize, session: SessionId, ordered: &Plan) {
         let certified = self.story(scenario, bus, session).plan().map(|plan| plan.setpoints[bus]);
         self.demand(
             ordered.session == session && certified == Some(ordered.setpoints[bus]),

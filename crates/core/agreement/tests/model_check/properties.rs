@@ -5,7 +5,7 @@ use crate::history::{Promise, Story};
 use crate::scenario::{Scenario, buses_in};
 use crate::world::{Step, World};
 use feederwide_agreement::{Phase, Reason};
-use feederwide_model::SessionId as Session;
+use feederwide_model::SessionId;
 use feederwide_model::tolerance::DEADLINE;
 use stateright::{Model, Property};
 
@@ -76,7 +76,7 @@ fn is_answered(world: &World) -> bool {
 }
 
 /// The buses that have been up since this session began, and whose deadline for it has passed.
-fn owing(world: &World, session: Session, story: &Story) -> u8 {
+fn owing(world: &World, session: SessionId, story: &Story) -> u8 {
     let is_due = |bus: usize| {
         story.announced[bus].is_some_and(|at| world.buses[bus].clock(world.now()) - at >= DEADLINE)
     };
@@ -87,7 +87,7 @@ fn owing(world: &World, session: Session, story: &Story) -> u8 {
 
 /// For a world in which all that was sent has arrived.
 fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
-    let fresh = Session(scenario.history + scenario.sessions + 1);
+    let fresh = SessionId(scenario.history + scenario.sessions + 1);
     let mut healed = world.clone();
     healed.run_session(scenario, fresh);
     let is_applied = healed.buses.iter().all(|bus| bus.following == Some(fresh));
@@ -106,7 +106,7 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     let is_remembered = |_: &_| !scenario.lossy_disks || restarted < world.buses.len();
     let is_applied = newest_commit.filter(is_remembered).is_none_or(|(session, _)| {
         let is_excused =
-            |following: Option<Session>| following.is_none() && (scenario.lossy_disks || restarted > 1);
+            |following: Option<SessionId>| following.is_none() && (scenario.lossy_disks || restarted > 1);
         world.buses.iter().all(|bus| bus.following == Some(session) || is_excused(bus.following))
     });
     let failures_are_reported = (world.history.stories()).all(|(session, story)| {

@@ -1,6 +1,6 @@
 //! The bounds of one exhaustive search.
 
-use feederwide_model::{Fingerprint, SessionId as Session};
+use feederwide_model::{Fingerprint, SessionId};
 
 /// A network, and what may happen to it. Messages are always lost, delayed, reordered and duplicated.
 #[derive(Clone, Copy, Debug)]
@@ -158,13 +158,13 @@ impl Scenario {
     }
 
     /// The network that the forecast of `session` is for.
-    pub fn named_in(&self, session: Session) -> &'static Network {
+    pub fn named_in(&self, session: SessionId) -> &'static Network {
         let fresh = self.history + self.sessions + 1;
-        if session < Session(self.changed_in.min(fresh)) { &self.networks[0] } else { self.changed() }
+        if session < SessionId(self.changed_in.min(fresh)) { &self.networks[0] } else { self.changed() }
     }
 
     /// Every bus is told of every tree, as a host with buses in each would be.
-    pub fn trees(&self, session: Session) -> Vec<Fingerprint> {
+    pub fn trees(&self, session: SessionId) -> Vec<Fingerprint> {
         let mut trees = Vec::from_iter((0..self.buses()).map(|bus| self.named_in(session).tree(bus)));
         trees.dedup();
         trees

@@ -4,7 +4,7 @@ use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
 use feederwide_agreement::{Message, Timing};
-use feederwide_model::{Instant, SessionId as Session};
+use feederwide_model::{Instant, SessionId};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -34,14 +34,14 @@ pub enum Step {
     },
     Sync(usize),
     Confirm(usize),
-    Forecast(usize, Session),
+    Forecast(usize, SessionId),
     Provisional(usize),
     Move(usize),
     Restart(usize, Disk),
     /// The bus restarts with its changed site.
     Install(usize),
     /// A former incarnation that is still running gets a forecast.
-    FormerForecast(Session),
+    FormerForecast(SessionId),
     /// Its devices' confirmation of an order reaches it.
     FormerConfirm,
     /// Its lease is renewed, since the new one has yet to catch up.
@@ -134,7 +134,7 @@ impl World {
         if !scenario.from_boot {
             world.settle(scenario);
         }
-        (1..=scenario.history).for_each(|session| world.run_session(scenario, Session(session)));
+        (1..=scenario.history).for_each(|session| world.run_session(scenario, SessionId(session)));
         world
     }
 
@@ -184,7 +184,7 @@ impl World {
         let has_restarts = scenario.restarts > 0 || scenario.has_change();
         let forecasts_arrive = self.ticks == 0 || (!has_restarts && self.ticks < 3);
         for (index, bus) in self.buses.iter().enumerate() {
-            let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
+            let sessions = (1..=scenario.sessions).map(|count| SessionId(scenario.history + count));
             let unsent = sessions.filter(|session| forecasts_arrive && !bus.forecasts.contains(session));
             steps.extend(unsent.map(|session| Step::Forecast(index, session)));
             let may_assume = scenario.provisional && bus.agreement.awaits_forecast(self.now());
@@ -204,7 +204,7 @@ impl World {
             );
         }
         if let Some(former) = &self.former {
-            let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
+            let sessions = (1..=scenario.sessions).map(|count| SessionId(scenario.history + count));
             let unsent =
                 sessions.filter(|session| forecasts_arrive && !former.bus.forecasts.contains(session));
             steps.extend(unsent.map(Step::FormerForecast));
@@ -269,7 +269,7 @@ impl World {
     }
 
     /// Returns when the session began.
-    fn begin(&mut self, scenario: &Scenario, session: Session) -> Instant {
+    fn begin(&mut self, scenario: &Scenario, session: SessionId) -> Instant {
         let mut history = History::clone(&self.history);
         for bus in 0..self.buses.len() {
             let story = history.story(scenario, bus, session);
@@ -312,7 +312,7 @@ impl World {
     }
 
     /// Gives every bus a forecast, with no faults and no change from then on.
-    pub fn run_session(&mut self, scenario: &Scenario, session: Session) {
+    pub fn run_session(&mut self, scenario: &Scenario, session: SessionId) {
         (0..scenario.buses()).for_each(|bus| self.take(scenario, Step::Forecast(bus, session)));
         self.settle(scenario);
     }
@@ -384,7 +384,7 @@ impl World {
         let own = self.buses[to].agreement.message(port).versions;
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
-            (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
+            (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = SessionId(0),
             (Some(Bug::NoAges), _) => timing = Timing::default(),
             (Some(Bug::UntaggedVotes), _) => {
                 message.session = message.session.max(self.buses[to].agreement.session());
@@ -420,7 +420,7 @@ impl World {
         let may_forget_all = scenario.lossy_disks && usize::from(scenario.restarts) >= scenario.buses();
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
         // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
-        let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(Session).collect();
+        let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(SessionId).collect();
         self.mark_dirty(scenario, bus, |bus| {
             before(bus);
             bus.restart(scenario, disk, now, missed);

@@ -3,7 +3,7 @@
 mod tree;
 
 use feederwide_agreement::{CostGap, Event, Failure, Intake, Phase, Reason, SLOTS};
-use feederwide_model::{BusId, SessionId as Session};
+use feederwide_model::{BusId, SessionId};
 use proptest::prelude::*;
 use std::time::Duration;
 use tree::{Report, Tree, UNPROVED};
@@ -22,7 +22,7 @@ fn applied_at(tree: &Tree, session: u64) -> Option<f64> {
 }
 
 fn failed_at(tree: &Tree, session: u64, reason: Reason<&'static str>) -> Vec<Option<f64>> {
-    times(tree, |event| *event == Event::Failed(Failure { session: Session(session), reason }))
+    times(tree, |event| *event == Event::Failed(Failure { session: SessionId(session), reason }))
 }
 
 fn doubters(tree: &Tree) -> usize {
@@ -323,9 +323,9 @@ fn a_centre_that_restarts_with_a_neighbour_decides_only_if_it_cannot_have_decide
 /// What each bus has put on record of `session`, in order.
 fn recorded(tree: &Tree, session: u64) -> Vec<Vec<&'static str>> {
     let name = |(_, event): &(f64, Report)| match *event {
-        Event::Forecast(Session(number)) => (number == session).then_some("forecast"),
+        Event::Forecast(SessionId(number)) => (number == session).then_some("forecast"),
         Event::Failed(failure) => (failure.session.0 == session).then_some("failed"),
-        Event::InDoubt { session: Session(number), .. } => (number == session).then_some("in doubt"),
+        Event::InDoubt { session: SessionId(number), .. } => (number == session).then_some("in doubt"),
         _ => None,
     };
     tree.buses.iter().map(|bus| bus.reports.iter().filter_map(name).collect()).collect()
@@ -351,7 +351,7 @@ fn a_bus_that_cannot_catch_up_answers_for_a_forecast_if_one_neighbour_has_stayed
 fn a_forecast_that_is_older_than_every_bus_is_on_record_and_in_doubt() {
     for is_on_disk in [false, true] {
         let mut tree = Tree::chain(5);
-        (0..5).filter(|_| is_on_disk).for_each(|bus| tree.buses[bus].forecast = Some(Session(1)));
+        (0..5).filter(|_| is_on_disk).for_each(|bus| tree.buses[bus].forecast = Some(SessionId(1)));
         (0..5).for_each(|bus| tree.crash(bus));
         tree.run_until(47.0);
         (0..5).for_each(|bus| tree.restart(bus));
@@ -364,7 +364,7 @@ fn a_forecast_that_is_older_than_every_bus_is_on_record_and_in_doubt() {
 #[test]
 fn a_forecast_on_the_disks_is_answered_for_without_being_sent_again() {
     let mut tree = Tree::chain(5);
-    (0..5).for_each(|bus| tree.buses[bus].forecast = Some(Session(1)));
+    (0..5).for_each(|bus| tree.buses[bus].forecast = Some(SessionId(1)));
     (0..5).for_each(|bus| tree.crash(bus));
     (0..5).for_each(|bus| tree.restart(bus));
     tree.run_until(60.0);

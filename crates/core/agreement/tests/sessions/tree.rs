@@ -4,7 +4,7 @@ use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, CostGap, Event, Intake, Link, Message, Output, Payload, Record,
     Request, Status, Timing, VoteRate,
 };
-use feederwide_model::{BusId, Fingerprint, Instant, SessionId as Session};
+use feederwide_model::{BusId, Fingerprint, Instant, SessionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub struct Bus {
     incarnation: Option<Agreement<Count>>,
     neighbours: Vec<usize>,
     disk: BTreeMap<u16, Record<usize, (), &'static str>>,
-    pub forecast: Option<Session>,
+    pub forecast: Option<SessionId>,
     /// Whether its saves never complete.
     pub has_full_disk: bool,
     wake_at: Option<Instant>,
@@ -98,9 +98,9 @@ impl Tree {
         let now = self.now;
         let trees = [Fingerprint(self.buses.len() as u32)];
         let agreement = self.buses[bus].incarnation.as_mut().expect("the bus is up");
-        let intake = agreement.on_forecast(now, Session(session), &trees, Arrival::Aged(age));
+        let intake = agreement.on_forecast(now, SessionId(session), &trees, Arrival::Aged(age));
         if intake == Intake::Newest {
-            self.buses[bus].forecast = Some(Session(session));
+            self.buses[bus].forecast = Some(SessionId(session));
         }
         self.poll(bus);
         intake
