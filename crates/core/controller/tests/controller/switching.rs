@@ -104,14 +104,12 @@ fn a_bus_that_is_moved_does_not_make_its_new_tree_release_for_the_commit_of_its_
 }
 
 #[test]
-fn links_that_form_a_ring_fall_silent() {
+fn news_of_the_tree_does_not_go_round_a_ring_for_ever() {
     let mut feeder = Feeder::after(1);
     switch(&mut feeder, &[(0, &[1, 5]), (5, &[0, 4])]);
     feeder.run(1.0);
-    let sent = |feeder: &Feeder| feeder.status(2).links[0].counters.sent;
-    let before = sent(&feeder);
-    feeder.run(10.0);
-    assert!(sent(&feeder) - before < 100, "{}", sent(&feeder) - before);
+    let tree = feeder.status(2).tree.unwrap();
+    feeder.watch(10.0, |feeder| assert_eq!(feeder.status(2).tree, Some(tree)));
 }
 
 #[test]
