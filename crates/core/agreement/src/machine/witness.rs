@@ -18,12 +18,13 @@ use super::Agreement;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Verdict, VoteId,
 };
-use feederwide_model::{Instant, Port};
+use feederwide_model::{Fingerprint, Instant, Port};
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Decision {
     pub commit: Commit,
+    pub tree: Fingerprint,
     /// This bus's vote in it.
     pub vote: VoteId,
     /// The port that it came over; `None` at the centre.
@@ -40,7 +41,8 @@ impl<P: Payload> Agreement<P> {
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
         for port in 0..self.peers.len() {
-            let Some(Verdict::Proposed(Proposal { commit, chosen, machine })) = self.peers[port].verdict
+            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine })) =
+                self.peers[port].verdict
             else {
                 continue;
             };
@@ -52,11 +54,13 @@ impl<P: Payload> Agreement<P> {
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
             if let Some(vote) = vote.filter(|_| recalls && shares_clock) {
-                self.decision.get_or_insert(Decision { commit, vote, from: Some(port) });
+                if commit.session > self.outcomes.forgotten {
+                    self.decision.get_or_insert(Decision { commit, tree, vote, from: Some(port) });
+                }
             } else if recalls && !self.open_sessions.is_in_time(commit.session, now) {
                 self.peers[port].refused = Some(commit);
             } else {
-                self.hear_outcomes(&Outcomes { commit: Some(commit), ..Outcomes::default() }, chosen);
+                self.add_commit(commit, tree, chosen);
             }
         }
     }
@@ -71,6 +75,14 @@ impl<P: Payload> Agreement<P> {
             self.decision.take_if(|_| self.saved_commit == self.outcomes.commit);
             return;
         }
+        // A bus with an empty disk can have taken a newer commit of another tree, and will then never answer.
+        let mut foreign = self.peers.iter().filter_map(|peer| peer.foreign);
+        if commit.session <= self.outcomes.forgotten
+            || foreign.any(|(theirs, _)| theirs.committed() >= commit.session)
+        {
+            self.decision = None;
+            return self.add_outcomes(&Outcomes::forgetting(commit.session), None);
+        }
         let mut beyond = self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != from);
         if !beyond.all(|(_, peer)| peer.verdict == Some(Verdict::Refused(commit))) {
             return;
@@ -80,24 +92,22 @@ impl<P: Payload> Agreement<P> {
             Some(port) => self.peers[port].refused = Some(commit),
             None => {
                 let failure = Some(Failure { session: commit.session, reason: Reason::OutOfTime });
-                self.hear_outcomes(
-                    &Outcomes { closed: commit.session, failure, ..Outcomes::default() },
-                    None,
-                );
+                self.add_outcomes(&Outcomes { closed: commit.session, failure, ..Outcomes::default() }, None);
             }
         }
     }
 
     /// What to tell the neighbour on `port` of a decision that is not a commit yet.
     pub(super) fn verdict(&self, port: Port) -> Option<Verdict> {
-        let Some(Decision { commit, vote, .. }) = self.open_decision().filter(|open| open.from != Some(port))
+        let Some(Decision { commit, tree, vote, .. }) =
+            self.open_decision().filter(|open| open.from != Some(port))
         else {
             let refused =
                 self.peers[port].refused.filter(|commit| commit.session > self.outcomes.over_up_to());
             return refused.map(Verdict::Refused);
         };
         let chosen = self.votes.find(commit.session, vote).and_then(|own| self.cited(own, port));
-        Some(Verdict::Proposed(Proposal { commit, chosen, machine: self.machine }))
+        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine }))
     }
 
     /// Whether a decision that came over `port` may yet be taken. A new incarnation there could not be told for sure.

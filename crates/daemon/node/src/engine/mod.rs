@@ -82,10 +82,7 @@ impl Engine {
         engine.turn();
         let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {
-            tracing::warn!(
-                records,
-                "saved records are damaged, or from before a bus was rewired; catching up"
-            );
+            tracing::warn!(records, "saved records are damaged; catching up");
         }
         Ok((engine, handle))
     }
