@@ -39,7 +39,7 @@ pub use interface::{
     Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
 };
 pub use machine::Agreement;
-pub use message::{MachineId, Message, OfferedVote, Proposal, Verdict, Versions};
+pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
 pub use recovery::RecoveryReply;
 pub use store::{CommitRecord, Record, SLOTS};

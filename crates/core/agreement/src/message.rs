@@ -54,8 +54,17 @@ pub struct Versions {
 pub enum Verdict {
     /// Outward: the centre has decided this.
     Proposed(Proposal),
-    /// Inward: no bus on the sender's side has taken this decision, or ever will.
-    Refused(Commit),
+    /// Inward: no bus on the sender's side has this decision as a commit, or will take it.
+    Refused(Refusal),
+}
+
+/// The answer to a proposal that has come too late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The commit that it would have been.
+    pub commit: Commit,
+    /// Whether no former incarnation can have taken it either.
+    pub is_sure: bool,
 }
 
 /// The centre's decision, on its way to another machine.

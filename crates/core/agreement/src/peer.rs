@@ -2,7 +2,7 @@
 
 use crate::timing::{PathDelay, Start};
 use crate::{
-    Commit, Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Subtree, Verdict, Versions, VoteRef,
+    Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Refusal, Subtree, Verdict, Versions, VoteRef,
 };
 use feederwide_model::{BusId, SessionId as Session};
 
@@ -37,7 +37,7 @@ pub(crate) struct Peer<S, O> {
     /// What its current incarnation says of a decision.
     pub verdict: Option<Verdict>,
     /// The last decision that it proposed and this bus refused.
-    pub refused: Option<Commit>,
+    pub refused: Option<Refusal>,
     /// When this bus's current session began, by its account.
     pub start: Option<Start>,
     pub path_delay: PathDelay,

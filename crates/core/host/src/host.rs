@@ -127,7 +127,7 @@ impl<T: Tap> Host<T> {
             bus.give(record.clone(), &self.settings, now, &mut self.tap)?;
         }
         if record.kind == ForecastKind::Real {
-            shard.forecast_at = Some(now.instant);
+            shard.note_forecast(record.issued, now);
         }
         if bus.held.keep(record, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);

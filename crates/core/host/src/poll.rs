@@ -17,7 +17,11 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
-        let shard = &self.shards[bus.shard];
+        let shard = &mut self.shards[bus.shard];
+        if shard.awaits_confirmation() {
+            shard.awaiting_lease.insert(place);
+            return None;
+        }
         let Running { controller, is_caught_up, .. } =
             bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
         if let Some(rival) = controller.rival() {

@@ -87,7 +87,10 @@ impl<T: Tap> Host<T> {
         let has_stopped = shard.stop_unless_under(lease);
         if shard.set_lease(lease, now.instant) {
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
-            awaiting.into_iter().for_each(|place| self.schedule.mark(Task::Supervisor(place)));
+            for place in awaiting {
+                self.schedule.mark(Task::Controller(place));
+                self.schedule.mark(Task::Supervisor(place));
+            }
             if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
                 shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
             }

@@ -21,6 +21,9 @@ const LEASE_WAIT: Duration = Duration::from_secs(14);
 /// A renewal must be sent within this time of the reading that it rests on.
 const READING_LASTS: Duration = Duration::from_secs(10);
 
+/// A supervisor that is this late for its own timer was not running, or its clock has jumped.
+const STALL: Duration = Duration::from_millis(500);
+
 const CHANGED: &str =
     "it no longer did as it was told: it has restarted or reverted, or something else has written to it";
 const NO_LEASE: &str =
@@ -83,6 +86,7 @@ pub(crate) struct Device {
     told: Option<DeviceCondition>,
     status: DeviceStatus,
     visited_at: Instant,
+    polled_at: Instant,
 }
 
 /// One call of `poll`.
@@ -113,6 +117,7 @@ impl Device {
             told: None,
             status: DeviceStatus::unvisited(id),
             visited_at: now,
+            polled_at: now,
         }
     }
 
@@ -150,6 +155,14 @@ impl Device {
 
     pub fn poll(&mut self, now: Instant, terms: Terms, out: &mut Vec<Output>) -> Option<Instant> {
         let turn = &mut Turn { now, terms, out };
+        let expected = match self.stage {
+            Stage::Resting { until: at } | Stage::Retrying { at } => at,
+            Stage::Asking { since, .. } => since + DeviceTiming::ANSWER_TIME,
+        };
+        if now > expected.max(self.polled_at) + STALL {
+            self.lapse.note_stall(expected.max(self.polled_at), now, terms);
+        }
+        self.polled_at = now;
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
             match answer {
                 Ok(reading) => self.take_reading(reading, since, change, turn),
@@ -333,6 +346,11 @@ impl Device {
                 self.rest(state, asked, turn);
             }
             Cause::Faulty(problem) => {
+                if self.status.problem.is_none() {
+                    self.lapse.note_lost(asked);
+                }
+                // A write follows a reading that may have shown a setpoint, which is judged as of then.
+                let asked = if change.is_none() { turn.now } else { asked };
                 self.tell(DeviceCondition::OutOfReach, turn);
                 self.fail(problem, asked, turn);
             }

@@ -11,6 +11,10 @@
 
 use crate::Terms;
 use feederwide_model::{DeviceTiming, Instant};
+use std::time::Duration;
+
+/// A clock that jumps by less than the wait for an answer, or for a retry, only seems to end that wait.
+const UNNOTICED_JUMP: Duration = DeviceTiming::ANSWER_TIME;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Lapse {
@@ -36,6 +40,22 @@ impl Lapse {
     /// A write that has landed, or is expected, may have restarted the timer.
     pub fn note_timer_started(&mut self, now: Instant) {
         self.timer_started_by = Some(now.max(self.unsettled_until));
+    }
+
+    /// The device has stopped answering. A jump of the clock could hide in the long wait before, so count from now.
+    pub fn note_lost(&mut self, asked: Instant) {
+        self.timer_started_by = self.timer_started_by.map(|started_by| started_by.max(asked));
+    }
+
+    /// The process did not run from `since` to `now`, or its clock jumped. It cannot tell which, so that time does not count.
+    pub fn note_stall(&mut self, since: Instant, now: Instant, terms: Terms) {
+        if !self.is_timer_out(since, terms) {
+            let started_by = self.timer_started_by.max(self.formers_settled_at(terms));
+            self.timer_started_by = started_by.map(|at| at + (now - since));
+        }
+        if let Some(settled_at) = self.settled_at(terms).filter(|&settled_at| settled_at > since) {
+            self.unsettled_until = settled_at + (now - since);
+        }
     }
 
     /// The device was asked at this time, and had a setpoint in force.
@@ -73,6 +93,6 @@ impl Lapse {
     fn is_timer_out(&self, at: Instant, terms: Terms) -> bool {
         let Some(ours) = self.timer_started_by else { return true };
         let started_by = self.formers_settled_at(terms).map(|formers| formers.max(ours));
-        started_by.is_some_and(|started_by| started_by + self.timing.longest_hold() <= at)
+        started_by.is_some_and(|started_by| started_by + self.timing.longest_hold() + UNNOTICED_JUMP <= at)
     }
 }

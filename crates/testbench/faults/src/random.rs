@@ -18,6 +18,9 @@ const DEVICE_FAULT_SHARE: f64 = 0.5;
 /// The share in which virtual machines are paused too.
 const PAUSED_MACHINE_SHARE: f64 = 0.4;
 
+/// A smaller error of a wall clock is not corrected, and the promises allow for what that can do.
+const LEAST_WALL_ERROR_S: f64 = 5.0;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -116,7 +119,8 @@ impl Draw<'_> {
         }
         let stormy_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty);
         let after_s = self.log_uniform(1e-3 * stormy_s, stormy_s);
-        let ahead_s = self.log_uniform(5.0, 1e5) * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
+        let ahead_s = self.log_uniform(LEAST_WALL_ERROR_S, 1e5)
+            * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
         self.faults.push(Fault {
             every: None,
             session: Some(Session(1)),
@@ -174,7 +178,7 @@ impl Draw<'_> {
             effects.push((Effect::Cut { neighbour: None, direction: Direction::In }, for_s));
         }
         let is_wrong = |fault: &Fault| matches!(fault.effect, Effect::WallClock { .. });
-        if self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
+        if for_s >= LEAST_WALL_ERROR_S && self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
             effects.push((Effect::WallClock { ahead_s: -for_s }, left_s - after_s));
         }
         self.faults.extend(effects.into_iter().map(|(effect, for_s)| Fault {

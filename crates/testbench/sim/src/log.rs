@@ -15,6 +15,8 @@ pub(crate) struct Entry {
     pub at: Instant,
     /// The bus's index in the case.
     pub bus: usize,
+    /// The machine at which it happened, unless that was at a device.
+    pub host: Option<HostId>,
     pub what: HostEvent,
 }
 

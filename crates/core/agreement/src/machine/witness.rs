@@ -12,11 +12,11 @@
 //!
 //! One witness that takes it is enough, and the commit then reaches the others however late. So a refusal decides
 //! nothing by itself, and the outcome cannot split. Only when *every* witness has refused, for good, does the centre
-//! give the session up. A bus that may have taken the proposal in a former incarnation never refuses it.
+//! give the session up. It has failed, unless a witness has restarted and may have forgotten that it took the proposal.
 
 use super::Agreement;
 use crate::{
-    Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Verdict, VoteId,
+    Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
 use feederwide_model::{Fingerprint, Instant, Port};
 
@@ -40,25 +40,29 @@ impl<P: Payload> Agreement<P> {
 
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
+        // Until it has caught up, a bus knows neither the session's age nor whether the buses beyond it have the commit.
+        let Some(watermark) = self.watermark else { return };
         for port in 0..self.peers.len() {
             let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine })) =
                 self.peers[port].verdict
             else {
                 continue;
             };
-            if commit.session <= self.outcomes.committed() || self.peers[port].refused == Some(commit) {
+            if commit.session <= self.outcomes.committed()
+                || self.peers[port].refused.is_some_and(|refusal| refusal.commit == commit)
+            {
                 continue;
             }
-            let recalls = self.watermark.is_some_and(|watermark| watermark.recalls(commit.session));
             let shares_clock = machine.is_some() && machine == self.machine;
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
-            if let Some(vote) = vote.filter(|_| recalls && shares_clock) {
+            if let Some(vote) = vote.filter(|_| shares_clock) {
                 if commit.session > self.outcomes.forgotten {
                     self.decision.get_or_insert(Decision { commit, tree, vote, from: Some(port) });
                 }
-            } else if recalls && !self.open_sessions.is_in_time(commit.session, now) {
-                self.peers[port].refused = Some(commit);
+            } else if !self.open_sessions.is_in_time(commit.session, now) {
+                self.peers[port].refused =
+                    Some(Refusal { commit, is_sure: watermark.recalls(commit.session) });
             } else {
                 self.add_commit(commit, tree, chosen);
             }
@@ -83,13 +87,18 @@ impl<P: Payload> Agreement<P> {
             self.decision = None;
             return self.add_outcomes(&Outcomes::forgetting(commit.session), None);
         }
-        let mut beyond = self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != from);
-        if !beyond.all(|(_, peer)| peer.verdict == Some(Verdict::Refused(commit))) {
-            return;
+        let mut is_sure =
+            from.is_none() || self.watermark.is_some_and(|watermark| watermark.recalls(commit.session));
+        for (_, peer) in self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != from) {
+            match peer.verdict {
+                Some(Verdict::Refused(refusal)) if refusal.commit == commit => is_sure &= refusal.is_sure,
+                _ => return,
+            }
         }
         self.decision = None;
         match from {
-            Some(port) => self.peers[port].refused = Some(commit),
+            Some(port) => self.peers[port].refused = Some(Refusal { commit, is_sure }),
+            None if !is_sure => self.add_outcomes(&Outcomes::forgetting(commit.session), None),
             None => {
                 let failure = Some(Failure { session: commit.session, reason: Reason::OutOfTime });
                 self.add_outcomes(&Outcomes { closed: commit.session, failure, ..Outcomes::default() }, None);
@@ -102,8 +111,9 @@ impl<P: Payload> Agreement<P> {
         let Some(Decision { commit, tree, vote, .. }) =
             self.open_decision().filter(|open| open.from != Some(port))
         else {
-            let refused =
-                self.peers[port].refused.filter(|commit| commit.session > self.outcomes.over_up_to());
+            let refused = self.peers[port]
+                .refused
+                .filter(|refusal| refusal.commit.session > self.outcomes.over_up_to());
             return refused.map(Verdict::Refused);
         };
         let chosen = self.votes.find(commit.session, vote).and_then(|own| self.cited(own, port));

@@ -151,6 +151,10 @@ impl World {
         scenario.links().filter(|&(a, b)| self.port(scenario, a, b).and(self.port(scenario, b, a)).is_some())
     }
 
+    pub fn is_past_deadline(&self) -> bool {
+        self.ticks >= 2
+    }
+
     /// Whether the deadline has passed, but not by the clock of the machine that was paused.
     pub fn has_just_woken(&self) -> bool {
         self.ticks == 2 && self.buses.iter().any(|bus| bus.lost > Duration::ZERO)

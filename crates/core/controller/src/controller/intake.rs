@@ -37,11 +37,28 @@ impl Controller {
         if record.kind == ForecastKind::Real {
             self.check_plausible(record.forecast.session, now)?;
             if let Some(session) = self.session_of(record.forecast.session, record.issued, now)? {
-                self.take_up(session, record.clone(), now)?;
+                let taken = self.take_up(session, record.clone(), now);
+                if matches!(taken, Err(ForecastError::FromTheFuture(_))) {
+                    self.early = Some(Box::new(record.clone()));
+                }
+                taken?;
             }
         }
         self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
         Ok(())
+    }
+
+    /// A machine whose clocks have stood still takes every forecast to be from the future, until its neighbours tell it
+    /// the time. They do so as they announce that forecast, which is then taken after all.
+    pub(super) fn take_up_if_no_longer_early(&mut self, now: Instant) {
+        let (tree_wide, newest) = (&self.tree_wide, self.voting.agreement.session());
+        let is_announced = |early: &ForecastRecord| {
+            tree_wide.newest_header(newest).is_some_and(|header| header.issued == early.issued)
+                && early.issued - tree_wide.clock().best_guess(now) <= LONGEST_LEAD
+        };
+        if let Some(early) = self.early.take_if(|early| is_announced(early)) {
+            let _ = self.on_forecast(now, *early);
+        }
     }
 
     /// Takes up the newest real forecast, if what the bus has learnt since it came shows that it is for a newer session.

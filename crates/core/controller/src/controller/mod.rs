@@ -14,7 +14,8 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
-    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
+    Action, DeviceCondition, ForecastKind, ForecastRecord, Forecasts, LinkKeys, Method, Phase, Slot, Status,
+    Ticket,
 };
 use feederwide_agreement::Arrival;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
@@ -67,6 +68,8 @@ pub struct Controller {
     waiting_since: Option<(SessionId, Instant)>,
     booted_at: Instant,
     undated: VecDeque<Undated>,
+    /// The last forecast that was refused as being from the future.
+    early: Option<Box<ForecastRecord>>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
@@ -115,6 +118,7 @@ impl Controller {
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
+            early: None,
             pending_io,
             records,
             checkpoint_due: None,
@@ -227,6 +231,7 @@ impl Controller {
             return None;
         }
         // First, so that no iterate of the former session is sent in the same poll.
+        self.take_up_if_no_longer_early(now);
         self.take_up_if_renumbered(now);
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));

@@ -45,7 +45,8 @@ impl Controller {
                 }
                 _ => Ok(Some(newest.with_number(number))),
             }
-        } else if last_issued.is_some_and(|last_issued| issued <= last_issued) {
+        } else if last.is_some_and(|header| issued <= header.issued) {
+            // Even if that looks like the future, as it does to a bus whose clock has stood still.
             Ok(Some(newest.with_number(number)))
         } else {
             // News of a session can outrun its time of issue. And a forecast from before the boot may have been committed.

@@ -15,6 +15,9 @@ const DEADLINE_S: f64 = tolerance::DEADLINE.as_secs_f64();
 /// How long after its own deadline a bus may take to say how the session stands.
 const REPORT_GRACE_S: f64 = 1.0;
 
+/// Controllers allow for an error of this much in the time of their boot.
+const LONG_STOP_S: f64 = 2.0;
+
 /// Allows for the error of the central solver, as a share of the cost scale. Proved sessions leave as much unused.
 const CENTRAL_ACCURACY: f64 = 5e-4;
 
@@ -247,7 +250,15 @@ impl SessionCheck<'_> {
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        let is_voteless = |bus: usize| voted[bus] > doubted[bus];
+        // After a long stop of its clock, a forecast can look older to a bus than its own boot.
+        let has_stood_still = |bus: usize| {
+            let mut stops =
+                self.allowances.stopped_clocks.iter().filter(|stop| stop.bus == self.history.bus_id(bus));
+            stops.any(|stop| stop.from_s + LONG_STOP_S < stop.until_s && stop.from_s < doubted[bus])
+        };
+        let is_voteless: Vec<_> =
+            (0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !has_stood_still(bus)).collect();
+        let is_voteless = |bus: usize| is_voteless[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
         let looks_old =

@@ -69,7 +69,7 @@ impl Equipment {
         for (nth, charge) in self.meter.read(now.as_secs_f64(), &forecast) {
             forecast.ranges[nth] = charge.narrow(forecast.ranges[nth]);
             let row = ChargeRow { session, device: case.sites()[bus].devices[nth].id, soc: charge.soc };
-            queue.log.push(Entry { at: now, bus, what: HostEvent::Metered(row) });
+            queue.log.push(Entry { at: now, bus, host: None, what: HostEvent::Metered(row) });
         }
         forecast
     }
@@ -146,7 +146,12 @@ impl Machine {
         for (position, device) in devices.iter_mut().enumerate() {
             for mode in device.take_changes(now) {
                 meter.steer(now.as_secs_f64(), position, mode);
-                queue.log.push(Entry { at: now, bus: bus.index, what: HostEvent::Device(position, mode) });
+                queue.log.push(Entry {
+                    at: now,
+                    bus: bus.index,
+                    host: None,
+                    what: HostEvent::Device(position, mode),
+                });
             }
         }
         let expiry = devices.iter().filter_map(Registers::expiry).min();

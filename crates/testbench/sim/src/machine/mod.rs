@@ -362,6 +362,11 @@ impl Machine {
     }
 
     fn log(&self, place: usize, at: Instant, what: HostEvent, queue: &mut EventQueue) {
-        queue.log.push(Entry { at, bus: self.buses[place].index, what });
+        queue.log.push(Entry {
+            at,
+            bus: self.buses[place].index,
+            host: Some(self.config.failover.host),
+            what,
+        });
     }
 }

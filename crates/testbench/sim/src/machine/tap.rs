@@ -15,6 +15,8 @@ pub(super) struct Probe {
     pub booted: Vec<usize>,
     pub seen: Vec<(usize, HostEvent)>,
     pub solves: u64,
+    /// Whether the clock has stood still for so long that a forecast may seem to be from the future, and wait.
+    pub has_stood_still: bool,
 }
 
 struct Watched {
@@ -27,7 +29,14 @@ struct Watched {
 
 impl Probe {
     pub fn new(bug: Option<Bug>) -> Self {
-        Self { buses: Vec::new(), bug, booted: Vec::new(), seen: Vec::new(), solves: 0 }
+        Self {
+            buses: Vec::new(),
+            bug,
+            booted: Vec::new(),
+            seen: Vec::new(),
+            solves: 0,
+            has_stood_still: false,
+        }
     }
 
     /// Adds the next bus. It is inspected if it has `saved` iterates.
@@ -73,9 +82,9 @@ impl Tap for Probe {
 
     fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {
         let session = record.forecast.session;
-        self.inspect(site, |inspector| match record.kind {
-            ForecastKind::Real => inspector.given_forecast(session),
-            ForecastKind::Provisional => inspector.given_provisional(session),
+        let must_take = record.kind == ForecastKind::Real && !self.has_stood_still;
+        self.inspect(site, |inspector| {
+            if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
         });
     }
 

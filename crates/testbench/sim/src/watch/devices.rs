@@ -21,6 +21,8 @@ pub(super) struct Devices<'a> {
 #[derive(Clone, Copy, Default)]
 struct Bus {
     applying: Option<Session>,
+    /// The last session that it has ordered, whether or not it has released that since.
+    last_applied: Session,
     /// Whether it has died since it last gave an order, and so may not know what its devices do.
     has_died: bool,
 }
@@ -46,6 +48,11 @@ impl<'a> Devices<'a> {
             &HostEvent::Device(nth, mode) => {
                 let session = if let Mode::Setpoint(session, _) = mode { Some(session) } else { None };
                 self.holding[self.network.devices_at(bus).start + nth] = session;
+                let ordered = self.buses[bus].last_applied;
+                if let Some(session) = session.filter(|&session| session != ordered) {
+                    let what = format!("had a device take a setpoint after its order for session {ordered}");
+                    return Err((Promise::Recovery, session, what));
+                }
             }
             _ => {}
         }
@@ -53,8 +60,9 @@ impl<'a> Devices<'a> {
     }
 
     fn release(&mut self, tree: usize, bus: usize) -> Result<(), Violation> {
-        match std::mem::take(&mut self.buses[bus]) {
-            Bus { applying: Some(session), has_died: false }
+        let released = Bus { last_applied: self.buses[bus].last_applied, ..Bus::default() };
+        match std::mem::replace(&mut self.buses[bus], released) {
+            Bus { applying: Some(session), has_died: false, .. }
                 if self.certified[tree].last() <= Some(&session) =>
             {
                 Err((Promise::SafeFailure, session, "released its devices with no newer commit".into()))
@@ -64,7 +72,7 @@ impl<'a> Devices<'a> {
     }
 
     fn apply(&mut self, tree: usize, bus: usize, session: Session) -> Result<(), Violation> {
-        self.buses[bus] = Bus { applying: Some(session), has_died: false };
+        self.buses[bus] = Bus { applying: Some(session), last_applied: session, has_died: false };
         if !self.certified[tree].contains(&session) {
             return Err((
                 Promise::Converged,

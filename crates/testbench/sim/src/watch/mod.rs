@@ -6,7 +6,7 @@ mod iterates;
 use crate::log::{Entry, HostEvent};
 use devices::Devices;
 use feederwide_grid::Case;
-use feederwide_model::Session;
+use feederwide_model::{HostId, Session};
 use feederwide_record::{Breach, Promise};
 use iterates::Iterates;
 
@@ -20,17 +20,33 @@ pub(crate) struct Watch<'a> {
     case: &'a Case,
     devices: Devices<'a>,
     iterates: Iterates<'a>,
+    /// With standbys, the machine that has last gained each bus's lease.
+    holders: Vec<Option<HostId>>,
     pub breaches: Vec<Breach>,
 }
 
 impl<'a> Watch<'a> {
     pub fn new(case: &'a Case) -> Self {
         let network = case.network();
-        Self { case, devices: Devices::new(network), iterates: Iterates::new(network), breaches: Vec::new() }
+        Self {
+            case,
+            devices: Devices::new(network),
+            iterates: Iterates::new(network),
+            holders: vec![None; case.sites().len()],
+            breaches: Vec::new(),
+        }
     }
 
     pub fn see(&mut self, entry: &Entry) {
+        if let HostEvent::LeaseGained { host, .. } = entry.what {
+            self.holders[entry.bus] = Some(host);
+        }
+        let is_succeeded =
+            entry.host.zip(self.holders[entry.bus]).is_some_and(|(host, holder)| host != holder);
         let checked = match &entry.what {
+            // A machine whose clock stood still runs on for a moment. Nothing that it says may be heard, nor any of its
+            // orders reach a device, and both would show as the work of nobody.
+            HostEvent::Observation(_) | HostEvent::Told(_) if is_succeeded => Ok(()),
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
             other => self.devices.see(entry.bus, other),
         };
