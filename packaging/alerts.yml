@@ -141,6 +141,6 @@ groups:
         annotations: { summary: "{{ $labels.instance }} keeps dropping datagrams: {{ $labels.why }}." }
 
       - alert: DiskFailing
-        expr: increase(feederwide_store_failures_total[5m]) > 0
+        expr: increase(feederwide_store_failures_total[5m]) > 0 or feederwide_disk_stalled > 0
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} cannot save, so it cannot vote." }

@@ -22,6 +22,9 @@ const TICK: Duration = Duration::from_secs(1);
 const TIMING: Timing =
     Timing { lease: Duration::from_secs(2), grant: Duration::from_secs(2), stagger: Duration::ZERO };
 
+/// Marks the nonce of a second copy of the home.
+const COPY: u64 = 1 << 32;
+
 const ONE_HOLDER: &str = "no two processes hold the lease at once";
 const RISING_EPOCHS: &str = "each holder has a higher epoch than the last";
 const NEVER_CONFIRMED: &str = "no claim that leaves after a takeover renews the former lease";
@@ -43,6 +46,8 @@ struct Scenario {
     apart: bool,
     /// Whether the home may be a paused virtual machine during a tick.
     stops: bool,
+    /// Whether there is no standby, and a second copy of the home takes its part.
+    copies: bool,
     bug: Option<Bug>,
 }
 
@@ -55,6 +60,8 @@ enum Bug {
     StampOnArrival,
     /// The first round does not tell the highest epoch, and the second always seems to have a higher one.
     EpochUntold,
+    /// Two copies of the home need only a majority, as standbys do.
+    MajorityOfCopies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -98,17 +105,24 @@ enum Step {
 
 impl Scenario {
     fn member(&self, host: usize, nonce: u64, booted: Instant) -> (Process, Member) {
-        let own = Process { host: HostId(host as u32), nonce };
-        let witnesses = (2..2 + self.witnesses).map(HostId).collect();
-        (
-            own,
-            Member::new(own, Group { home: HostId(0), standbys: vec![HostId(1)], witnesses }, TIMING, booted),
-        )
+        let is_copy = self.copies && host == 1;
+        let own = if is_copy {
+            Process { host: HostId(0), nonce: nonce | COPY }
+        } else {
+            Process { host: HostId(host as u32), nonce }
+        };
+        let mut witnesses: Vec<_> = (2..2 + self.witnesses).map(HostId).collect();
+        let standbys = match (self.copies, self.bug) {
+            (false, _) => vec![HostId(1)],
+            (true, Some(Bug::MajorityOfCopies)) => vec![witnesses.remove(0)],
+            (true, _) => Vec::new(),
+        };
+        (own, Member::new(own, Group { home: HostId(0), standbys, witnesses }, TIMING, booted))
     }
 
     fn deliver(&self, world: &mut World, message: Message) {
-        let (now, (process, member)) =
-            (world.clock(message.to.host), &mut world.members[message.to.host.0 as usize]);
+        let to = if message.to.nonce >= COPY { 1 } else { message.to.host.0 as usize };
+        let (now, (process, member)) = (world.clock(message.to.host), &mut world.members[to]);
         if let Some(mut claim) = message.claim {
             if let (Some(Bug::EpochUntold), Stage::Chosen(epoch)) = (self.bug, &mut claim.stage) {
                 *epoch = Epoch(message.stamp.as_micros());
@@ -279,6 +293,7 @@ const THREE: Scenario = Scenario {
     zombies: false,
     apart: true,
     stops: false,
+    copies: false,
     bug: None,
 };
 
@@ -298,8 +313,11 @@ searches! {
     a_late_message: { delays: 1 } breaks [];
     a_handback: { ticks: 3, releases: 1 } breaks [];
     a_restart_beside_the_former_process: { ticks: 4, restarts: 1, zombies: true } breaks [];
+    two_copies_and_one_witness: { copies: true, ticks: 3, restarts: 1 } breaks [];
+    two_copies_and_two_witnesses: { copies: true, witnesses: 2 } breaks [];
     a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
 
+    two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];

@@ -57,6 +57,8 @@ pub struct NodeStatus {
     pub failover: Option<FailoverStatus>,
     /// Its traffic.
     pub datagrams: WireCounters,
+    /// Whether its writes become durable within 3 s. If not, it hands its buses to a standby.
+    pub has_working_disk: bool,
     /// Its disk.
     pub store: StoreCounters,
 }

@@ -43,6 +43,8 @@ pub enum Effect {
         /// The time to sync one write.
         sync_s: f64,
     },
+    /// The bus's host has a bundle from before a change to the bus. It reloads when the fault begins, and when it ends.
+    OldBundle {},
     /// Nothing crosses the bus's links.
     Cut {
         /// Only the link to this neighbour, if given.

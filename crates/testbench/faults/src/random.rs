@@ -18,6 +18,9 @@ const DEVICE_FAULT_SHARE: f64 = 0.5;
 /// The share in which virtual machines are paused too.
 const PAUSED_MACHINE_SHARE: f64 = 0.4;
 
+/// The share in which hosts get old bundles too.
+const OLD_BUNDLE_SHARE: f64 = 0.3;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -44,6 +47,12 @@ impl Script {
                 let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
                 (0..draw.random.random_range(0..=1))
                     .for_each(|_| draw.pause_machine(Session(session), left_s));
+            }
+        }
+        if draw.random.random_bool(OLD_BUNDLE_SHARE) {
+            for session in 1..=faulty {
+                let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
+                (0..draw.random.random_range(0..=2)).for_each(|_| draw.old_bundle(Session(session), left_s));
             }
         }
         Self { faults: draw.faults }
@@ -187,6 +196,27 @@ impl Draw<'_> {
             who: who.clone(),
             effect,
         }));
+    }
+
+    /// Has some hosts reload twice: at any time, or just as their bus votes or releases.
+    fn old_bundle(&mut self, session: Session, left_s: f64) {
+        use Trigger::{Converged, Release, Start};
+        let on = self.pick(&[Start, Start, Converged, Release]);
+        let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
+        let left_s = 0.99 * if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
+        let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
+        let for_s = Some(self.log_uniform(0.01, 500.0).min(left_s - after_s));
+        let (who, effect) = (self.who(), Effect::OldBundle {});
+        self.faults.push(Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s,
+            spread_s: 0.0,
+            for_s,
+            who,
+            effect,
+        });
     }
 
     fn who(&mut self) -> Who {

@@ -60,7 +60,7 @@ pub(crate) enum Observation {
 pub(crate) enum Outage {
     Kill,
     Pause,
-    /// Its machine's lease has ended, or a neighbour follows a higher epoch.
+    /// Its machine's lease has ended, a neighbour follows a higher epoch, or a reload has changed its bus.
     Lease,
 }
 

@@ -163,7 +163,7 @@ impl<'a> Placement<'a> {
                 host,
                 groups: plan.groups.clone(),
                 keys,
-                revisions: Default::default(),
+                revisions: plan.groups.iter().map(|group| (group.home, 1)).collect(),
                 rate_bit_s,
             },
         }

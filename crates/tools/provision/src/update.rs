@@ -35,7 +35,7 @@ pub struct Update<'a> {
 }
 
 enum Step {
-    Rewrite { host: usize, dir: PathBuf, part: Part, keys: Keyring },
+    Rewrite { host: usize, dir: PathBuf, part: Box<Part>, keys: Keyring },
     Create { bundle: Box<Bundle>, like: PathBuf },
     Remove(PathBuf),
 }
@@ -86,7 +86,7 @@ impl<'a> Update<'a> {
                 Some(own) if own.is_same(&part, &keys) => continue,
                 Some(own) => (
                     Effect::Changed(differing_buses(&own.part, &part)),
-                    Step::Rewrite { host: index, dir: own.dir.clone(), part, keys },
+                    Step::Rewrite { host: index, dir: own.dir.clone(), part: Box::new(part), keys },
                 ),
                 None => {
                     let bundle = new_bundle(host, dir, &old[0].dir, part, keys)?;

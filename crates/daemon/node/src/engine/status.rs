@@ -71,6 +71,7 @@ impl Engine {
             reason: buses.into_iter().find_map(|bus| bus.reason),
             failover: host.failover,
             datagrams: self.wire.counters(),
+            has_working_disk: host.has_working_disk,
             store: self.store.counters(),
         }
     }

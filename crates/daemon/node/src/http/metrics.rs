@@ -42,6 +42,11 @@ impl Page {
         let labels = [("node", node.name.clone()), ("version", node.version.clone())];
         self.0.register("build", "The node and its program", Info::new(labels));
         self.gauge("uptime_seconds", "The time since the node started", [node.uptime_s]);
+        self.gauge(
+            "disk_stalled",
+            "Whether a write has waited too long for the disk",
+            [f64::from(u8::from(!node.has_working_disk))],
+        );
         let has_seen = f64::from(u8::from(node.has_seen_second_copy));
         self.gauge(
             "second_copy_seen",

@@ -153,13 +153,14 @@ components:
         tap_pu: { type: number, minimum: 0.7, maximum: 1.3, description: "The position of the regulator that feeds that phase, as a factor on its ratio. If the bus's tap_side is secondary, its impedance grows with the square." }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, broker_problem, clock_error_s, events, reason, failover, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, has_working_disk, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, broker_problem, clock_error_s, events, reason, failover, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
         uptime_s: { type: number }
         ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
         epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }
+        has_working_disk: { type: boolean, description: Its writes become durable within 3 s. }
         has_seen_second_copy: { type: boolean, description: A second copy of this node has been running at the same time as this process. }
         session: { type: integer, description: The newest session of which any bus has a forecast. }
         oldest_session: { type: integer, description: The newest session of which every bus has one. }

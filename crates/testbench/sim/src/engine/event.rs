@@ -30,6 +30,8 @@ pub(crate) enum Input {
     Revert(usize),
     /// The disk has finished a sync that this incarnation of the process began.
     Synced { incarnation: u32 },
+    /// The bundle has changed.
+    Reload,
     /// Something passes between a supervisor and a device.
     Visit(Box<Visit>),
     /// One of the machine's scheduled faults begins.

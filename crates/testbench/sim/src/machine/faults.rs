@@ -10,6 +10,7 @@ use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
+use feederwide_host::Config;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Instant, Session};
 use rand::Rng;
@@ -177,6 +178,7 @@ impl Faults {
                 Effect::Replay {} => all.recording = true,
                 Effect::ClockStep { .. }
                 | Effect::Duplicate {}
+                | Effect::OldBundle {}
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
                 | Effect::Delay { .. }
@@ -265,5 +267,23 @@ impl Machine {
             self.faults.impair(wire, other, self.world.links);
         }
         self.record_outages(now, queue);
+        if self.faults.scheduled(index).effect == (Effect::OldBundle {}) {
+            self.offer(now, Input::Reload, queue);
+        }
+    }
+
+    /// What its bundle says at present. In an old one, a bus has a voltage limit that is a little higher.
+    pub(super) fn bundle(&self) -> Config {
+        let mut config = self.config.clone();
+        for scheduled in self.faults.active().filter(|scheduled| scheduled.effect == (Effect::OldBundle {})) {
+            let place = self
+                .buses
+                .iter()
+                .position(|bus| bus.index == scheduled.bus)
+                .expect("it has the buses of its faults");
+            config.buses[place].site.v_max_pu = self.config.buses[place].site.v_max_pu.next_up();
+            config.failover.revisions.remove(&config.buses[place].home);
+        }
+        config
     }
 }

@@ -181,14 +181,8 @@ impl Machine {
                 bus.disk.contents().get(&ITERATE_SLOT).cloned(),
             );
         }
-        let host = Host::boot(
-            self.config.clone(),
-            saved,
-            self.random.random(),
-            probe,
-            self.read(now),
-            &mut queue.outputs,
-        );
+        let host =
+            Host::boot(self.bundle(), saved, self.random.random(), probe, self.read(now), &mut queue.outputs);
         let (backlog, epochs, unsynced) = Default::default();
         self.process = Some(Process { host, backlog, epochs, unsynced, syncing: 0, synced: 0 });
         self.carry_out_all(now, queue);
@@ -256,7 +250,7 @@ impl Machine {
             }
             Input::Visit(visit) => self.take_visit(*visit, now, queue),
             Input::Synced { incarnation } if incarnation != self.incarnation => {}
-            Input::Synced { .. } => self.offer(now, input, queue),
+            Input::Synced { .. } | Input::Reload => self.offer(now, input, queue),
         }
     }
 
@@ -305,6 +299,7 @@ impl Machine {
 
     fn deliver(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
         let reading = self.read(now);
+        let bundle = matches!(input, Input::Reload).then(|| self.bundle());
         let Some(process) = &mut self.process else { return };
         match input {
             Input::Datagram { bytes, .. } => _ = process.host.on_datagram(reading.instant, &bytes),
@@ -331,6 +326,11 @@ impl Machine {
                     self.buses[place].disk.sync_next(&mut self.random);
                 }
                 process.host.on_synced(reading.instant, process.synced);
+            }
+            Input::Reload => {
+                process.host.reload(bundle.expect("it has just been read"), reading, &mut queue.outputs);
+                self.carry_out_all(now, queue);
+                self.record_stops(now, queue);
             }
             other => unreachable!("{other:?} is for the machine"),
         }

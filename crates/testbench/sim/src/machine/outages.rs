@@ -6,15 +6,13 @@
 use super::Machine;
 use crate::engine::EventQueue;
 use crate::log::{HostEvent, Outage};
-use feederwide_model::{HostId, Instant};
+use feederwide_model::Instant;
 
 impl Machine {
     /// A fault has begun or ended.
     pub(super) fn record_outages(&mut self, now: Instant, queue: &mut EventQueue) {
         for place in 0..self.buses.len() {
-            let bus = self.config.buses[place].site.bus;
-            let is_running =
-                self.process.as_ref().is_some_and(|own| own.host.is_running(bus, self.clock.read(now)));
+            let is_running = self.is_running(place, now);
             let outage = match (self.buses[place].outage, self.faults.now.outage()) {
                 (Some(Outage::Lease), None) => Some(Outage::Lease),
                 (Some(before), fault) if self.world.has_standbys && (fault.is_some() || !is_running) => {
@@ -26,9 +24,10 @@ impl Machine {
         }
     }
 
-    pub(super) fn record_stop(&mut self, home: HostId, now: Instant, queue: &mut EventQueue) {
+    /// A shard has stopped, or a reload has stopped some controllers.
+    pub(super) fn record_stops(&mut self, now: Instant, queue: &mut EventQueue) {
         for place in 0..self.buses.len() {
-            if self.config.buses[place].home == home && self.buses[place].outage.is_none() {
+            if self.buses[place].outage.is_none() && !self.is_running(place, now) {
                 self.record(place, Some(Outage::Lease), now, queue);
             }
         }
@@ -48,6 +47,11 @@ impl Machine {
             }
             None => self.record(place, None, now, queue),
         }
+    }
+
+    fn is_running(&self, place: usize, now: Instant) -> bool {
+        let bus = self.config.buses[place].site.bus;
+        self.process.as_ref().is_some_and(|process| process.host.is_running(bus, self.clock.read(now)))
     }
 
     fn record(&mut self, place: usize, outage: Option<Outage>, now: Instant, queue: &mut EventQueue) {

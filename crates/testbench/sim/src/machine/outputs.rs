@@ -60,7 +60,7 @@ impl Machine {
             Output::Started(home, epoch) => {
                 self.process.as_mut().expect("only a live process starts shards").epochs.insert(home, epoch);
             }
-            Output::Stopped(home) => self.record_stop(home, now, queue),
+            Output::Stopped(_) => self.record_stops(now, queue),
             Output::DeviceProblem(..) => {}
         }
     }

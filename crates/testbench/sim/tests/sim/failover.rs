@@ -143,3 +143,47 @@ fn a_viewer_sees_the_takeover_and_does_not_change_the_run() {
     seen.dedup();
     assert!(matches!(seen[..], [.., (20, 100), (19, 90..100), (19, 100)]), "{seen:?}");
 }
+
+/// The takeovers of a run of three sessions that passes every check, and how its sessions ended.
+fn takeovers_and_verdicts(script: &str) -> (Vec<(u32, u32)>, Vec<feederwide_sim::Verdict>) {
+    let (case, options) = (sunny(100, 20, 3), with_standbys(script));
+    let (record, summary) = run(&case, &options, Record::default()).unwrap();
+    assert_eq!(record.fallbacks.len(), 0, "every device keeps its setpoints");
+    (takeovers(&summary), verdicts(&checked(&case, &options)))
+}
+
+fn fault(machine: usize, when: &str, kind: &str) -> String {
+    format!("[[fault]]\nwho = {{ machine = {machine} }}\n{when}\ndo = {{ kind = {kind} }}\n")
+}
+
+#[test]
+fn a_machine_whose_disk_fails_hands_over_within_the_session_and_gets_its_buses_back_only_once_it_works() {
+    for kind in ["'disk_full'", "'disk_slow', sync_s = 5"] {
+        let script = fault(7, "session = 1\nafter_s = 200\nfor_s = 500", kind);
+        assert_eq!(takeovers_and_verdicts(&script), (vec![(7, 9), (7, 7)], vec![Applied; 3]), "{kind}");
+    }
+}
+
+#[test]
+fn a_standby_whose_disk_is_full_leaves_a_takeover_to_the_next() {
+    let script = fault(9, "session = 1\nafter_s = 200", "'disk_full'")
+        + &fault(7, "session = 2\nafter_s = 100", "'kill'");
+    assert_eq!(takeovers_and_verdicts(&script), (vec![(9, 11), (7, 3)], vec![Applied; 3]));
+}
+
+#[test]
+fn a_home_gets_its_buses_back_only_once_it_has_the_new_bundle() {
+    let script = fault(7, "session = 1\nafter_s = 100\nfor_s = 100", "'kill'")
+        + &fault(7, "session = 1\nafter_s = 150\nfor_s = 300", "'old_bundle'");
+    assert_eq!(takeovers_and_verdicts(&script), (vec![(7, 9), (7, 7)], vec![Applied; 3]));
+}
+
+#[test]
+fn a_reload_keeps_the_lease_and_restarts_only_the_bus_that_has_changed() {
+    let script = fault(7, "session = 1\nafter_s = 100\nfor_s = 100", "'old_bundle'");
+    assert_eq!(takeovers_and_verdicts(&script), (vec![], vec![Applied; 3]));
+    let (record, _) = run(&sunny(100, 20, 3), &with_standbys(&script), Record::default()).unwrap();
+    let restarted: Vec<_> =
+        record.events.iter().filter(|row| row.kind == Kind::Restart).map(|row| row.bus).collect();
+    assert!(matches!(restarted[..], [first, second] if first == second), "{restarted:?}");
+}
