@@ -3,9 +3,8 @@
 use super::Agreement;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
-use crate::topology::HEIGHT_MAX;
-use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Versions, Vote, VoteRef};
-use feederwide_model::{Instant, Port, SessionId as Session};
+use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Vote, VoteRef};
+use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.
@@ -46,7 +45,7 @@ impl<P: Payload> Agreement<P> {
             let others = up_longer.iter().filter(|&&other| other != port);
             message.restarted_since = others
                 .map(|&other| self.peers[other].restarted_since)
-                .fold(self.restarted_since, Session::min);
+                .fold(self.restarted_since, SessionId::min);
             let others = silent.iter().filter(|&&other| other != port);
             message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
@@ -115,24 +114,16 @@ impl<P: Payload> Agreement<P> {
     fn compose(&self, port: Port, others_have_answered: bool) -> Message<P::Summary, P::Obstacle> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
-        let height = self.topology.height_from(port);
+        let (height, versions) = self.shape_for(port, others_have_answered);
         Message {
             caught_up: self.is_caught_up(),
             subtree: others_have_answered.then_some(Subtree { height, slack }),
             recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
                 .then(|| self.recovery_reply(port)),
-            restarted_since: Session(0),
+            restarted_since: SessionId(0),
             session: self.session,
             dated: self.start.is_some(),
-            versions: Versions {
-                side: if others_have_answered && height < HEIGHT_MAX {
-                    self.view.minus(peer.versions.side)
-                } else {
-                    Default::default()
-                },
-                session: self.version,
-                commit: self.commit_record.tree,
-            },
+            versions,
             outcomes: self.outcomes,
             chosen: self.chosen(port),
             verdict: self.verdict(port),
