@@ -244,6 +244,13 @@ impl Failover {
         own.and_then(|own| own.running.as_mut()).into_iter().for_each(|run| run.is_settled = is_settled);
     }
 
+    /// Asks the members of a shard's group for a renewal now, and not with the next heartbeat.
+    pub fn renew_now(&mut self, shard: HostId, now: Instant) {
+        let groups = self.shards.iter().filter(|own| own.home() == shard).map(|own| own.member.group());
+        let members: Vec<_> = groups.flat_map(Group::members).collect();
+        members.into_iter().for_each(|host| self.send_soon(host, now));
+    }
+
     /// A neighbour or a device follows this higher epoch. Gives up the lease, so that the next has a higher one yet.
     pub fn outbid(&mut self, shard: HostId, epoch: Epoch, now: Instant) {
         if let Some(own) = self.shards.iter_mut().find(|own| own.home() == shard) {
@@ -291,7 +298,7 @@ impl Failover {
             for &(_, grant) in
                 message.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale)
             {
-                shard.member.on_grant(from.host, grant, now);
+                shard.member.on_grant(from, grant, now);
             }
         }
         if is_answer_urgent {

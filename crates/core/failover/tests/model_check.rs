@@ -135,7 +135,7 @@ impl Scenario {
                 Some(Bug::EpochUntold) => grant.highest = grant.highest.map(|_| Epoch(0)),
                 _ => {}
             }
-            member.on_grant(message.from.host, grant, now);
+            member.on_grant(message.from, grant, now);
         }
     }
 }
@@ -323,6 +323,7 @@ searches! {
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
+    #[ignore] deep_stopped_clock_and_a_restart: { ticks: 5, stops: true, restarts: 1 } breaks [ONE_HOLDER];
     #[ignore] deep_stopped_clock: { ticks: 5, stops: true } breaks [ONE_HOLDER];
     #[ignore] deep_restart: { ticks: 3, restarts: 1, zombies: true, apart: false } breaks [];
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];

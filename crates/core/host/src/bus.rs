@@ -29,6 +29,8 @@ pub(crate) struct Running {
     pub controller: Controller,
     pub epoch: Epoch,
     pub is_caught_up: bool,
+    /// It is not polled until the lease has been confirmed after this time.
+    pub doubted_at: Option<Instant>,
     /// Its saves that are not durable yet, each with the number of its write.
     pub saves: VecDeque<(u64, Ticket)>,
 }
@@ -111,7 +113,13 @@ impl Bus {
             });
             supervisor.probe();
         }
-        self.running = Some(Running { controller, epoch, is_caught_up: false, saves: VecDeque::new() });
+        self.running = Some(Running {
+            controller,
+            epoch,
+            is_caught_up: false,
+            doubted_at: None,
+            saves: VecDeque::new(),
+        });
         for record in self.held.clone().iter() {
             // The controller refuses one that is outdated, and nobody is waiting for that answer.
             let _ = self.give(record.clone(), settings, now, tap);

@@ -3,12 +3,14 @@
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
 use crate::schedule::{Schedule, Task};
-use crate::shard::{NEVER, Shard, clock_epoch};
+use crate::shard::{Guard, NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
 };
+use feederwide_failover::lease::Timing;
 use feederwide_failover::{Failover, sender_of};
+use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant};
 use feederwide_supervisor::Answer;
 use std::collections::BTreeMap;
@@ -100,12 +102,15 @@ impl<T: Tap> Host<T> {
         if version_of(datagram) != Some(WIRE_VERSION) {
             return Err(Refusal::OtherVersion);
         }
-        if let Some(Running { controller, .. }) =
+        if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
-            controller.on_datagram(now, port, datagram);
+            let has_restarted = controller.on_datagram(now, port, datagram).is_some() && *is_caught_up;
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
+            if has_restarted {
+                self.confirm_lease(place, now);
+            }
         }
         Ok(())
     }
@@ -127,15 +132,36 @@ impl<T: Tap> Host<T> {
             bus.give(record.clone(), &self.settings, now, &mut self.tap)?;
         }
         if record.kind == ForecastKind::Real {
-            shard.note_forecast(record.issued, now);
+            shard.forecast_at = Some(now.instant);
         }
+        let is_nearly_over = now.wall - record.issued + Timing::STANDARD.lease >= DEADLINE;
+        let may_be_committed = record.kind == ForecastKind::Real && is_nearly_over;
         if bus.held.keep(record, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;
         }
+        if may_be_committed {
+            self.confirm_lease(place, now.instant);
+        }
         Ok(())
+    }
+
+    /// With standbys, holds a controller back until the lease has been confirmed after `now`.
+    ///
+    /// A machine whose clock has stood still wakes with a lease that may have passed to a successor. Its neighbours follow
+    /// that one, and the devices have its mark. That leaves two ways to do harm: to call an old session failed which the
+    /// successor has committed, and to answer a neighbour that has restarted, and so forgotten the successor.
+    fn confirm_lease(&mut self, place: usize, now: Instant) {
+        let bus = &mut self.buses[place];
+        if let Some(running) =
+            bus.running.as_mut().filter(|_| self.shards[bus.shard].guard == Guard::Standbys)
+        {
+            running.doubted_at = Some(now);
+            self.failover.renew_now(bus.config.home, now);
+            self.review_due = now;
+        }
     }
 
     /// This many of the writes since the boot are durable.

@@ -18,15 +18,15 @@ impl<T: Tap> Host<T> {
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
-        if shard.awaits_confirmation() {
-            shard.awaiting_lease.insert(place);
-            return None;
-        }
-        let Running { controller, is_caught_up, .. } =
+        let Running { controller, is_caught_up, doubted_at, .. } =
             bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
         if let Some(rival) = controller.rival() {
             let (shard, had_caught_up) = (bus.shard, *is_caught_up);
             self.give_way(shard, rival, had_caught_up, now.instant, out);
+            return None;
+        }
+        if doubted_at.is_some_and(|at| shard.confirmed_at() <= at) {
+            shard.awaiting_lease.insert(place);
             return None;
         }
         if self.has_seen_second_copy && shard.guard == Guard::Witnesses {

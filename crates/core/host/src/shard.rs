@@ -9,10 +9,9 @@
 //! | only witnesses | always, since nobody else would | keep their setpoints, as the third promise demands |
 
 use crate::Now;
-use feederwide_failover::lease::Timing;
 use feederwide_failover::{Group, Lease};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
 
@@ -29,9 +28,7 @@ pub(crate) struct Shard {
     /// The lease while it is held, and when it was gained. All former leases had ended by then.
     lease: Option<(Lease, Instant)>,
     /// When one of its buses was last given a real forecast.
-    forecast_at: Option<Instant>,
-    /// When one was last given a forecast that was nearly past its deadline.
-    doubted_at: Option<Instant>,
+    pub forecast_at: Option<Instant>,
 }
 
 /// Who else has a say in a shard.
@@ -74,7 +71,6 @@ impl Shard {
                 state: State::Stopped,
                 lease: None,
                 forecast_at: None,
-                doubted_at: None,
             };
         };
         // Neighbours accept the controllers that the reload restarts only with a higher epoch.
@@ -96,22 +92,6 @@ impl Shard {
     pub fn may_act(&self, now: Instant) -> bool {
         self.epoch().is_some()
             && (self.guard != Guard::Standbys || self.lease.is_some_and(|(lease, _)| now < lease.expires))
-    }
-
-    /// Notes that one of its buses is given a real forecast.
-    ///
-    /// One that is nearly past its deadline may have waited out a pause in which the monotonic clock stood still, and
-    /// been committed by a successor. So the controllers must not call it failed before the lease is confirmed again.
-    pub fn note_forecast(&mut self, issued: UnixTime, now: Now) {
-        self.forecast_at = Some(now.instant);
-        if self.guard == Guard::Standbys && now.wall - issued + Timing::STANDARD.lease >= DEADLINE {
-            self.doubted_at = Some(now.instant);
-        }
-    }
-
-    /// Whether its controllers must wait for that.
-    pub fn awaits_confirmation(&self) -> bool {
-        self.doubted_at.is_some_and(|at| self.confirmed_at() <= at)
     }
 
     /// Takes the group's lease as it is now. Returns whether that is news.

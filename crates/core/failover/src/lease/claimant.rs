@@ -4,7 +4,7 @@
 //! rounds, and the epoch that it chose in the first is still the highest. On slow paths the two rounds take longer
 //! than one term, and the claim is then kept alive by the first round's later grants.
 
-use super::{Claim, Grant, Lease, Stage};
+use super::{Claim, Grant, Lease, Process, Stage};
 use crate::Quorums;
 use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub(super) struct Claimant {
     epoch: Epoch,
     /// Each member's newest grant, the newest first. No stamp of the second round is older than one of the first.
     grants: Vec<(Round, Instant, HostId)>,
+    /// Each process that has granted it. One that first did so after the lease was won has the time of that.
+    grantors: Vec<(Process, Option<Instant>)>,
     /// The latest round that a majority has granted.
     granted: Option<Round>,
     /// The newest stamp that a majority has granted, or else when the claim began.
@@ -30,7 +32,14 @@ pub(super) struct Claimant {
 
 impl Claimant {
     pub fn new(number: u32, least_epoch: Epoch, now: Instant) -> Self {
-        Self { number, epoch: least_epoch, grants: Vec::new(), granted: None, stamp: now }
+        Self {
+            number,
+            epoch: least_epoch,
+            grants: Vec::new(),
+            grantors: Vec::new(),
+            granted: None,
+            stamp: now,
+        }
     }
 
     pub fn claim(&self) -> Claim {
@@ -41,15 +50,15 @@ impl Claimant {
     }
 
     /// Takes a member's grant.
-    pub fn hear(&mut self, from: HostId, grant: Grant, quorums: Quorums) {
-        if grant.number != self.number {
+    pub fn hear(&mut self, from: Process, grant: Grant, quorums: Quorums, now: Instant) {
+        if grant.number != self.number || !self.counts(from, now) {
             return;
         }
         if let Some(Epoch(highest)) = grant.highest.filter(|_| self.granted.is_none()) {
             self.epoch = self.epoch.max(Epoch(highest.saturating_add(1)));
         }
-        let heard = (grant.highest.map_or(Round::Second, |_| Round::First), grant.stamp, from);
-        match self.grants.iter_mut().find(|(.., host)| *host == from) {
+        let heard = (grant.highest.map_or(Round::Second, |_| Round::First), grant.stamp, from.host);
+        match self.grants.iter_mut().find(|(.., host)| *host == from.host) {
             Some(known) => *known = heard.max(*known),
             None => self.grants.push(heard),
         }
@@ -58,6 +67,19 @@ impl Claimant {
         if let Some(&(round, stamp, _)) = self.grants.get(quorum - 1) {
             (self.granted, self.stamp) = (Some(round), stamp);
         }
+    }
+
+    /// A process that is new to a lease may have restarted and forgotten a successor, while this clock stood still. So it
+    /// counts only once the others have renewed the lease since.
+    fn counts(&mut self, from: Process, now: Instant) -> bool {
+        if self.grantors.iter().all(|&(known, _)| known != from) {
+            self.grantors.retain(|(known, _)| known.host != from.host);
+            self.grantors.push((from, (self.granted == Some(Round::Second)).then_some(now)));
+            self.grantors.sort_unstable();
+        }
+        self.grantors
+            .iter()
+            .any(|&(known, since)| known == from && since.is_none_or(|since| since < self.stamp))
     }
 
     /// The lease, if it has been won. It may have expired since.

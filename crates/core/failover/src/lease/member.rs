@@ -91,10 +91,10 @@ impl Member {
     }
 
     /// Takes a member's answer to a claim of this process. A lease that has run out is never revived.
-    pub fn on_grant(&mut self, from: HostId, grant: Grant, now: Instant) {
+    pub fn on_grant(&mut self, from: Process, grant: Grant, now: Instant) {
         self.release_if_over(now);
-        if let Some(claimant) = self.claimant.as_mut().filter(|_| self.group.includes(from)) {
-            claimant.hear(from, grant, self.group.quorums());
+        if let Some(claimant) = self.claimant.as_mut().filter(|_| self.group.includes(from.host)) {
+            claimant.hear(from, grant, self.group.quorums(), now);
         }
     }
 
@@ -176,7 +176,7 @@ impl Member {
         let Some(claimant) = &mut self.claimant else { return };
         self.grantor.hear(self.own, claimant.claim(), now, now);
         if let Some(grant) = self.grantor.answer(self.own) {
-            claimant.hear(self.own.host, grant, self.group.quorums());
+            claimant.hear(self.own, grant, self.group.quorums(), now);
         }
     }
 }

@@ -48,15 +48,29 @@ impl<'a> Devices<'a> {
             &HostEvent::Device(nth, mode) => {
                 let session = if let Mode::Setpoint(session, _) = mode { Some(session) } else { None };
                 self.holding[self.network.devices_at(bus).start + nth] = session;
-                let ordered = self.buses[bus].last_applied;
-                if let Some(session) = session.filter(|&session| session != ordered) {
-                    let what = format!("had a device take a setpoint after its order for session {ordered}");
-                    return Err((Promise::Recovery, session, what));
-                }
+                return session.map_or(Ok(()), |session| self.take_setpoint(bus, session));
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whoever wrote it, the setpoint must be of the bus's last order, and no adjacent device may hold another session's.
+    fn take_setpoint(&self, bus: usize, session: Session) -> Result<(), Violation> {
+        let ordered = self.buses[bus].last_applied;
+        if session != ordered {
+            let what = format!("had a device take a setpoint after its order for session {ordered}");
+            return Err((Promise::Recovery, session, what));
+        }
+        let near = self.network.links(bus).iter().map(|&(other, _)| other);
+        let mut held = near.flat_map(|other| &self.holding[self.network.devices_at(other)]).flatten();
+        held.find(|&&theirs| theirs != session).map_or(Ok(()), |theirs| {
+            Err((
+                Promise::Adjacent,
+                session,
+                format!("had a device take a setpoint next to one of session {theirs}"),
+            ))
+        })
     }
 
     fn release(&mut self, tree: usize, bus: usize) -> Result<(), Violation> {

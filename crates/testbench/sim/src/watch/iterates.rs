@@ -20,6 +20,8 @@ struct Bus {
     owed: Vec<Port>,
     /// For each port, what it has said since, and with, the last that the neighbour took in.
     said: Vec<VecDeque<IterateDigest>>,
+    /// For each port, how many iterates its present incarnation has said.
+    said_since_boot: Vec<usize>,
 }
 
 impl<'a> Iterates<'a> {
@@ -27,6 +29,7 @@ impl<'a> Iterates<'a> {
         let bus = |index| Bus {
             is_warm: false,
             owed: Vec::new(),
+            said_since_boot: vec![0; network.links(index).len()],
             said: vec![VecDeque::new(); network.links(index).len()],
         };
         Self { network, buses: (0..network.sites().len()).map(bus).collect() }
@@ -40,6 +43,7 @@ impl<'a> Iterates<'a> {
                 let own = &mut self.buses[bus];
                 own.is_warm = true;
                 own.said[port].push_back(iterate_digest);
+                own.said_since_boot[port] += 1;
                 if own.owed.iter().any(|&other| other != port) {
                     return violation(
                         iterate_digest.0,
@@ -61,7 +65,17 @@ impl<'a> Iterates<'a> {
         Ok(())
     }
 
+    /// A former incarnation that is still running has said this. The neighbour may take it until it has taken anything
+    /// from the present one.
+    pub fn see_former(&mut self, bus: usize, port: Port, iterate_digest: IterateDigest) {
+        let Bus { said, said_since_boot, .. } = &mut self.buses[bus];
+        if let Some(older) = said[port].len().checked_sub(said_since_boot[port]).filter(|&older| older > 0) {
+            said[port].insert(older, iterate_digest);
+        }
+    }
+
     fn boot(&mut self, bus: usize, resumed: bool) {
+        self.buses[bus].said_since_boot.fill(0);
         let mut owed = Vec::new();
         for (port, &(peer, peer_port)) in self.network.links(bus).iter().enumerate() {
             let peer = &mut self.buses[peer];

@@ -3,7 +3,7 @@
 mod devices;
 mod iterates;
 
-use crate::log::{Entry, HostEvent};
+use crate::log::{Entry, HostEvent, Observation};
 use devices::Devices;
 use feederwide_grid::Case;
 use feederwide_model::{HostId, Session};
@@ -22,6 +22,7 @@ pub(crate) struct Watch<'a> {
     iterates: Iterates<'a>,
     /// With standbys, the machine that has last gained each bus's lease.
     holders: Vec<Option<HostId>>,
+    has_holder_ordered: Vec<bool>,
     pub breaches: Vec<Breach>,
 }
 
@@ -33,20 +34,26 @@ impl<'a> Watch<'a> {
             devices: Devices::new(network),
             iterates: Iterates::new(network),
             holders: vec![None; case.sites().len()],
+            has_holder_ordered: vec![false; case.sites().len()],
             breaches: Vec::new(),
         }
     }
 
     pub fn see(&mut self, entry: &Entry) {
         if let HostEvent::LeaseGained { host, .. } = entry.what {
-            self.holders[entry.bus] = Some(host);
+            (self.holders[entry.bus], self.has_holder_ordered[entry.bus]) = (Some(host), false);
         }
         let is_succeeded =
             entry.host.zip(self.holders[entry.bus]).is_some_and(|(host, holder)| host != holder);
+        self.has_holder_ordered[entry.bus] |= !is_succeeded && matches!(entry.what, HostEvent::Told(_));
         let checked = match &entry.what {
-            // A machine whose clock stood still runs on for a moment. Nothing that it says may be heard, nor any of its
-            // orders reach a device, and both would show as the work of nobody.
-            HostEvent::Observation(_) | HostEvent::Told(_) if is_succeeded => Ok(()),
+            // A machine whose clock stood still runs on for a moment. It is judged by what neighbours and devices take.
+            &HostEvent::Observation(Observation::Said(port, said)) if is_succeeded => {
+                self.iterates.see_former(entry.bus, port, said);
+                Ok(())
+            }
+            HostEvent::Observation(_) if is_succeeded => Ok(()),
+            HostEvent::Told(_) if is_succeeded && self.has_holder_ordered[entry.bus] => Ok(()),
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
             other => self.devices.see(entry.bus, other),
         };

@@ -123,9 +123,24 @@ fn a_tree_that_loses_every_disk_neither_commits_twice_nor_disowns_its_commit() {
 }
 
 #[test]
-fn a_decision_that_is_cut_off_past_the_deadline_still_counts_as_made_in_time() {
+fn a_decision_that_reaches_no_other_machine_by_the_deadline_is_given_up() {
     let sessions = suffering("who = 'centre'; on = 'converged'; for_s = 140; do = { kind = 'cut' }");
-    assert_eq!((verdicts(&sessions), sessions[1].in_doubt), (vec![Applied, Late, Applied], 40));
+    assert_eq!((verdicts(&sessions), sessions[1].in_doubt), (vec![Applied, Failed, Applied], 40));
+}
+
+/// The centre is paused while it saves its decision, and wakes believing that the session has hardly begun.
+#[test]
+fn a_centre_whose_clock_stood_still_commits_nothing_after_the_deadline() {
+    let fault = |after_s, effect| {
+        format!(
+            "[[fault]]\nsession = 2\nwho = 'centre'\nafter_s = {after_s}\nfor_s = 100\ndo = {{ {effect} }}\n"
+        )
+    };
+    let script = fault(0, "kind = 'disk_full'")
+        + &fault(10, "kind = 'pause'")
+        + &fault(10, "kind = 'clock_step', by_s = -100")
+        + &fault(10, "kind = 'cut', direction = 'in'");
+    assert_eq!(verdicts(&checked(&sunny(40, 8, 3), &with_script(&script))), [Applied, Failed, Applied]);
 }
 
 #[test]
