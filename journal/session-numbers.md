@@ -31,7 +31,11 @@ The danger is one forecast being committed in two eras. Three conditions prevent
 that was issued after its boot and that it has not taken before; and a bus that has voted ignores the same number in another era. These are covered
 by the controller's tests, and not by the model check.
 
+A first version ignored a last time of issue that seemed to be in the future. To a machine that wakes with stopped clocks every one does, so its
+old forecast began an era and was committed again, in 119 of 4,000 sweep seeds with such pauses.
+
 **What went.** The setting, the rewriting of saved records, the holding back of neighbours' messages, a cause of failure and a procedure of the runbook.
 A node still refuses a very large jump from a client once, so that records keep meaningful numbers. Nothing depends on that.
 
-**The price.** An old number that is published with a new time of issue is now a new session, and can appear twice in a log.
+**The price.** An old number that is published with a new time of issue is now a new session, and can appear twice in a log. And a node that is still
+catching up can take a forecast whose number *and* time of issue are both too high. Until that time the client must carry on above that number.

@@ -41,6 +41,7 @@ its own session could not have been committed. Such an answer now proves nothing
 
 **Rings.** A host that misses two changes can close a ring of old and new links. Heights then rose for ever, and the links ran at full rate. A cap of 4,096 hops on heights was too slow: real daemons were still counting ten seconds later,
 at 1,460 datagrams a second. Now each height names a landmark on its path, and a bus that hears its own name has found the ring.
+That alone left 1,390 a second, because the solver never settles in a ring either. So it rests until the ring is gone.
 
 **What the tests show.** `crates/core/controller/tests/controller/switching.rs` makes a change at 64 moments of a session, in all 6 orders of the three
 restarts, with 3 gaps between them. Those 1,152 runs passed without rule 1 and without rule 2, so they are weaker evidence than their number suggests.

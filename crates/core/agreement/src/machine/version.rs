@@ -25,6 +25,11 @@ impl<P: Payload> Agreement<P> {
         self.is_caught_up().then_some(self.view)
     }
 
+    /// Whether the links form a ring somewhere, so that there is no tree to solve for.
+    pub fn has_ring(&self) -> bool {
+        self.topology.diameter() == ENDLESS
+    }
+
     /// The height and the versions to tell the neighbour on `port`, with this bus's side if that `is_known`.
     ///
     /// Hosts that have missed changes can close a ring, around which heights and sums would grow for ever. A bus that

@@ -253,6 +253,9 @@ impl Controller {
     }
 
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
+        if self.voting.agreement.has_ring() {
+            return None;
+        }
         let (stepped, wake) = self.iteration.advance(&mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
@@ -279,6 +282,9 @@ impl Controller {
     }
 
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
+        if self.voting.agreement.has_ring() {
+            return None;
+        }
         let (urgency, diameter) = (self.voting.urgency(), self.voting.agreement.diameter());
         self.iteration.advance_scenarios(
             (&self.site, &self.forecasts),

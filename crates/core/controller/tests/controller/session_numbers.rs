@@ -71,19 +71,20 @@ fn nor_does_one_that_was_committed_and_its_forecast_never_counts_again() {
 
 #[test]
 fn a_bus_that_restarts_as_the_numbers_go_down_joins_that_session_whatever_its_disk() {
-    for (is_empty, bus) in
-        [false, true].into_iter().flat_map(|is_empty| (0..BUSES).map(move |bus| (is_empty, bus)))
-    {
-        let mut feeder = Feeder::after(1);
-        assert!(commits(&mut feeder, 90));
-        if is_empty {
-            feeder.restart_with_empty_disk(bus)
-        } else {
-            feeder.restart(bus)
+    for bus in 0..BUSES {
+        for (is_empty, mistaken) in [(false, 0..BUSES), (true, 0..BUSES), (true, 0..1)] {
+            let mut feeder = Feeder::after(1);
+            mistaken.for_each(|bus| feeder.give(bus, numbered(90)).unwrap());
+            feeder.run(5.0);
+            if is_empty {
+                feeder.restart_with_empty_disk(bus)
+            } else {
+                feeder.restart(bus)
+            }
+            assert!(feeder.commits(3), "bus {bus}, {is_empty}");
+            feeder.run(70.0);
+            assert!(feeder.reported(bus, EventKind::Failed, 3).is_none(), "bus {bus}, {is_empty}");
         }
-        assert!(feeder.commits(3), "bus {bus}, {is_empty}");
-        feeder.run(70.0);
-        assert!(feeder.reported(bus, EventKind::Failed, 3).is_none(), "bus {bus}, {is_empty}");
     }
 }
 

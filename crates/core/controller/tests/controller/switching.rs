@@ -104,12 +104,13 @@ fn a_bus_that_is_moved_does_not_make_its_new_tree_release_for_the_commit_of_its_
 }
 
 #[test]
-fn news_of_the_tree_does_not_go_round_a_ring_for_ever() {
+fn neither_news_of_the_tree_nor_iterates_go_round_a_ring_for_ever() {
     let mut feeder = Feeder::after(1);
     switch(&mut feeder, &[(0, &[1, 5]), (5, &[0, 4])]);
     feeder.run(1.0);
-    let tree = feeder.status(2).tree.unwrap();
-    feeder.watch(10.0, |feeder| assert_eq!(feeder.status(2).tree, Some(tree)));
+    let state = |feeder: &Feeder| (feeder.status(2).tree.unwrap(), feeder.buses[2].controller.solves());
+    let before = state(&feeder);
+    feeder.watch(10.0, |feeder| assert_eq!(state(feeder), before));
 }
 
 #[test]
