@@ -1,6 +1,7 @@
 //! One bus that a host can run: its records, and its controller and supervisor while they run.
 
 use crate::disk::Disk;
+use crate::doubt::Doubts;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot, Ticket,
@@ -29,8 +30,7 @@ pub(crate) struct Running {
     pub controller: Controller,
     pub epoch: Epoch,
     pub is_caught_up: bool,
-    /// It is not polled until the lease has been confirmed after this time.
-    pub doubted_at: Option<Instant>,
+    pub doubts: Doubts,
     /// Its saves that are not durable yet, each with the number of its write.
     pub saves: VecDeque<(u64, Ticket)>,
 }
@@ -117,7 +117,7 @@ impl Bus {
             controller,
             epoch,
             is_caught_up: false,
-            doubted_at: None,
+            doubts: Doubts::default(),
             saves: VecDeque::new(),
         });
         for record in self.held.clone().iter() {

@@ -2,8 +2,9 @@
 
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
+use crate::doubt::Cause;
 use crate::schedule::{Schedule, Task};
-use crate::shard::{Guard, NEVER, Shard, clock_epoch};
+use crate::shard::{NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
@@ -109,7 +110,7 @@ impl<T: Tap> Host<T> {
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
             if has_restarted {
-                self.confirm_lease(place, now);
+                self.doubt_lease(place, Cause::Restart(port), now);
             }
         }
         Ok(())
@@ -134,6 +135,7 @@ impl<T: Tap> Host<T> {
         if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
         }
+        let session = record.forecast.session;
         let is_nearly_over = now.wall - record.issued + Timing::STANDARD.lease >= DEADLINE;
         let may_be_committed = record.kind == ForecastKind::Real && is_nearly_over;
         if bus.held.keep(record, now.wall) {
@@ -143,25 +145,9 @@ impl<T: Tap> Host<T> {
             self.review_due = now.instant;
         }
         if may_be_committed {
-            self.confirm_lease(place, now.instant);
+            self.doubt_lease(place, Cause::LateForecast(session), now.instant);
         }
         Ok(())
-    }
-
-    /// With standbys, holds a controller back until the lease has been confirmed after `now`.
-    ///
-    /// A machine whose clock has stood still wakes with a lease that may have passed to a successor. Its neighbours follow
-    /// that one, and the devices have its mark. That leaves two ways to do harm: to call an old session failed which the
-    /// successor has committed, and to answer a neighbour that has restarted, and so forgotten the successor.
-    fn confirm_lease(&mut self, place: usize, now: Instant) {
-        let bus = &mut self.buses[place];
-        if let Some(running) =
-            bus.running.as_mut().filter(|_| self.shards[bus.shard].guard == Guard::Standbys)
-        {
-            running.doubted_at = Some(now);
-            self.failover.renew_now(bus.config.home, now);
-            self.review_due = now;
-        }
     }
 
     /// This many of the writes since the boot are durable.

@@ -17,6 +17,7 @@
 mod bus;
 mod config;
 mod disk;
+mod doubt;
 mod host;
 mod interface;
 mod poll;

@@ -18,15 +18,11 @@ impl<T: Tap> Host<T> {
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
-        let Running { controller, is_caught_up, doubted_at, .. } =
+        let Running { controller, is_caught_up, doubts, .. } =
             bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
         if let Some(rival) = controller.rival() {
             let (shard, had_caught_up) = (bus.shard, *is_caught_up);
             self.give_way(shard, rival, had_caught_up, now.instant, out);
-            return None;
-        }
-        if doubted_at.is_some_and(|at| shard.confirmed_at() <= at) {
-            shard.awaiting_lease.insert(place);
             return None;
         }
         if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
@@ -36,6 +32,9 @@ impl<T: Tap> Host<T> {
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
         let timer = controller.poll(now.instant, &mut actions);
         self.tap.polled(&bus.config.site, controller, &mut actions);
+        if doubts.sift(&mut actions, shard.confirmed_at()) {
+            shard.awaiting_lease.insert(place);
+        }
         if !*is_caught_up && controller.is_caught_up() {
             *is_caught_up = true;
             self.schedule.mark(Task::Supervisor(place));
