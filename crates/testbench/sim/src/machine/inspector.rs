@@ -3,7 +3,7 @@
 use crate::log::Observation;
 use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Message, Solver};
 use feederwide_host::Record;
-use feederwide_model::{Port, Session};
+use feederwide_model::{Fingerprint, Port, Session, Site};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -12,9 +12,9 @@ use std::sync::Arc;
 /// An iterate on a link: its session, and a digest of its values.
 pub(crate) type IterateDigest = (Session, u64);
 
-/// What a bus's controller held when it saved each iterate, by a digest of the saved bytes. A standby reads an entry
+/// What a bus's controller held when it saved each iterate, by its site and a digest of the bytes. A standby reads an entry
 /// only after the copy has reached it, so sharing this between threads cannot change a run.
-pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<u64, IterateDigest>>>;
+pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<(Fingerprint, u64), IterateDigest>>>;
 
 /// Looks into a controller after everything that it does. It outlives the controller's deaths.
 #[derive(Debug, Default)]
@@ -22,6 +22,7 @@ pub(crate) struct Inspector {
     pub saved: SavedIterates,
     /// The iterate that the machine has last written for the bus, or has found on its disk.
     pub on_disk: Option<Record>,
+    site: Fingerprint,
     /// The newest session that this incarnation has resumed or been given a forecast for.
     session: Session,
     /// The newest session that this incarnation has resumed or asked to save.
@@ -40,9 +41,14 @@ impl Inspector {
         Self { saved, on_disk, ..Self::default() }
     }
 
-    /// A controller must resume from exactly the iterate on its disk, or from none if that is damaged.
-    pub fn booted(&mut self, controller: &Controller, ports: usize) {
-        let expected = self.on_disk.as_ref().and_then(|bytes| self.saved.lock().get(&digest(bytes)).copied());
+    /// A controller must resume from exactly the iterate on its disk, or from none if that is damaged or for another site.
+    pub fn booted(&mut self, controller: &Controller, site: &Site) {
+        let ports = site.neighbours.len();
+        self.site = Fingerprint::of(site);
+        let expected = self
+            .on_disk
+            .as_ref()
+            .and_then(|bytes| self.saved.lock().get(&(self.site, digest(bytes))).copied());
         let (session, solver) = controller.iterate();
         if expected.map_or(session != Session(0), |expected| expected != (session, estimate_digest(solver))) {
             let saved = expected.map_or(Session(0), |(session, _)| session);
@@ -86,7 +92,7 @@ impl Inspector {
         for action in actions {
             match action {
                 Action::Save { slot: ITERATE_SLOT, record, .. } => {
-                    self.saved.lock().insert(digest(record), (session, estimate_digest(solver)));
+                    self.saved.lock().insert((self.site, digest(record)), (session, estimate_digest(solver)));
                     self.saved_session = session;
                 }
                 Action::Report(vote)

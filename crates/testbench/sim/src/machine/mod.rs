@@ -25,7 +25,7 @@ use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, ITERATE_SLO
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, Host, Now};
-use feederwide_model::{BusId, Epoch, HostId, Instant, Session};
+use feederwide_model::{BusId, Epoch, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -65,8 +65,8 @@ struct Process {
     host: Host<Probe>,
     /// Inputs that came while it was paused or busy.
     backlog: Vec<Input>,
-    /// The epoch with which each shard was last started.
-    epochs: BTreeMap<HostId, Epoch>,
+    /// The buses whose shard has started and whose controller has yet to, each with the epoch.
+    starting: BTreeMap<usize, Epoch>,
     /// The bus of each write that is not durable yet.
     unsynced: VecDeque<usize>,
     /// How many of those the sync under way covers.
@@ -183,8 +183,8 @@ impl Machine {
         }
         let host =
             Host::boot(self.bundle(), saved, self.random.random(), probe, self.read(now), &mut queue.outputs);
-        let (backlog, epochs, unsynced) = Default::default();
-        self.process = Some(Process { host, backlog, epochs, unsynced, syncing: 0, synced: 0 });
+        let (backlog, starting, unsynced) = Default::default();
+        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0 });
         self.carry_out_all(now, queue);
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };

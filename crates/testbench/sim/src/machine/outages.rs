@@ -35,14 +35,10 @@ impl Machine {
 
     pub(super) fn record_boot(&mut self, place: usize, now: Instant, queue: &mut EventQueue) {
         let (shard, host) = (self.config.buses[place].home, self.config.failover.host);
-        match self.process.as_ref().filter(|_| self.world.has_standbys) {
-            Some(process) => {
-                self.log(
-                    place,
-                    now,
-                    HostEvent::LeaseGained { shard, host, epoch: process.epochs[&shard] },
-                    queue,
-                );
+        let epoch = self.process.as_mut().and_then(|process| process.starting.remove(&place));
+        match epoch.filter(|_| self.world.has_standbys) {
+            Some(epoch) => {
+                self.log(place, now, HostEvent::LeaseGained { shard, host, epoch }, queue);
                 self.buses[place].outage = None;
             }
             None => self.record(place, None, now, queue),

@@ -58,7 +58,9 @@ impl Machine {
                 self.set_off_faults(self.buses[place].index, kind, session, now, queue);
             }
             Output::Started(home, epoch) => {
-                self.process.as_mut().expect("only a live process starts shards").epochs.insert(home, epoch);
+                let places = (0..self.buses.len()).filter(|&place| self.config.buses[place].home == home);
+                let process = self.process.as_mut().expect("only a live process starts shards");
+                process.starting.extend(places.map(|place| (place, epoch)));
             }
             Output::Stopped(_) => self.record_stops(now, queue),
             Output::DeviceProblem(..) => {}

@@ -74,7 +74,7 @@ impl Tap for Probe {
             tamper(&mut saved);
         }
         let controller = boot(saved);
-        let place = self.inspect(site, |inspector| inspector.booted(&controller, site.neighbours.len()));
+        let place = self.inspect(site, |inspector| inspector.booted(&controller, site));
         self.buses[place].solves = 0;
         self.booted.push(place);
         controller

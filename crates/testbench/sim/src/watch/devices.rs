@@ -42,7 +42,9 @@ impl<'a> Devices<'a> {
             {
                 self.certified[tree].insert(event.session);
             }
-            HostEvent::Down(Outage::Kill) | HostEvent::LeaseGained { .. } => self.buses[bus].has_died = true,
+            HostEvent::Down(Outage::Kill | Outage::Lease) | HostEvent::LeaseGained { .. } => {
+                self.buses[bus].has_died = true
+            }
             HostEvent::Told(Order::Release) => return self.release(tree, bus),
             HostEvent::Told(Order::Apply { session, .. }) => return self.apply(tree, bus, *session),
             &HostEvent::Device(nth, mode) => {
