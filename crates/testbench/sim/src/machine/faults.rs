@@ -271,7 +271,7 @@ impl Machine {
         }
         self.record_outages(now, queue);
         if self.faults.scheduled(index).effect == (Effect::OldBundle {}) {
-            self.offer(now, Input::Reload, queue);
+            self.origin.schedule(now, Input::Reload, queue);
         }
     }
 
