@@ -44,7 +44,11 @@ pub enum Effect {
         sync_s: f64,
     },
     /// The bus's host has a bundle from before a change to the bus. It reloads when the fault begins, and when it ends.
-    OldBundle {},
+    OldBundle {
+        /// What has changed since.
+        #[serde(default)]
+        change: Change,
+    },
     /// Nothing crosses the bus's links.
     Cut {
         /// Only the link to this neighbour, if given.
@@ -101,6 +105,19 @@ pub enum DiskDamage {
     Old,
     /// Nothing is there.
     Empty,
+}
+
+/// A change to one bus.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Its upper voltage limit was a little higher.
+    #[default]
+    Limit,
+    /// Its devices had other ratings, and were listed in the opposite order.
+    Device,
+    /// The switch to its last neighbour has been closed. Before that, its tree was smaller and may have had another centre.
+    Switch,
 }
 
 /// The way across a link, seen from the bus that a fault hits.

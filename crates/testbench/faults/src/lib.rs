@@ -27,6 +27,6 @@ mod random;
 mod schedule;
 mod script;
 
-pub use effect::{Delivery, Direction, DiskDamage, Effect};
+pub use effect::{Change, Delivery, Direction, DiskDamage, Effect};
 pub use schedule::{Layout, ScheduledFault, list_unforecast, list_unreachable};
 pub use script::{Fault, Script, ScriptError, Trigger, Who};

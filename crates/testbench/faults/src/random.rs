@@ -1,6 +1,6 @@
 //! Scripts drawn from a seed.
 
-use crate::{Delivery, Direction, DiskDamage, Effect, Fault, Layout, Script, Trigger, Who};
+use crate::{Change, Delivery, Direction, DiskDamage, Effect, Fault, Layout, Script, Trigger, Who};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Session, Site};
 use rand::seq::IndexedRandom;
@@ -21,7 +21,7 @@ const PAUSED_MACHINE_SHARE: f64 = 0.4;
 /// A smaller error of a wall clock is not corrected, and the promises allow for what that can do.
 const LEAST_WALL_ERROR_S: f64 = 5.0;
 
-/// The share in which hosts get old bundles too.
+/// The share in which hosts get old bundles too, for each kind of change.
 const OLD_BUNDLE_SHARE: f64 = 0.3;
 
 impl Script {
@@ -52,10 +52,13 @@ impl Script {
                     .for_each(|_| draw.pause_machine(Session(session), left_s));
             }
         }
-        if draw.random.random_bool(OLD_BUNDLE_SHARE) {
-            for session in 1..=faulty {
-                let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
-                (0..draw.random.random_range(0..=2)).for_each(|_| draw.old_bundle(Session(session), left_s));
+        for change in [Change::Limit, Change::Device, Change::Switch] {
+            if draw.random.random_bool(OLD_BUNDLE_SHARE) {
+                for session in 1..=faulty {
+                    let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
+                    (0..draw.random.random_range(0..=2))
+                        .for_each(|_| draw.old_bundle(change, Session(session), left_s));
+                }
             }
         }
         Self { faults: draw.faults }
@@ -203,14 +206,14 @@ impl Draw<'_> {
     }
 
     /// Has some hosts reload twice: at any time, or just as their bus votes or releases.
-    fn old_bundle(&mut self, session: Session, left_s: f64) {
+    fn old_bundle(&mut self, change: Change, session: Session, left_s: f64) {
         use Trigger::{Converged, Release, Start};
         let on = self.pick(&[Start, Start, Converged, Release]);
         let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
         let left_s = 0.99 * if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
         let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
         let for_s = Some(self.log_uniform(0.01, 500.0).min(left_s - after_s));
-        let (who, effect) = (self.who(), Effect::OldBundle {});
+        let (who, effect) = (self.who(), Effect::OldBundle { change });
         self.faults.push(Fault {
             session: Some(session),
             every: None,

@@ -59,7 +59,7 @@ impl ScheduledFault {
         use Effect::*;
         match self.effect {
             Kill { .. } | Pause {} | Straggle { .. } | ClockSkew { .. } | ClockStep { .. } => true,
-            DiskFull {} | DiskSlow { .. } | WallClock { .. } | OldBundle {} => true,
+            DiskFull {} | DiskSlow { .. } | WallClock { .. } | OldBundle { .. } => true,
             Cut { neighbour, .. } | Delay { neighbour, .. } => {
                 self.is_aimed_at_machine && neighbour.is_none()
             }

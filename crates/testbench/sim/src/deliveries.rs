@@ -2,7 +2,7 @@
 
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::EventKind;
-use feederwide_faults::{Delivery, Effect, ScheduledFault};
+use feederwide_faults::{Change, Delivery, Effect, ScheduledFault};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
 use std::ops::Range;
@@ -77,10 +77,19 @@ impl Deliveries {
 
     /// Whether some wall clock was wrong during the session that was `issued` then.
     pub fn has_wrong_wall_clock(&self, issued: Instant) -> bool {
+        self.is_hit(issued, |effect| matches!(effect, Effect::WallClock { .. }))
+    }
+
+    /// Whether some bundle lacked a line then. All of the smaller tree that it describes may have restarted.
+    pub fn has_open_switch(&self, issued: Instant) -> bool {
+        self.is_hit(issued, |effect| effect == Effect::OldBundle { change: Change::Switch })
+    }
+
+    fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
         let mut faults = self.scheduled_faults.iter().flatten();
         faults.any(|scheduled| {
             let began = self.issued(scheduled.session) + scheduled.after;
-            matches!(scheduled.effect, Effect::WallClock { .. })
+            is_such(scheduled.effect)
                 && began < issued + DEADLINE
                 && scheduled.lasts.is_none_or(|lasts| issued < began + lasts)
         })

@@ -49,6 +49,8 @@ pub(crate) enum HostEvent {
 #[derive(Debug)]
 pub(crate) enum Observation {
     Booted {
+        /// How many of its neighbours its bundle names.
+        ports: usize,
         resumed: bool,
     },
     Said(Port, IterateDigest),

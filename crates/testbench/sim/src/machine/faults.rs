@@ -9,8 +9,8 @@ use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 use feederwide_controller::{EventKind, LONGEST_LEAD};
-use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
-use feederwide_host::Config;
+use feederwide_faults::{Change, Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
+use feederwide_host::{BusConfig, Config};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Instant, Session};
 use rand::Rng;
@@ -178,7 +178,7 @@ impl Faults {
                 Effect::Replay {} => all.recording = true,
                 Effect::ClockStep { .. }
                 | Effect::Duplicate {}
-                | Effect::OldBundle {}
+                | Effect::OldBundle { .. }
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
                 | Effect::Delay { .. }
@@ -270,23 +270,40 @@ impl Machine {
             self.faults.impair(wire, other, self.world.links);
         }
         self.record_outages(now, queue);
-        if self.faults.scheduled(index).effect == (Effect::OldBundle {}) {
+        if matches!(self.faults.scheduled(index).effect, Effect::OldBundle { .. }) {
             self.origin.schedule(now, Input::Reload, queue);
         }
     }
 
-    /// What its bundle says at present. In an old one, a bus has a voltage limit that is a little higher.
+    /// What its bundle says at present.
     pub(super) fn bundle(&self) -> Config {
         let mut config = self.config.clone();
-        for scheduled in self.faults.active().filter(|scheduled| scheduled.effect == (Effect::OldBundle {})) {
+        for scheduled in self.faults.active() {
+            let Effect::OldBundle { change } = scheduled.effect else { continue };
             let place = self
                 .buses
                 .iter()
                 .position(|bus| bus.index == scheduled.bus)
                 .expect("it has the buses of its faults");
-            config.buses[place].site.v_max_pu = self.config.buses[place].site.v_max_pu.next_up();
+            undo(change, &mut config.buses[place]);
             config.failover.revisions.remove(&config.buses[place].home);
         }
         config
+    }
+}
+
+/// Where the bus has no device, or no balanced line to switch, its limit changes instead.
+fn undo(change: Change, BusConfig { site, keys, .. }: &mut BusConfig) {
+    match change {
+        Change::Device if !site.devices.is_empty() => {
+            site.devices.reverse();
+            site.devices.iter_mut().for_each(|device| device.s_max_mva *= 2.0);
+        }
+        Change::Switch if site.wiring.is_none() && !site.neighbours.is_empty() => {
+            site.neighbours.pop();
+            keys.pop();
+            site.line.take_if(|_| site.neighbours.is_empty());
+        }
+        _ => site.v_max_pu = site.v_max_pu.next_up(),
     }
 }

@@ -56,7 +56,7 @@ impl Inspector {
         }
         (self.session, self.saved_session, self.has_forecast) = (session, session, false);
         (self.said, self.heard) = (vec![None; ports], vec![None; ports]);
-        self.observations.push(Observation::Booted { resumed: expected.is_some() });
+        self.observations.push(Observation::Booted { ports, resumed: expected.is_some() });
     }
 
     pub fn given_forecast(&mut self, session: Session) {

@@ -38,7 +38,7 @@ impl<'a> Iterates<'a> {
     pub fn see(&mut self, bus: usize, observation: &Observation) -> Result<(), Violation> {
         let violation = |session: Session, what: &str| Err((Promise::Recovery, session, what.to_owned()));
         match *observation {
-            Observation::Booted { resumed } => self.boot(bus, resumed),
+            Observation::Booted { ports, resumed } => self.boot(bus, ports, resumed),
             Observation::Said(port, iterate_digest) => {
                 let own = &mut self.buses[bus];
                 own.is_warm = true;
@@ -74,13 +74,13 @@ impl<'a> Iterates<'a> {
         }
     }
 
-    fn boot(&mut self, bus: usize, resumed: bool) {
+    fn boot(&mut self, bus: usize, ports: usize, resumed: bool) {
         self.buses[bus].said_since_boot.fill(0);
         let mut owed = Vec::new();
         for (port, &(peer, peer_port)) in self.network.links(bus).iter().enumerate() {
             let peer = &mut self.buses[peer];
             if !resumed {
-                owed.extend(peer.is_warm.then_some(port));
+                owed.extend((peer.is_warm && port < ports).then_some(port));
                 peer.owed.retain(|&other| other != peer_port);
             }
         }
@@ -119,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_wiped_bus_must_listen_before_it_speaks() {
-        let wiped = || Booted { resumed: false };
+        let wiped = || Booted { ports: 2, resumed: false };
         assert_eq!(first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Said(1, NEW))]), Some(2));
         assert_eq!(
             first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Heard(0, OLD)), (1, Said(1, NEW))]),
