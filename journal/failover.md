@@ -119,7 +119,7 @@ Two sweeps of about 200,000 seeds each, half of them with standbys, found eleven
 | 58368, 69567, 85660 | A paused bus took old clock reports for new ones, and refused a forecast as being from the future. | Mended. |
 | 82153, with standbys | A bus sent one last iterate of the old session in the step in which it started on a provisional forecast. | Mended. |
 | 21341, 36028, with standbys | The simulator's model of the driver confirmed a release while its own write was under way. The real driver cannot. | The model is mended. |
-| 65171; 53893, with standbys | A clock was stopped for half a second several times in one session, and the bus reported more than 1 s late. | Left failing. Such a clock is outside the assumed 1%. |
+| 65171; 53893, with standbys | A clock was stopped for half a second several times in one session, and the bus reported more than 1 s late. | The check was wrong; see [paused machines](paused-machines.md#the-checks). |
 | 72740, with standbys | On three buses, the cost was not proved in the session after one that failed on a voltage limit. It failed safely. | Left failing. |
 
 ## What a takeover still costs
@@ -135,7 +135,7 @@ For a fleet of ten it would be a good one.
 machines killed in mid-session, 6 of 28 such sessions were committed but not applied at every bus. Sending twice to both standbys should cure most of that, for more bytes; we did not measure it.
 
 **Modbus devices.** They cannot check an epoch, so the new holder waits out a write that the former may still have under way; see [fencing](fencing.md). The simulator
-does not model that wait, so its takeovers are those of devices behind a gateway that checks epochs.
+did not model that wait when the figures above were measured. It has since it runs [the daemon's supervisor](paused-machines.md).
 
 ## Two faults that were found by reading the daemon
 - **A standby ignored corrections.** It has no controller to refuse a forecast with a wrong number or a time of issue in the future, so it keeps that one. It then

@@ -9,7 +9,7 @@
 //! 2. Votes start at the leaves and flow *inward*, to the centre. Each freezes a bus's setpoints together with
 //!    the latest vote of every *outer* neighbour (`votes`).
 //! 3. The centre commits its first sound vote if enough time is left (`timing`), and otherwise closes the
-//!    session. Either fact floods the tree (`outcomes`), a commit once another machine agrees about the time (`witness`).
+//!    session. Either fact floods the tree (`outcomes`), a commit once another machine agrees about the time (`timekeeper`).
 //! 4. A bus releases its old setpoints, and applies the new ones once every neighbour has released (`switch`).
 //! 5. At the deadline, a bus that has not released reports the session as failed or in doubt (`open_sessions`).
 //!

@@ -10,6 +10,7 @@
 //! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
+//! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `disk` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |

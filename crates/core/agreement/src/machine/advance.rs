@@ -1,7 +1,7 @@
 //! The steps a bus takes: catch up, vote, decide, report, release and apply.
 
 use super::Agreement;
-use super::witness::Decision;
+use super::timekeeper::Decision;
 use crate::recovery::{Past, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;

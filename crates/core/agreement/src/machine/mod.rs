@@ -6,7 +6,7 @@ mod invariants;
 mod status;
 mod tell;
 mod version;
-mod witness;
+mod timekeeper;
 
 use crate::forecasts::Forecasts;
 use crate::open_sessions::OpenSessions;
@@ -22,7 +22,7 @@ use crate::{
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
-use witness::Decision;
+use timekeeper::Decision;
 
 /// One bus's share of the protocol, for one incarnation.
 ///
@@ -65,7 +65,7 @@ pub struct Agreement<P: Payload> {
     /// What the controller says will stop any vote.
     objection: Option<P::Obstacle>,
 
-    /// The centre's decision to commit. It becomes an outcome when a witness repeats it.
+    /// The centre's decision to commit. It becomes an outcome when a timekeeper repeats it.
     decision: Option<Decision>,
     outcomes: Outcomes<P::Obstacle>,
     /// The tallest outer neighbour's vote in the newest commit, if this bus has had to be reminded of it.

@@ -186,7 +186,7 @@ impl Bus {
         self.forecasts.sort_unstable();
         // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
-        // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A witness needs them to be right.
+        // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A timekeeper needs them to be right.
         let age = if scenario.pause { age.max(now - issued) } else { age };
         let arrival = if scenario.late_clock && !self.agreement.is_caught_up() {
             self.undated.push((session, now, age));

@@ -141,7 +141,7 @@ impl History {
             buses_in(story.members).all(|bus| story.converged.contains(&(bus, plan.setpoints[bus])))
         });
         let (failed, is_late) = (story.failed, story.late.contains(&commit.candidate));
-        // A witness that has restarted may believe a paused centre, and may have forgotten its own report.
+        // A timekeeper that has restarted may believe a paused centre, and may have forgotten its own report.
         self.demand(!is_late || self.restarted != 0, Promise::FailedForGood);
         let has_failed = failed & !if is_late { self.restarted } else { 0 } != 0;
         self.demand(is_only, Promise::DecidedOnce);

@@ -91,7 +91,7 @@ keeps_every_promise! {
     };
     a_paused_centre: CHAIN_OF_3 { machine: 0b010, pause: true, slow_disks: true, in_flight: 2 };
     a_paused_centre_and_its_neighbour: CHAIN_OF_3 { machine: 0b011, pause: true, slow_disks: true };
-    a_paused_witness: CHAIN_OF_3 { machine: 0b001, pause: true };
+    a_paused_timekeeper: CHAIN_OF_3 { machine: 0b001, pause: true };
     a_pause_and_a_lost_disk: CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1, lossy_disks: true };
     a_relay_and_a_lost_disk: CHAIN_OF_4 { machine: 0b0111, restarts: 1, lossy_disks: true };
     a_relay_in_overlapping_sessions: CHAIN_OF_3 { machine: 0b011, sessions: 2 };
@@ -173,7 +173,7 @@ finds_the_bug! {
     #[ignore = "deep"]
     deep_finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
     finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
-    finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
+    finds_a_timekeeper_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
     finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

@@ -98,7 +98,7 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
 
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     let statuses: Vec<_> = world.buses.iter().map(|bus| bus.agreement.status(world.now())).collect();
-    // Only the restart of the centre *and* of a neighbour may leave a session's outcome unknown, or that of a witness
+    // Only the restart of the centre *and* of a neighbour may leave a session's outcome unknown, or that of a timekeeper
     // which the decision reaches after the deadline.
     let restarted = world.buses.iter().filter(|bus| bus.has_restarted()).count();
     let is_forgotten =

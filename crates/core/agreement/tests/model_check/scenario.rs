@@ -212,7 +212,7 @@ pub enum Bug {
     UntaggedFailures,
     /// So does a commit.
     UntaggedCommits,
-    /// A bus on the centre's machine counts as a witness. The protocol had this one too.
+    /// A bus on the centre's machine counts as a timekeeper. The protocol had this one too.
     SharedClock,
     /// A bus's refusal of a decision outlives its restart.
     StaleRefusal,

@@ -2,17 +2,17 @@
 //!
 //! The clocks of a paused virtual machine stand still, so its centre can wake long after the deadline and believe that
 //! there is time left. So can the other buses on that machine. They therefore pass the decision on as a *proposal*, and
-//! do not act on it. The first bus on another machine is a *witness*, and judges by its own clock:
+//! do not act on it. The first bus on another machine is a *timekeeper*, and judges by its own clock:
 //!
 //! ```text
-//! witness | relay   centre   relay | witness        one machine between the bars
-//!    <----|--proposal--+--proposal-|---->           a witness that is in time takes it as the commit,
-//!    -----|---commit-->+<--commit--|-----           and the wave goes on outward without waiting
+//! timekeeper | relay   centre   relay | timekeeper     one machine between the bars
+//!       <----|--proposal--+--proposal-|---->           one that is in time takes it as the commit,
+//!       -----|---commit-->+<--commit--|-----           and the wave goes on outward without waiting
 //! ```
 //!
-//! One witness that takes it is enough, and the commit then reaches the others however late. So a refusal decides
-//! nothing by itself, and the outcome cannot split. Only when *every* witness has refused, for good, does the centre
-//! give the session up. It has failed, unless a witness has restarted and may have forgotten that it took the proposal.
+//! One timekeeper that takes it is enough, and the commit then reaches the others however late. So a refusal decides
+//! nothing by itself, and the outcome cannot split. Only when *every* timekeeper has refused, for good, does the centre
+//! give the session up. It has failed, unless a timekeeper has restarted and may have forgotten that it took the proposal.
 
 use super::Agreement;
 use crate::{
@@ -33,7 +33,7 @@ pub(super) struct Decision {
 
 impl<P: Payload> Agreement<P> {
     /// Names the machine whose clocks this bus uses. Without a name, as on a tree that has no other machine, any
-    /// neighbour is a witness.
+    /// neighbour is a timekeeper.
     pub fn set_machine(&mut self, machine: Option<MachineId>) {
         self.machine = machine;
     }
