@@ -5,8 +5,8 @@ mod hear;
 mod invariants;
 mod status;
 mod tell;
-mod version;
 mod timekeeper;
+mod version;
 
 use crate::forecasts::Forecasts;
 use crate::open_sessions::OpenSessions;

@@ -174,6 +174,6 @@ finds_the_bug! {
     deep_finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
     finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
     finds_a_timekeeper_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
-    finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
+    finds_a_refusal_that_is_too_sure: SureRefusal breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

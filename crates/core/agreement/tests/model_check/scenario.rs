@@ -214,6 +214,6 @@ pub enum Bug {
     UntaggedCommits,
     /// A bus on the centre's machine counts as a timekeeper. The protocol had this one too.
     SharedClock,
-    /// A bus's refusal of a decision outlives its restart.
-    StaleRefusal,
+    /// A bus that has restarted is sure that it never took the decision which it refuses.
+    SureRefusal,
 }

@@ -3,7 +3,7 @@
 use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario};
-use feederwide_agreement::{Message, Timing};
+use feederwide_agreement::{Message, Timing, Verdict};
 use feederwide_model::{Instant, SessionId};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
@@ -386,6 +386,11 @@ impl World {
         let Datagram(mut message, mut timing, sent_at) = Datagram::clone(&datagram);
         let Some(port) = self.port(scenario, to, from) else { return };
         let own = self.buses[to].agreement.message(port).versions;
+        if let (Some(Bug::SureRefusal), Some(Verdict::Refused(refusal))) =
+            (scenario.bug, &mut message.verdict)
+        {
+            refusal.is_sure = true;
+        }
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
             (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = SessionId(0),
@@ -454,7 +459,7 @@ impl World {
             self.send(scenario, from, to);
         }
         for (bus, other) in [(parent, child), (child, parent)] {
-            if !self.buses[other].agreement.is_caught_up() && scenario.bug != Some(Bug::StaleRefusal) {
+            if !self.buses[other].agreement.is_caught_up() {
                 let port = self.port(scenario, bus, other).expect("both ends know of the link");
                 self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }
