@@ -127,7 +127,6 @@ impl Device {
         let has_lapsed = goal == Goal::Release && self.status.state == DeviceState::Lapsed && is_idle;
         self.progress = if is_met || has_lapsed { Progress::Met } else { Progress::Unmet };
         (self.goal, self.needs_reading) = (goal, true);
-        self.permit = Permit::default();
     }
 
     pub fn probe(&mut self) {
