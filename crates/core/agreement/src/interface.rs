@@ -1,7 +1,7 @@
 //! What passes between the protocol and the controller that drives it.
 
 use crate::{Commit, CostGap, Failure, Reason, Record, VoteId, VoteRate};
-use feederwide_model::{BusId, Port, Session};
+use feederwide_model::{BusId, Fingerprint, Port, SessionId};
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
 use std::time::Duration;
@@ -21,16 +21,36 @@ pub trait Payload {
 pub struct Boot<P: Payload> {
     /// This bus.
     pub bus: BusId,
+    /// Of its own line, neighbours and devices.
+    pub site: Fingerprint,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
     /// The records that could be read from the disk. They may be old, and any may be missing.
     pub saved: Vec<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     /// The session of the forecast that the controller found on its disk.
-    pub forecast: Option<Session>,
+    pub forecast: Option<SessionId>,
+    /// The trees that it is meant for.
+    pub trees: Vec<Fingerprint>,
     /// A fresh random number, which keeps this incarnation's votes apart from those of former incarnations.
     pub entropy: u32,
     /// How often to vote.
     pub rate: VoteRate,
+}
+
+/// How a forecast has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// It was issued this long ago.
+    ///
+    /// One from before this incarnation does not date its session: only a bus that has been up since can. So a tree in
+    /// which every bus has forgotten a session neither commits it a second time nor starts its deadline afresh.
+    Aged(Duration),
+    /// Its age is not known, because the host's clock has yet to be compared with others.
+    /// [`date_forecast`](crate::Agreement::date_forecast) must follow before the bus catches up.
+    Undated,
+    /// It stands in for one that has not come, and the bus may vote on it. It neither dates the session nor goes on
+    /// record. The real one is still taken if it comes.
+    Provisional,
 }
 
 /// What the controller is to do with a forecast.
@@ -49,7 +69,7 @@ pub enum Intake {
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a, S> {
     /// The session, which is that of the bus's newest forecast.
-    pub session: Session,
+    pub session: SessionId,
     /// The time since its first forecast.
     pub age: Duration,
     /// The latest summary from every port but `towards`.
@@ -117,7 +137,7 @@ pub enum Receipt {
     /// The devices have dropped all setpoints older than this commit.
     Released(Commit),
     /// The devices have taken this session's setpoints.
-    Applied(Session),
+    Applied(SessionId),
 }
 
 /// What a bus tells its devices.
@@ -128,7 +148,7 @@ pub enum Order<V> {
     /// Follow these setpoints.
     Apply {
         /// The committed session.
-        session: Session,
+        session: SessionId,
         /// What this bus voted for in it.
         setpoints: V,
     },
@@ -138,11 +158,11 @@ pub enum Order<V> {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event<V, O> {
     /// The bus took up this session's forecast. One from before the boot waits until the bus can answer for it.
-    Forecast(Session),
+    Forecast(SessionId),
     /// A vote became durable.
     Converged {
         /// The session voted in.
-        session: Session,
+        session: SessionId,
         /// This vote.
         vote: VoteId,
         /// The votes of the outer neighbours that it stands on.
@@ -165,6 +185,8 @@ pub enum Event<V, O> {
         commit: Commit,
         /// This bus's vote in it.
         vote: VoteId,
+        /// What that is for.
+        setpoints: V,
     },
     /// The session's deadline has passed, and it will never be committed.
     Failed(Failure<O>),
@@ -172,7 +194,7 @@ pub enum Event<V, O> {
     /// restarted since the forecast was issued.
     InDoubt {
         /// The session.
-        session: Session,
+        session: SessionId,
         /// What the bus knows to be wrong.
         reason: Option<Reason<O>>,
     },
@@ -206,7 +228,7 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status<O> {
     /// The newest session this bus has heard of.
-    pub session: Session,
+    pub session: SessionId,
     /// Where the bus stands in it.
     pub phase: Phase,
     /// The time since that session's first forecast, as far as this bus knows.
@@ -218,7 +240,7 @@ pub struct Status<O> {
     /// The newest commit this bus knows of.
     pub commit: Option<Commit>,
     /// The session whose setpoints the devices follow; `None` under local control, or if the bus cannot be sure.
-    pub applying: Option<Session>,
+    pub applying: Option<SessionId>,
     /// Whether this bus is the one that decides.
     pub is_centre: bool,
     /// The time to allow for a decision to be applied everywhere beyond this bus, margin included.

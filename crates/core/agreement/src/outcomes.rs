@@ -1,7 +1,7 @@
 //! How sessions ended. These facts flood the tree in both directions, and merging them only ever adds knowledge.
 
 use crate::VoteId;
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, SessionId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::fmt;
@@ -10,7 +10,7 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Commit {
     /// The committed session.
-    pub session: Session,
+    pub session: SessionId,
     /// The centre's vote, which stands on one vote of every other bus.
     pub candidate: VoteId,
     /// If the setpoints are proved safe but their cost is not proved, how far from the optimum it can be.
@@ -37,7 +37,7 @@ impl CostGap {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Failure<O> {
     /// The session.
-    pub session: Session,
+    pub session: SessionId,
     /// The most telling reason known.
     pub reason: Reason<O>,
 }
@@ -50,6 +50,10 @@ pub enum Reason<O> {
     Silent(BusId),
     /// This bus has no forecast for the session.
     NoForecast(BusId),
+    /// This bus finds itself in a tree that its forecast does not name.
+    OtherNetwork(BusId),
+    /// This bus finds that its tree is no longer the one on which it took up the session.
+    NetworkChanged(BusId),
     /// A bus finds the setpoints unsound.
     Blocked {
         /// What is wrong with them.
@@ -82,6 +86,15 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
         match self {
             Self::Silent(bus) => write!(f, "bus {bus} is down or cut off"),
             Self::NoForecast(bus) => write!(f, "bus {bus} has no forecast"),
+            Self::OtherNetwork(bus) => {
+                write!(
+                    f,
+                    "the forecast is for another network than the one in the hosts' bundles (found by bus {bus})"
+                )
+            }
+            Self::NetworkChanged(bus) => {
+                write!(f, "the network changed during the session (found by bus {bus})")
+            }
             Self::Blocked { obstacle, bus } => write!(f, "{obstacle} (found by bus {bus})"),
             Self::Forgotten => {
                 f.write_str("the controllers that could have committed it have restarted since it began")
@@ -94,7 +107,8 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
 
 /// What a bus knows of how sessions ended.
 ///
-/// Together the fields claim: *no session above both `commit` and `forgotten`, up to `closed`, is committed*.
+/// Together the fields claim: *no session above both `commit` and `forgotten`, up to `closed`, is committed*
+/// by the tree that they belong to.
 /// The field-wise maximum of two true claims is true, so a newer session never hides an older outcome.
 /// The claim does not cover commits from before a restart of the whole tree, which each bus allows for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,33 +116,33 @@ pub struct Outcomes<O> {
     /// The newest commit.
     pub commit: Option<Commit>,
     /// The centre will make no more decisions for sessions up to this one.
-    pub closed: Session,
+    pub closed: SessionId,
     /// Sessions up to this one may have had a commit that no bus remembers.
-    pub forgotten: Session,
+    pub forgotten: SessionId,
     /// The newest session known to have failed, unless a newer one is committed.
     pub failure: Option<Failure<O>>,
 }
 
 impl<O> Default for Outcomes<O> {
     fn default() -> Self {
-        Self { commit: None, closed: Session(0), forgotten: Session(0), failure: None }
+        Self { commit: None, closed: SessionId(0), forgotten: SessionId(0), failure: None }
     }
 }
 
 impl<O: Copy + Ord> Outcomes<O> {
     /// The newest committed session, or 0.
-    pub fn committed(&self) -> Session {
-        self.commit.map_or(Session(0), |commit| commit.session)
+    pub fn committed(&self) -> SessionId {
+        self.commit.map_or(SessionId(0), |commit| commit.session)
     }
 
     /// The sessions up to this one can get no further commit.
-    pub fn over_up_to(&self) -> Session {
+    pub fn over_up_to(&self) -> SessionId {
         self.committed().max(self.closed)
     }
 
     /// The newest session that these outcomes speak of.
-    pub(crate) fn newest(&self) -> Session {
-        self.over_up_to().max(self.failure.map_or(Session(0), |failure| failure.session))
+    pub(crate) fn newest(&self) -> SessionId {
+        self.over_up_to().max(self.failure.map_or(SessionId(0), |failure| failure.session))
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
@@ -148,22 +162,32 @@ impl<O: Copy + Ord> Outcomes<O> {
     }
 
     /// Whether votes in `session` can no longer lead to a commit that is news to this bus.
-    pub(crate) fn is_over(&self, session: Session) -> bool {
+    pub(crate) fn is_over(&self, session: SessionId) -> bool {
         session <= self.over_up_to() || self.why_failed(session).is_some()
     }
 
     /// The reason, if `session` is the one known to have failed.
-    pub(crate) fn why_failed(&self, session: Session) -> Option<Reason<O>> {
+    pub(crate) fn why_failed(&self, session: SessionId) -> Option<Reason<O>> {
         self.failure.filter(|failure| failure.session == session).map(|failure| failure.reason)
     }
 
     /// Whether the centre has closed `session` without a commit.
-    pub(crate) fn is_passed_over(&self, session: Session) -> bool {
+    pub(crate) fn is_passed_over(&self, session: SessionId) -> bool {
         session > self.committed().max(self.forgotten) && session <= self.closed
     }
 
     /// Whether it is known that no session above the newest commit, up to `watermark`, was committed.
-    pub(crate) fn commit_is_newest_up_to(&self, watermark: Session) -> bool {
+    pub(crate) fn commit_is_newest_up_to(&self, watermark: SessionId) -> bool {
         watermark <= self.committed() || (watermark <= self.closed && self.forgotten <= self.committed())
+    }
+
+    /// Says that the sessions up to this one are over, and that nobody may be able to tell how they ended.
+    pub(crate) fn forgetting(session: SessionId) -> Self {
+        Self { closed: session, forgotten: session, ..Self::default() }
+    }
+
+    /// The commit, and nothing else.
+    pub(crate) fn only_commit(&self) -> Self {
+        Self { commit: self.commit, ..Self::default() }
     }
 }

@@ -1,7 +1,7 @@
-//! The shipped controllers in deterministic virtual time.
+//! The shipped hosts in deterministic virtual time.
 //!
 //! ```text
-//! Options --> simulation --> engine (regions, threads) --> host (clock, disk, links, faults) --> Controller
+//! Options --> simulation --> engine (regions, threads) --> machine (clock, disk, links, devices, faults) --> Host
 //!                 |
 //!                 `-- log --> observer (record, outcomes, watch), plant
 //! ```
@@ -12,8 +12,8 @@
 
 mod deliveries;
 mod engine;
-mod host;
 mod log;
+mod machine;
 mod observer;
 mod options;
 mod outcome;

@@ -1,12 +1,12 @@
 //! One bus as the checker sees it: the shipped protocol, with a disk, devices and a toy solver around it.
 
-use crate::history::History;
-use crate::scenario::{Bug, Disk, Scenario};
+use crate::history::{History, Promise};
+use crate::scenario::{Bug, Disk, Network, Scenario};
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request, Sole,
+    Agreement, Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request,
     VoteRate,
 };
-use feederwide_model::{BusId, Instant, Port, Session};
+use feederwide_model::{BusId, Instant, Port, SessionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ pub struct Toy;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Plan {
-    pub session: Session,
+    pub session: SessionId,
     /// By bus; 0 for a bus that is not covered.
     pub setpoints: [u8; BUSES],
 }
@@ -40,40 +40,43 @@ const UNPACED: VoteRate =
 struct Store {
     slots: BTreeMap<u16, Saved>,
     /// The newest real forecast, and a newer provisional one that the bus is solving.
-    forecast: Option<Session>,
-    provisional: Option<Session>,
+    forecast: Option<SessionId>,
+    provisional: Option<SessionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Bus {
     index: usize,
     pub agreement: Agreement<Toy>,
+    /// Which of the scenario's networks its site is from.
+    network: usize,
     incarnation: u8,
     setpoints: u8,
     /// The sessions whose forecast this incarnation has been sent.
-    pub forecasts: Vec<Session>,
+    pub forecasts: Vec<SessionId>,
     /// The sessions that began before this incarnation.
-    missed: Vec<Session>,
+    missed: Vec<SessionId>,
     /// The forecasts whose ages the agreement has yet to be told, each with when it came and its age then.
-    undated: Vec<(Session, Instant, Duration)>,
+    undated: Vec<(SessionId, Instant, Duration)>,
     store: Store,
     /// Every earlier state of the store, oldest first, if the scenario may restore one.
     backups: Vec<Store>,
     writing: Option<(u16, Saved)>,
     orders: VecDeque<(Receipt, Order<Plan>)>,
     /// The session that the devices may be following: from the order to apply until a release is confirmed.
-    pub following: Option<Session>,
+    pub following: Option<SessionId>,
     /// Whether its orders reach the devices.
     pub has_lease: bool,
-    /// What its neighbours have confirmed, if it is a former incarnation.
-    sole: Sole,
+    /// For how long its clock has stood still.
+    pub lost: Duration,
 }
 
 impl Bus {
     pub fn new(scenario: &Scenario, index: usize) -> Self {
         Self {
             index,
-            agreement: boot(scenario, index, &Store::default(), 0, Instant::default()),
+            agreement: boot(scenario, &scenario.networks[0], index, &Store::default(), 0, Instant::default()),
+            network: 0,
             incarnation: 0,
             setpoints: 1,
             forecasts: Vec::new(),
@@ -85,8 +88,27 @@ impl Bus {
             orders: VecDeque::new(),
             following: None,
             has_lease: true,
-            sole: Sole::default(),
+            lost: Duration::ZERO,
         }
+    }
+
+    pub fn network(&self, scenario: &Scenario) -> &'static Network {
+        &scenario.networks[self.network]
+    }
+
+    /// Whether it has yet to be given its changed site.
+    pub fn is_outdated(&self, scenario: &Scenario) -> bool {
+        self.network(scenario).site(self.index) != scenario.changed().site(self.index)
+    }
+
+    /// A restart must follow. The controller drops the iterate of its former site, and with it the forecast.
+    pub fn install(&mut self, scenario: &Scenario) {
+        self.network = scenario.networks.len() - 1;
+        (self.store.forecast, self.store.provisional) = (None, None);
+    }
+
+    pub fn clock(&self, true_time: Instant) -> Instant {
+        Instant::from_micros(true_time.as_micros() - self.lost.as_micros() as u64)
     }
 
     pub fn has_restarted(&self) -> bool {
@@ -94,7 +116,7 @@ impl Bus {
     }
 
     /// Whether this incarnation has been sent the forecast of `session`, and was up when that was issued.
-    pub fn has_fresh_forecast(&self, session: Session) -> bool {
+    pub fn has_fresh_forecast(&self, session: SessionId) -> bool {
         self.forecasts.contains(&session) && !self.missed.contains(&session)
     }
 
@@ -122,8 +144,8 @@ impl Bus {
         disks
     }
 
-    pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<Session>) {
-        self.missed = missed;
+    pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<SessionId>) {
+        (self.missed, self.lost) = (missed, Duration::ZERO);
         self.undated.clear();
         match disk {
             Disk::Current => {}
@@ -146,7 +168,8 @@ impl Bus {
         }
         self.incarnation += 1;
         self.setpoints = 10 * self.incarnation + 1;
-        self.agreement = boot(scenario, self.index, &self.store, self.incarnation, now);
+        self.agreement =
+            boot(scenario, self.network(scenario), self.index, &self.store, self.incarnation, now);
         self.forecasts = self.store.forecast.into_iter().collect();
         self.writing = None;
         self.orders.clear();
@@ -157,18 +180,21 @@ impl Bus {
         self.backups.clear();
     }
 
-    pub fn take_forecast(&mut self, scenario: &Scenario, session: Session, now: Instant) {
+    pub fn take_forecast(&mut self, scenario: &Scenario, session: SessionId, now: Instant, issued: Instant) {
+        let now = self.clock(now);
         self.forecasts.push(session);
         self.forecasts.sort_unstable();
         // The clock stands still between ticks, yet a forecast from before the boot must be older than this incarnation.
         let age = Duration::from_micros(self.missed.contains(&session).into());
-        let intake = if scenario.late_clock && !self.agreement.is_caught_up() {
+        // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A witness needs them to be right.
+        let age = if scenario.pause { age.max(now - issued) } else { age };
+        let arrival = if scenario.late_clock && !self.agreement.is_caught_up() {
             self.undated.push((session, now, age));
-            self.agreement.on_undated_forecast(now, session)
+            Arrival::Undated
         } else {
-            self.agreement.on_aged_forecast(now, session, age)
+            Arrival::Aged(age)
         };
-        if intake == Intake::Newest {
+        if self.agreement.on_forecast(now, session, &scenario.trees(session), arrival) == Intake::Newest {
             self.back_up(scenario);
             (self.store.forecast, self.store.provisional) = (Some(session), None);
         }
@@ -176,14 +202,9 @@ impl Bus {
 
     pub fn take_provisional_forecast(&mut self, scenario: &Scenario, now: Instant) {
         let session = self.agreement.session();
-        self.agreement.on_provisional_forecast(now, session);
+        let _ = self.agreement.on_forecast(now, session, &scenario.trees(session), Arrival::Provisional);
         self.back_up(scenario);
         self.store.provisional = Some(session);
-    }
-
-    pub fn confirm(&mut self, sole: Sole) {
-        self.sole = self.sole.merge(sole);
-        self.agreement.set_sole(self.sole);
     }
 
     pub fn move_setpoints(&mut self) {
@@ -221,14 +242,15 @@ impl Bus {
     }
 
     /// Polls until the bus rests, and returns the ports on which it has news.
-    pub fn run(&mut self, scenario: &Scenario, now: Instant, history: &mut History) -> Vec<Port> {
+    pub fn run(&mut self, scenario: &Scenario, true_time: Instant, history: &mut History) -> Vec<Port> {
+        let now = self.clock(true_time);
         self.date_forecasts_before_catching_up(now);
         let mut ports = Vec::new();
         loop {
             let (index, setpoints, forecast) =
                 (self.index, self.setpoints, self.store.provisional.or(self.store.forecast));
             let certify = |request: Request<'_, Plan>| {
-                history.check_request(&request, forecast, now);
+                history.check_request(scenario, index, &request, forecast, now);
                 assess(index, setpoints, &request)
             };
             let mut outputs = Vec::new();
@@ -237,7 +259,7 @@ impl Bus {
                 return ports;
             }
             for output in outputs {
-                ports.extend(self.carry_out(scenario, output, now, history));
+                ports.extend(self.carry_out(scenario, output, true_time, history));
             }
             if self.is_writing() && !scenario.slow_disks {
                 self.finish_write(scenario);
@@ -266,7 +288,10 @@ impl Bus {
             Output::Command { .. } if !self.has_lease => {}
             Output::Command { receipt, order } => {
                 if let Order::Apply { session, setpoints } = &order {
-                    history.check_order(self.index, *session, setpoints);
+                    let site = self.network(scenario).site(self.index);
+                    history
+                        .demand(site == scenario.named_in(*session).site(self.index), Promise::NothingStale);
+                    history.check_order(scenario, self.index, *session, setpoints);
                     self.following = Some(*session);
                 }
                 self.orders.push_back((receipt, order));
@@ -292,18 +317,34 @@ impl Bus {
     }
 }
 
-fn boot(scenario: &Scenario, index: usize, store: &Store, incarnation: u8, now: Instant) -> Agreement<Toy> {
+fn boot(
+    scenario: &Scenario,
+    network: &Network,
+    index: usize,
+    store: &Store,
+    incarnation: u8,
+    now: Instant,
+) -> Agreement<Toy> {
     let incarnation = if scenario.bug == Some(Bug::ReusedVoteNumbers) { 0 } else { incarnation };
+    let trees =
+        store.provisional.or(store.forecast).map(|session| scenario.trees(session)).unwrap_or_default();
     let boot = Boot {
         bus: BusId(index as u64),
-        neighbours: scenario.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),
+        site: network.site(index),
+        trees: trees.clone(),
+        neighbours: network.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),
         saved: store.slots.values().cloned().collect(),
         forecast: store.forecast,
-        entropy: 100 * u32::from(incarnation),
+        entropy: 1000 * index as u32 + 100 * u32::from(incarnation),
         rate: UNPACED,
     };
     let mut agreement = Agreement::boot(boot, now);
-    store.provisional.into_iter().for_each(|session| agreement.on_provisional_forecast(now, session));
+    if let Some(session) = store.provisional {
+        let _ = agreement.on_forecast(now, session, &trees, Arrival::Provisional);
+    }
+    agreement.set_machine(
+        (scenario.is_on_machine(index) && scenario.bug != Some(Bug::SharedClock)).then_some([1; 4]),
+    );
     agreement
 }
 

@@ -1,11 +1,11 @@
-//! How a controller takes in forecasts, and which session numbers it believes.
+//! How a controller takes in forecasts.
 
 use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
-use feederwide_agreement::Intake;
-use feederwide_model::{Fingerprint, Forecast, Instant, Port, Session, UnixTime};
+use feederwide_agreement::{Arrival, Intake};
+use feederwide_model::{Forecast, Instant, Port, SessionId, UnixTime};
 
 /// The most forecasts that can wait for the tree's time. A flood pushes out the oldest.
 const UNDATED_MAX: usize = 256;
@@ -13,7 +13,7 @@ const UNDATED_MAX: usize = 256;
 /// A forecast that came before the tree's time was known.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Undated {
-    session: Session,
+    session: SessionId,
     issued: UnixTime,
     /// Whether the host's own clock put it after the boot. If the monotonic clock jumps during the wait, an old
     /// forecast can come to look new by the tree's time.
@@ -34,71 +34,97 @@ impl Controller {
     /// gives them again after each boot.
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
         let record = record.fitted_to(&self.site)?;
-        if record.kind == ForecastKind::Provisional {
-            self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
-            return Ok(());
+        if record.kind == ForecastKind::Real {
+            self.check_plausible(record.forecast.session, now)?;
+            if let Some(session) = self.session_of(record.forecast.session, record.issued, now)? {
+                let taken = self.take_up(session, record.clone(), now);
+                if matches!(taken, Err(ForecastError::FromTheFuture(_))) {
+                    self.early = Some(Box::new(record.clone()));
+                }
+                taken?;
+            }
         }
+        self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
+        Ok(())
+    }
+
+    /// A machine whose clocks have stood still takes every forecast to be from the future, until its neighbours tell it
+    /// the time. They do so as they announce that forecast, which is then taken after all.
+    pub(super) fn take_up_if_no_longer_early(&mut self, now: Instant) {
+        let (tree_wide, newest) = (&self.tree_wide, self.voting.agreement.session());
+        let is_announced = |early: &ForecastRecord| {
+            tree_wide.newest_header(newest).is_some_and(|header| header.issued == early.issued)
+                && early.issued - tree_wide.clock().best_guess(now) <= LONGEST_LEAD
+        };
+        if let Some(early) = self.early.take_if(|early| is_announced(early)) {
+            let _ = self.on_forecast(now, *early);
+        }
+    }
+
+    /// Takes up the newest real forecast, if what the bus has learnt since it came shows that it is for a newer session.
+    pub(super) fn take_up_if_renumbered(&mut self, now: Instant) {
+        let Some(record) = self.forecasts.iter().find(|record| record.kind == ForecastKind::Real) else {
+            return;
+        };
+        let is_current = self.newest_real == self.voting.agreement.session()
+            && self.newest_real.number() == record.forecast.session;
+        if !is_current
+            && let Ok(Some(session)) = self.session_of(record.forecast.session, record.issued, now)
+            && session > self.newest_real
+            && session >= self.voting.agreement.session()
+        {
+            // It has been answered for, so nobody is waiting for a refusal.
+            let _ = self.take_up(session, record.clone(), now);
+        }
+    }
+
+    fn take_up(
+        &mut self,
+        session: SessionId,
+        record: ForecastRecord,
+        now: Instant,
+    ) -> Result<(), ForecastError> {
         let ForecastRecord { forecast, issued, trees, .. } = record;
-        self.check_session_number(forecast.session, now)?;
-        let header = SessionHeader::of(&forecast, issued);
-        // The agreement alone decides which forecast is solved, so this is the gate that its model check covers.
-        match self.offer_to_agreement(header, now)? {
+        let header = SessionHeader::of(session, &forecast, issued);
+        let arrival = self.arrival(header, now)?;
+        match self.voting.agreement.on_forecast(now, session, &trees, arrival) {
             Intake::Newest => {
-                self.newest_real = forecast.session;
-                self.solve(forecast, header, trees, now);
+                self.newest_real = session;
+                self.solve(forecast, header, now);
                 Ok(())
             }
             Intake::Repeated
                 if self.iteration.forecast() == Some(&forecast)
                     && self.tree_wide.header() == Some(header)
-                    && self.trees == trees =>
+                    && self.voting.agreement.trees() == trees =>
             {
                 Ok(())
             }
             Intake::Repeated => Err(ForecastError::Conflicting(forecast.session)),
-            Intake::Outdated => {
-                Err(ForecastError::Stale { given: forecast.session, current: self.iteration.session() })
-            }
+            Intake::Outdated => Err(ForecastError::Stale {
+                given: forecast.session,
+                current: self.iteration.session().number(),
+            }),
         }
     }
 
-    pub(super) fn solve(
-        &mut self,
-        forecast: Forecast,
-        header: SessionHeader,
-        trees: Vec<Fingerprint>,
-        now: Instant,
-    ) {
-        self.trees = trees;
+    pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
         self.tree_wide.set_header(header, now);
-        self.iteration.set_forecast(&self.site, forecast, now);
+        self.iteration.set_forecast(&self.site, header.session, forecast, now);
         self.checkpoint_due = Some(now);
     }
 
-    fn check_session_number(&self, given: Session, now: Instant) -> Result<(), ForecastError> {
-        let is_corroborated = |(_, theirs)| self.session_limit.corroborates(given, theirs);
-        match self.limit_exceeded_by(given, now) {
-            Some(limit) if !self.voting.held_back().any(is_corroborated) => {
-                Err(ForecastError::Implausible { given, limit })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn limit_exceeded_by(&self, session: Session, now: Instant) -> Option<Session> {
-        self.session_limit.exceeded_by(session, self.voting.agreement.session(), &self.tree_wide, now)
-    }
-
-    fn offer_to_agreement(&mut self, header: SessionHeader, now: Instant) -> Result<Intake, ForecastError> {
+    /// How old a forecast is. If the tree's time is not known yet, it is noted to be dated later.
+    fn arrival(&mut self, header: SessionHeader, now: Instant) -> Result<Arrival, ForecastError> {
         let SessionHeader { session, issued, .. } = header;
         self.date_forecasts(now);
-        let (clock, agreement) = (self.tree_wide.clock(), &mut self.voting.agreement);
+        let clock = self.tree_wide.clock();
         // Clocks that were reported while this bus was paused can seem to be behind. So a forecast is refused as being from
         // the future only if the host's own clock says so too.
         let unless_behind = |time| if issued - time > LONGEST_LEAD { clock.own(now).max(time) } else { time };
         match clock.agreed(now).map(unless_behind) {
             Some(time) if issued - time > LONGEST_LEAD => Err(ForecastError::FromTheFuture(issued - time)),
-            Some(time) => Ok(agreement.on_aged_forecast(now, session, time - issued)),
+            Some(time) => Ok(Arrival::Aged(time - issued)),
             None => {
                 if self.undated.iter().all(|waiting| waiting.session != session) {
                     let looked_new = clock.best_guess(now) - issued <= now - self.booted_at;
@@ -107,7 +133,7 @@ impl Controller {
                 if self.undated.len() > UNDATED_MAX {
                     self.undated.pop_front();
                 }
-                Ok(agreement.on_undated_forecast(now, session))
+                Ok(Arrival::Undated)
             }
         }
     }
@@ -121,39 +147,42 @@ impl Controller {
         }
     }
 
-    /// Lets the agreement hear the message from `port`, unless its session is implausible.
+    /// Lets the agreement hear the message from `port`.
     ///
     /// A message that could end the catching up also waits for the clocks on that side. So a bus that has caught up
     /// always knows the tree's time, and has dated its forecasts.
     pub(super) fn pass_on_if_admissible(&mut self, port: Port, now: Instant) {
         let Some(message) = self.voting.held_back_on(port) else { return };
         let awaits_clocks = message.subtree.is_some() && !self.tree_wide.clock().has_heard(port);
-        if !awaits_clocks && self.limit_exceeded_by(message.session, now).is_none() {
+        if !awaits_clocks {
             self.voting.pass_on(port, now);
         }
     }
 
     /// Exchanges what the whole tree has in common, and acts on all that was waiting for it.
     pub(super) fn exchange_tree_wide(&mut self, now: Instant) -> Option<Instant> {
+        let agreement = &self.voting.agreement;
+        if let Some(tree) =
+            agreement.view().filter(|view| !self.is_provisional() && agreement.trees().contains(view))
+        {
+            self.tree_wide.set_named(self.newest_real, tree, now);
+        }
         let has_changed = self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
-        if has_changed || self.voting.held_back().next().is_some() {
+        if has_changed {
             self.date_forecasts(now);
             (0..self.links.len()).for_each(|port| self.pass_on_if_admissible(port, now));
             self.tree_wide.tell(&mut self.links, self.voting.agreement.session(), now);
-            self.voting.agreement.set_objection(self.objection(now));
+            self.voting.agreement.set_objection(self.objection());
         }
         Some(self.tree_wide.wake())
     }
 
-    pub(super) fn objection(&self, now: Instant) -> Option<Objection> {
+    pub(super) fn objection(&self) -> Option<Objection> {
         let neighbours = &self.site.neighbours;
-        let implausible = (self.voting.held_back())
-            .find(|&(_, session)| self.limit_exceeded_by(session, now).is_some())
-            .map(|(port, session)| Objection::ImplausibleSession(neighbours[port], session));
         let mismatch = self.tree_wide.mismatch();
         let violation = self.iteration.solver().violation(self.site.bus);
-        implausible
-            .or(mismatch.map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port])))
+        mismatch
+            .map(|(parameter, port)| Objection::Mismatch(parameter, neighbours[port]))
             .or(violation.filter(|_| !self.voting.agreement.is_session_over()).map(Objection::Infeasible))
     }
 }

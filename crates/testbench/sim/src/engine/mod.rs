@@ -12,11 +12,11 @@ mod event;
 mod region;
 
 pub(crate) use event::{Event, Input, Origin};
-pub(crate) use region::{Actor, EventQueue};
+pub(crate) use region::EventQueue;
 
 use crate::Work;
-use crate::host::{Host, Machine};
 use crate::log::Entry;
+use crate::machine::Machine;
 use feederwide_model::Instant;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -48,14 +48,14 @@ struct Cell {
 
 impl Engine {
     /// Actors are numbered in the order given. Those that are close in the tree should be close in it.
-    pub fn new(regions: Vec<Vec<Actor>>, lookahead: Duration) -> Self {
+    pub fn new(regions: Vec<Vec<Machine>>, lookahead: Duration) -> Self {
         let region_of: Vec<usize> = regions
             .iter()
             .enumerate()
             .flat_map(|(index, actors)| std::iter::repeat_n(index, actors.len()))
             .collect();
         let cells = regions.into_iter().enumerate().map(|(index, actors)| {
-            let regions = actors.iter().flat_map(Actor::peers).map(|peer| region_of[peer as usize]);
+            let regions = actors.iter().flat_map(Machine::peers).map(|peer| region_of[peer as usize]);
             let adjacent: BTreeSet<usize> = regions.filter(|&other| other != index).collect();
             let first = region_of.partition_point(|&region| region < index);
             Cell {
@@ -74,14 +74,8 @@ impl Engine {
         self.now
     }
 
-    pub fn hosts(&mut self) -> impl Iterator<Item = &Host> {
-        let actors = self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors);
-        actors.filter_map(|actor| if let Actor::Host(host) = actor { Some(&**host) } else { None })
-    }
-
     pub fn machines(&mut self) -> impl Iterator<Item = &Machine> {
-        let actors = self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors);
-        actors.filter_map(|actor| if let Actor::Machine(machine) = actor { Some(&**machine) } else { None })
+        self.cells.iter_mut().flat_map(|cell| &cell.region.get_mut().actors)
     }
 
     /// All that the hosts have done so far.
@@ -90,7 +84,7 @@ impl Engine {
     }
 
     /// Acts on every actor, between two runs.
-    pub fn visit(&mut self, act: impl Fn(&mut Actor, &mut EventQueue) + Sync) {
+    pub fn visit(&mut self, act: impl Fn(&mut Machine, &mut EventQueue) + Sync) {
         self.cells.par_iter_mut().for_each(|cell| {
             let region = cell.region.get_mut();
             region.actors.iter_mut().for_each(|actor| act(actor, &mut region.queue));

@@ -1,0 +1,149 @@
+//! One bus that a host can run: its records, and its controller and supervisor while they run.
+
+use crate::disk::Disk;
+use crate::doubt::Doubts;
+use crate::{BusConfig, Now, Output, Record, Settings, Tap};
+use feederwide_controller::{
+    Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot, Ticket,
+};
+use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_supervisor::Supervisor;
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) struct Bus {
+    pub config: BusConfig,
+    /// The index of its shard among the host's.
+    pub shard: usize,
+    /// What the disk holds once all writes have landed. So starting a controller never has to read the disk.
+    pub records: BTreeMap<Slot, Record>,
+    /// The number of the last write of one of the controller's records.
+    pub last_write: u64,
+    /// For a controller that starts later.
+    pub held: Forecasts,
+    pub running: Option<Running>,
+    /// A bus without devices has none, and nor has a host that only advises.
+    pub supervising: Option<Supervising>,
+}
+
+/// One incarnation of a bus's controller.
+pub(crate) struct Running {
+    pub controller: Controller,
+    pub epoch: Epoch,
+    pub is_caught_up: bool,
+    pub doubts: Doubts,
+    /// Its saves that are not durable yet, each with the number of its write.
+    pub saves: VecDeque<(u64, Ticket)>,
+}
+
+/// One incarnation of a bus's supervisor.
+pub(crate) struct Supervising {
+    pub supervisor: Supervisor,
+    pub epoch: Epoch,
+    /// When it started. After a reload, its predecessor wrote until then under the same lease.
+    pub since: Instant,
+}
+
+impl Bus {
+    pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
+        let held =
+            records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(config.site.bus, &record));
+        Self {
+            config,
+            records,
+            last_write: 0,
+            held: held.unwrap_or_default(),
+            shard: 0,
+            supervising: None,
+            running: None,
+        }
+    }
+
+    /// Writes one of the controller's records, and returns the number of that write.
+    pub fn write(
+        &mut self,
+        slot: Slot,
+        record: Record,
+        disk: &mut Disk,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) -> u64 {
+        self.records.insert(slot, record.clone());
+        self.last_write = disk.write(self.config.site.bus, slot, record, now, out);
+        self.last_write
+    }
+
+    pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
+        let bus = self.config.site.bus;
+        disk.write(bus, Forecasts::SLOT, self.held.seal(bus).into(), now, out);
+    }
+
+    /// Drops its controller and its supervisor, which leaves the devices as they are.
+    pub fn stop(&mut self) {
+        (self.running, self.supervising) = (None, None);
+    }
+
+    /// Starts a supervisor, if it needs one and has none.
+    pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, now: Instant) {
+        let devices = &self.config.site.devices;
+        if let Some(timing) = settings.devices.filter(|_| self.supervising.is_none() && !devices.is_empty()) {
+            let supervisor = Supervisor::new(devices.iter().map(|device| device.id), timing, now);
+            self.supervising = Some(Supervising { supervisor, epoch, since: now });
+        }
+    }
+
+    /// Starts a controller from the records, and gives it the held forecasts.
+    pub fn boot(&mut self, settings: &Settings, incarnation: Incarnation, now: Now, tap: &mut impl Tap) {
+        let Incarnation { host, epoch, entropy } = incarnation;
+        let config = feederwide_controller::Config {
+            site: self.config.site.clone(),
+            method: settings.method,
+            safe_but_unproved: settings.safe_but_unproved,
+            keys: self.config.keys.clone(),
+            link_rate_bit_s: settings.link_rate_bit_s,
+            epoch,
+            host,
+        };
+        let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
+        let mut controller =
+            tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, now.instant));
+        if let Some(Supervising { supervisor, .. }) = &mut self.supervising {
+            let positions = 0..self.config.site.devices.len();
+            positions.for_each(|position| {
+                controller.on_device_condition(now.instant, position, DeviceCondition::Unknown)
+            });
+            supervisor.probe();
+        }
+        self.running = Some(Running {
+            controller,
+            epoch,
+            is_caught_up: false,
+            doubts: Doubts::default(),
+            saves: VecDeque::new(),
+        });
+        for record in self.held.clone().iter() {
+            // The controller refuses one that is outdated, and nobody is waiting for that answer.
+            let _ = self.give(record.clone(), settings, now, tap);
+        }
+    }
+
+    /// Gives a forecast to the controller, if that is running.
+    pub fn give(
+        &mut self,
+        record: ForecastRecord,
+        settings: &Settings,
+        now: Now,
+        tap: &mut impl Tap,
+    ) -> Result<(), ForecastError> {
+        let Some(Running { controller, .. }) = &mut self.running else { return Ok(()) };
+        tap.giving_forecast(&self.config.site, &record);
+        controller.set_wall_clock(now.instant, settings.clock, now.wall);
+        controller.on_forecast(now.instant, record)
+    }
+}
+
+/// What tells one controller of a bus from all others.
+pub(crate) struct Incarnation {
+    pub host: HostId,
+    pub epoch: Epoch,
+    pub entropy: [u8; 16],
+}

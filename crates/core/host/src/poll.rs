@@ -1,0 +1,144 @@
+//! Polling one bus's controller or supervisor, and carrying out what it asks for.
+
+use crate::bus::{Bus, Running, Supervising};
+use crate::schedule::Task;
+use crate::shard::Guard;
+use crate::{Asker, Host, Now, Output, Tap};
+use feederwide_controller::{Action, Address, Slot};
+use feederwide_model::{Instant, Train};
+use feederwide_supervisor::Output as Supervised;
+
+impl<T: Tap> Host<T> {
+    /// Returns when it wants to be polled again.
+    pub(crate) fn poll_controller(
+        &mut self,
+        place: usize,
+        now: Now,
+        out: &mut Vec<Output>,
+    ) -> Option<Instant> {
+        let bus = &mut self.buses[place];
+        let shard = &mut self.shards[bus.shard];
+        let Running { controller, is_caught_up, doubts, .. } =
+            bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
+        if let Some(rival) = controller.rival() {
+            let (shard, had_caught_up) = (bus.shard, *is_caught_up);
+            self.give_way(shard, rival, had_caught_up, now.instant, out);
+            return None;
+        }
+        if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
+            controller.set_sole_until(shard.confirmed_at());
+        }
+        let mut actions = std::mem::take(&mut self.actions);
+        controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
+        let timer = controller.poll(now.instant, &mut actions);
+        self.tap.polled(&bus.config.site, controller, &mut actions);
+        if doubts.sift(&mut actions, shard.confirmed_at()) {
+            shard.awaiting_lease.insert(place);
+        }
+        if !*is_caught_up && controller.is_caught_up() {
+            *is_caught_up = true;
+            self.schedule.mark(Task::Supervisor(place));
+        }
+        actions.drain(..).for_each(|action| self.carry_out(place, action, now.instant, out));
+        self.actions = actions;
+        timer
+    }
+
+    fn carry_out(&mut self, place: usize, action: Action, now: Instant, out: &mut Vec<Output>) {
+        if let Action::Save { slot, record, .. } = &action {
+            self.copy(place, *slot, record, now);
+        }
+        let bus = &mut self.buses[place];
+        let from = bus.config.site.bus;
+        match action {
+            Action::Transmit { port, host, datagram, copies, gap } => {
+                let address = Address { to: bus.config.site.neighbours[port], from };
+                let train = Train { payload_bytes: datagram.len(), copies, gap };
+                out.push(Output::ToBus { address, host, datagram, train });
+            }
+            Action::Save { ticket, slot, record } => {
+                let write = bus.write(slot, record.into(), &mut self.disk, now, out);
+                let saves = &mut bus.running.as_mut().expect("it has just been polled").saves;
+                self.saving.extend(saves.is_empty().then_some(place));
+                saves.push_back((write, ticket));
+            }
+            Action::Command { ticket, order, already_released } => {
+                if let Some(Supervising { supervisor, .. }) = &mut bus.supervising {
+                    supervisor.command(ticket, &order, &already_released);
+                    self.schedule.mark(Task::Supervisor(place));
+                } else if let Some(Running { controller, .. }) = &mut bus.running {
+                    controller.on_devices_confirmed(now, ticket);
+                    self.schedule.mark(Task::Controller(place));
+                }
+                out.push(Output::Ordered(from, order));
+            }
+            Action::ProbeDevices => {
+                if let Some(Supervising { supervisor, .. }) = &mut bus.supervising {
+                    supervisor.probe();
+                    self.schedule.mark(Task::Supervisor(place));
+                }
+            }
+            Action::Report(event) => out.push(Output::Report(from, event)),
+        }
+    }
+
+    /// Has a controller's record copied to the shard's other candidates. That of a bus on the shard's border leaves with
+    /// the next step, and so before the vote that it may hold.
+    pub(crate) fn copy(&mut self, place: usize, slot: Slot, record: &[u8], now: Instant) {
+        let Bus { config, shard, running: Some(running), .. } = &self.buses[place] else { return };
+        if self.shards[*shard].guard != Guard::Standbys {
+            return;
+        }
+        let is_inside = |&other| self.place_of(other).is_some_and(|place| self.buses[place].shard == *shard);
+        let is_border = !config.site.neighbours.iter().all(is_inside);
+        let copy = running.controller.standby_copy(slot, record);
+        self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_border, now);
+        if is_border {
+            self.review_due = now;
+        }
+    }
+
+    /// Returns when it wants to be polled again.
+    pub(crate) fn poll_supervisor(
+        &mut self,
+        place: usize,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) -> Option<Instant> {
+        let bus = &mut self.buses[place];
+        let shard = &mut self.shards[bus.shard];
+        let Supervising { supervisor, epoch, since } =
+            bus.supervising.as_mut().filter(|_| shard.may_act(now))?;
+        let is_caught_up = bus.running.as_ref().is_some_and(|running| running.is_caught_up);
+        let mut terms = shard.terms(is_caught_up, self.failover.all_heard_since(shard.home, now));
+        terms.former_until = terms.former_until.map(|until| until.max(*since));
+        let mut outputs = Vec::new();
+        let timer = supervisor.poll(now, terms, &mut outputs);
+        if supervisor.awaits_lease() {
+            shard.awaiting_lease.insert(place);
+        }
+        let site = &bus.config.site;
+        for output in outputs {
+            match (output, &mut bus.running) {
+                (Supervised::Request(position, request), _) => {
+                    let asker = Asker { bus: site.bus, position, epoch: *epoch };
+                    out.push(Output::Request { asker, device: site.devices[position].id, request });
+                }
+                (Supervised::Problem(position, problem), _) => {
+                    out.push(Output::DeviceProblem(site.devices[position].id, problem))
+                }
+                (Supervised::Confirmed(ticket), Some(Running { controller, .. })) => {
+                    controller.on_devices_confirmed(now, ticket);
+                    self.schedule.mark(Task::Controller(place));
+                }
+                (Supervised::Condition(position, condition), Some(Running { controller, .. })) => {
+                    controller.on_device_condition(now, position, condition);
+                    self.schedule.mark(Task::Controller(place));
+                }
+                // A controller that boots later has the devices probed.
+                (_, None) => {}
+            }
+        }
+        timer
+    }
+}
