@@ -3,10 +3,11 @@
 use crate::lease::{Member, Process, Stage, Timing};
 use crate::peer::{Arrival, LeaseNews, Peer};
 use crate::replication::Inbox;
+use crate::wall_clock::WallClock;
 use crate::wire::{self, HostState, Message, Stamp};
 use crate::{Group, Lease, RecordKey};
 use feederwide_link::LinkKeys;
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{Epoch, HostId, Instant, UnixTime};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -93,6 +94,7 @@ pub struct Failover {
     rate_bit_s: Option<u64>,
     revisions: BTreeMap<HostId, u32>,
     has_working_disk: bool,
+    wall_clock: WallClock,
     booted: (Instant, Epoch),
     wake: Instant,
     records_copied: u64,
@@ -141,6 +143,7 @@ impl Failover {
             rate_bit_s: None,
             revisions: BTreeMap::new(),
             has_working_disk: true,
+            wall_clock: WallClock::default(),
             booted: (now, clock_epoch),
             wake: now,
             records_copied: 0,
@@ -259,6 +262,16 @@ impl Failover {
         }
     }
 
+    /// Takes a reading of this host's wall clock, and returns it as the clocks of the hosts that it hears correct it.
+    pub fn correct_wall_clock(&mut self, own: UnixTime, now: Instant) -> UnixTime {
+        self.wall_clock.correct(own, now)
+    }
+
+    /// By how many seconds that has found the clock to be ahead.
+    pub fn wall_clock_error_s(&self) -> f64 {
+        0.0 - self.wall_clock.correction_us as f64 / 1e6
+    }
+
     /// Says whether this host's saves become durable in good time. If not, it leaves its shards to hosts whose saves do.
     pub fn set_has_working_disk(&mut self, has_working_disk: bool) {
         self.has_working_disk = has_working_disk;
@@ -268,6 +281,11 @@ impl Failover {
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Instant {
         self.notice_stall(now);
         out.append(&mut self.stores);
+        // Witnesses alone are too few: a wrong clock would mislead its neighbours, and so count twice in its tree.
+        if self.shards.iter().any(|shard| shard.member.group().has_standbys()) {
+            self.wall_clock
+                .compare(self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall));
+        }
         let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake =
@@ -417,6 +435,7 @@ impl Failover {
                 has_working_disk: self.has_working_disk,
                 revision: self.revision(self.own.host),
             },
+            wall: self.wall_clock.own(now),
             claims: shared().filter_map(|shard| Some((shard.home(), shard.member.claim(now)?))).collect(),
             grants: shared()
                 .filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?)))

@@ -15,6 +15,7 @@
 //! | [`lease`] | who holds a shard's lease: all that safety rests on |
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
 //! | `peer`, `wire` | the datagrams between two hosts, and whether the other host is alive |
+//! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
 //!
 //! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
@@ -25,6 +26,7 @@ pub mod lease;
 mod peer;
 mod replication;
 mod status;
+mod wall_clock;
 mod wire;
 
 pub use group::{Group, Quorums};

@@ -2,9 +2,10 @@
 
 use crate::lease::{Claim, Grant, Process};
 use crate::replication::Outbox;
+use crate::wall_clock::Reading;
 use crate::wire::{Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
 use feederwide_link::LinkKeys;
-use feederwide_model::{HEADER_BYTES, HostId, Instant};
+use feederwide_model::{HEADER_BYTES, HostId, Instant, UnixTime};
 use std::time::Duration;
 
 /// The time between two messages when nothing is urgent. Each renews the sender's leases.
@@ -34,6 +35,7 @@ pub(crate) struct Peer {
     pub outbox: Outbox,
     /// As of its newest message.
     pub state: HostState,
+    pub wall: Option<Reading>,
     /// When its newest message that was meant for another process of this host came.
     pub heard_other_copy_at: Option<Instant>,
     inbound: Direction,
@@ -67,6 +69,7 @@ pub(crate) enum Arrival {
 /// What a host has to say about leases.
 pub(crate) struct LeaseNews {
     pub state: HostState,
+    pub wall: UnixTime,
     pub claims: Vec<(HostId, Claim)>,
     pub grants: Vec<(HostId, Grant)>,
 }
@@ -77,6 +80,7 @@ impl Peer {
             host,
             outbox: Outbox::default(),
             state: HostState::default(),
+            wall: None,
             heard_other_copy_at: None,
             inbound: Direction::new(host, own, keys),
             outbound: Direction::new(own, host, keys),
@@ -126,6 +130,8 @@ impl Peer {
         };
         if is_newest {
             self.stamp = Some(message.stamp);
+            self.wall =
+                message.echo.filter(|_| is_fresh).map(|echo| Reading::new(message.wall, echo.at, now));
             self.round_trip = message.echo.filter(|_| is_fresh).map_or(Duration::ZERO, |echo| now - echo.at);
             if is_same_process
                 && message.echo.is_some_and(|echo| echo.nonce != own_nonce)
@@ -179,10 +185,19 @@ impl Peer {
 
     /// The next datagram, filled up with copies of records. Returns also whether it has any.
     pub fn compose(&mut self, stamp: Stamp, leases: LeaseNews) -> (Vec<u8>, bool) {
-        let (LeaseNews { state, claims, grants }, now) = (leases, stamp.at);
+        let (LeaseNews { state, wall, claims, grants }, now) = (leases, stamp.at);
         let (echo, acks) = (self.stamp, std::mem::take(&mut self.acks));
-        let mut message =
-            Message { stamp, echo, state, claims, grants, acks, batch: u32::MAX, fragments: Vec::new() };
+        let mut message = Message {
+            stamp,
+            echo,
+            state,
+            wall,
+            claims,
+            grants,
+            acks,
+            batch: u32::MAX,
+            fragments: Vec::new(),
+        };
         let room = MAX_DATAGRAM_BYTES.saturating_sub(self.outbound.overhead() + encoded_len(&message) + 1);
         if !self.takes_copies(now) {
             self.outbox.clear();

@@ -3,7 +3,7 @@
 use crate::lease::{Claim, Grant};
 use crate::replication::Fragment;
 use feederwide_link::{Key, LinkKeys, WIRE_VERSION};
-use feederwide_model::{HostId, Instant};
+use feederwide_model::{HostId, Instant, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
@@ -42,6 +42,8 @@ pub(crate) struct Message {
     /// The newest stamp that the sender has had from the receiver. It shows that this message is no replay.
     pub echo: Option<Stamp>,
     pub state: HostState,
+    /// The sender's own wall clock.
+    pub wall: UnixTime,
     pub claims: Vec<(HostId, Claim)>,
     /// For the process that `echo` names.
     pub grants: Vec<(HostId, Grant)>,

@@ -2,22 +2,18 @@
 
 use crate::disk::Disk;
 use crate::doubt::Doubts;
+use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
-use feederwide_controller::{
-    Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot, Ticket,
-};
+use feederwide_controller::{Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot};
 use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 pub(crate) struct Bus {
     pub config: BusConfig,
     /// The index of its shard among the host's.
     pub shard: usize,
-    /// What the disk holds once all writes have landed. So starting a controller never has to read the disk.
-    pub records: BTreeMap<Slot, Record>,
-    /// The number of the last write of one of the controller's records.
-    pub last_write: u64,
+    pub records: Records,
     /// For a controller that starts later.
     pub held: Forecasts,
     pub running: Option<Running>,
@@ -31,8 +27,6 @@ pub(crate) struct Running {
     pub epoch: Epoch,
     pub is_caught_up: bool,
     pub doubts: Doubts,
-    /// Its saves that are not durable yet, each with the number of its write.
-    pub saves: VecDeque<(u64, Ticket)>,
 }
 
 /// One incarnation of a bus's supervisor.
@@ -49,27 +43,12 @@ impl Bus {
             records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(config.site.bus, &record));
         Self {
             config,
-            records,
-            last_write: 0,
+            records: Records::new(records),
             held: held.unwrap_or_default(),
             shard: 0,
             supervising: None,
             running: None,
         }
-    }
-
-    /// Writes one of the controller's records, and returns the number of that write.
-    pub fn write(
-        &mut self,
-        slot: Slot,
-        record: Record,
-        disk: &mut Disk,
-        now: Instant,
-        out: &mut Vec<Output>,
-    ) -> u64 {
-        self.records.insert(slot, record.clone());
-        self.last_write = disk.write(self.config.site.bus, slot, record, now, out);
-        self.last_write
     }
 
     pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
@@ -80,6 +59,7 @@ impl Bus {
     /// Drops its controller and its supervisor, which leaves the devices as they are.
     pub fn stop(&mut self) {
         (self.running, self.supervising) = (None, None);
+        self.records.drop_tickets();
     }
 
     /// Starts a supervisor, if it needs one and has none.
@@ -103,7 +83,7 @@ impl Bus {
             epoch,
             host,
         };
-        let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
+        let saved = self.records.durable().iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, now.instant));
         if let Some(Supervising { supervisor, .. }) = &mut self.supervising {
@@ -113,13 +93,7 @@ impl Bus {
             });
             supervisor.probe();
         }
-        self.running = Some(Running {
-            controller,
-            epoch,
-            is_caught_up: false,
-            doubts: Doubts::default(),
-            saves: VecDeque::new(),
-        });
+        self.running = Some(Running { controller, epoch, is_caught_up: false, doubts: Doubts::default() });
         for record in self.held.clone().iter() {
             // The controller refuses one that is outdated, and nobody is waiting for that answer.
             let _ = self.give(record.clone(), settings, now, tap);

@@ -9,6 +9,12 @@ use std::time::Duration;
 /// cannot afford much more.
 const LONGEST_SYNC: Duration = Duration::from_secs(3);
 
+/// One that has kept a write waiting for this long is not merely slow.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+/// An idle disk is tried this often, so that one which fails between sessions is found before the next.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(10);
+
 /// Writes are numbered from 1, in the order of their outputs.
 #[derive(Debug, Default)]
 pub(crate) struct Disk {
@@ -17,6 +23,7 @@ pub(crate) struct Disk {
     /// One write that is not durable yet, if there is any, and since when it has been waited for.
     timed: Option<(u64, Instant)>,
     has_stalled: bool,
+    written_at: Instant,
 }
 
 impl Disk {
@@ -30,7 +37,7 @@ impl Disk {
         out: &mut Vec<Output>,
     ) -> u64 {
         out.push(Output::Write { bus, slot, record });
-        self.written += 1;
+        (self.written, self.written_at) = (self.written + 1, now);
         self.timed.get_or_insert((self.written, now));
         self.written
     }
@@ -44,10 +51,6 @@ impl Disk {
         }
     }
 
-    pub fn is_durable(&self, write: u64) -> bool {
-        write <= self.synced
-    }
-
     /// Takes note if a write is overdue. The disk then does not work until a later write has been in time.
     pub fn check(&mut self, now: Instant) {
         self.has_stalled |= self.timed.is_some_and(|(_, since)| now - since > LONGEST_SYNC);
@@ -57,8 +60,12 @@ impl Disk {
         !self.has_stalled
     }
 
-    /// Whether it has stalled, and no write is under way that could show it to work again.
-    pub fn needs_trial(&self) -> bool {
-        self.has_stalled && self.timed.is_none()
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.timed.is_some_and(|(_, since)| now - since > STUCK_AFTER)
+    }
+
+    /// Whether to write something, only to see how long that takes.
+    pub fn needs_trial(&self, now: Instant) -> bool {
+        self.timed.is_none() && (self.has_stalled || now - self.written_at > TRIAL_INTERVAL)
     }
 }

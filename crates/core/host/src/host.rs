@@ -31,7 +31,7 @@ pub struct Host<T = ()> {
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
     pub(crate) schedule: Schedule,
-    /// The places of the controllers that may be waiting for a save.
+    /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
     /// When the leases and shards are next to be looked after.
     pub(crate) review_due: Instant,
@@ -44,7 +44,7 @@ pub struct Host<T = ()> {
     pub(crate) actions: Vec<Action>,
 }
 
-/// A stream of random bytes, stretched from a seed.
+/// A stream of random bytes, stretched from a seed. Two clones of a running virtual machine share it, so no secret may come from it.
 pub(crate) struct Entropy(blake3::OutputReader);
 
 impl Entropy {
@@ -124,6 +124,7 @@ impl<T: Tap> Host<T> {
         record: ForecastRecord,
         out: &mut Vec<Output>,
     ) -> Result<(), ForecastError> {
+        let now = self.corrected(now);
         let place =
             self.place_of(bus).ok_or_else(|| ForecastError::Invalid("the host has no such bus".into()))?;
         self.schedule.mark(Task::Controller(place));
@@ -154,14 +155,16 @@ impl<T: Tap> Host<T> {
     pub fn on_synced(&mut self, now: Instant, writes: u64) {
         self.disk.on_synced(writes, now);
         self.saving.retain(|&place| {
-            let Some(Running { controller, saves, .. }) = &mut self.buses[place].running else {
-                return false;
-            };
-            while let Some((_, ticket)) = saves.pop_front_if(|(write, _)| *write <= writes) {
-                controller.on_saved(now, ticket);
+            let Bus { records, running, .. } = &mut self.buses[place];
+            records.on_synced(writes, |ticket| {
+                running
+                    .as_mut()
+                    .expect("tickets are dropped with their controller")
+                    .controller
+                    .on_saved(now, ticket);
                 self.schedule.mark(Task::Controller(place));
-            }
-            !saves.is_empty()
+            });
+            records.has_pending()
         });
         if self.has_boots_pending {
             self.review_due = now;
@@ -186,6 +189,7 @@ impl<T: Tap> Host<T> {
     ///
     /// Read the clocks anew for each step, since the process may be paused between two.
     pub fn step(&mut self, now: Now, out: &mut Vec<Output>) -> bool {
+        let now = self.corrected(now);
         if self.review_due <= now.instant {
             self.review(now, out);
             return true;
@@ -203,6 +207,10 @@ impl<T: Tap> Host<T> {
     pub fn next_timer(&self) -> Option<Instant> {
         let review_due = Some(self.review_due).filter(|&due| due < NEVER);
         self.schedule.next_timer().into_iter().chain(review_due).min()
+    }
+
+    fn corrected(&mut self, now: Now) -> Now {
+        Now { wall: self.failover.correct_wall_clock(now.wall, now.instant), ..now }
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {

@@ -12,7 +12,7 @@
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
-//! | `disk` | which writes are durable, and whether the disk works |
+//! | `disk`, `records` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
 mod bus;
@@ -22,6 +22,7 @@ mod doubt;
 mod host;
 mod interface;
 mod poll;
+mod records;
 mod review;
 mod schedule;
 mod shard;

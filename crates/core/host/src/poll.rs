@@ -1,10 +1,11 @@
 //! Polling one bus's controller or supervisor, and carrying out what it asks for.
 
 use crate::bus::{Bus, Running, Supervising};
+use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
-use crate::{Asker, Host, Now, Output, Tap};
-use feederwide_controller::{Action, Address, Slot};
+use crate::{Asker, Host, Now, Output, Record, Tap};
+use feederwide_controller::{Action, Address, Slot, Ticket};
 use feederwide_model::{Instant, Train};
 use feederwide_supervisor::Output as Supervised;
 
@@ -45,9 +46,6 @@ impl<T: Tap> Host<T> {
     }
 
     fn carry_out(&mut self, place: usize, action: Action, now: Instant, out: &mut Vec<Output>) {
-        if let Action::Save { slot, record, .. } = &action {
-            self.copy(place, *slot, record, now);
-        }
         let bus = &mut self.buses[place];
         let from = bus.config.site.bus;
         match action {
@@ -57,10 +55,8 @@ impl<T: Tap> Host<T> {
                 out.push(Output::ToBus { address, host, datagram, train });
             }
             Action::Save { ticket, slot, record } => {
-                let write = bus.write(slot, record.into(), &mut self.disk, now, out);
-                let saves = &mut bus.running.as_mut().expect("it has just been polled").saves;
-                self.saving.extend(saves.is_empty().then_some(place));
-                saves.push_back((write, ticket));
+                self.copy(place, slot, &record, now);
+                self.write(place, (slot, record.into()), Some(ticket), now, out);
             }
             Action::Command { ticket, order, already_released } => {
                 if let Some(Supervising { supervisor, .. }) = &mut bus.supervising {
@@ -80,6 +76,23 @@ impl<T: Tap> Host<T> {
             }
             Action::Report(event) => out.push(Output::Report(from, event)),
         }
+    }
+
+    /// Writes one of a controller's records.
+    pub(crate) fn write(
+        &mut self,
+        place: usize,
+        (slot, record): (Slot, Record),
+        ticket: Option<Ticket>,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let bus = &mut self.buses[place];
+        let number = self.disk.write(bus.config.site.bus, slot, record.clone(), now, out);
+        if !bus.records.has_pending() {
+            self.saving.push(place);
+        }
+        bus.records.push(PendingWrite { number, slot, record, ticket });
     }
 
     /// Has a controller's record copied to the shard's other candidates. That of a bus on the shard's border leaves with

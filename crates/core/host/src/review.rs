@@ -1,6 +1,6 @@
 //! Looking after the leases, and starting and stopping shards to match.
 
-use crate::bus::Incarnation;
+use crate::bus::{Incarnation, Running};
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
@@ -9,8 +9,9 @@ use feederwide_failover::Action;
 use feederwide_model::{Epoch, Instant, Train};
 use std::time::Duration;
 
-/// How often a host that stands in for another looks whether the moment is right to hand back.
-const HANDBACK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a host that stands in for another looks whether the moment is right to hand back, and one that
+/// waits for its disk whether that has stalled.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
@@ -28,11 +29,9 @@ impl<T: Tap> Host<T> {
                 }
                 Action::Store { shard, key: (bus, slot), record } => {
                     // A host may send only the controllers' records of the shard that it runs.
-                    let bus = self.place_of(bus).map(|place| &mut self.buses[place]);
-                    if let Some(bus) =
-                        bus.filter(|bus| bus.config.home == shard && Slot(slot) != Forecasts::SLOT)
-                    {
-                        bus.write(Slot(slot), record.into(), &mut self.disk, now.instant, out);
+                    let place = self.place_of(bus).filter(|&place| self.buses[place].config.home == shard);
+                    if let Some(place) = place.filter(|_| Slot(slot) != Forecasts::SLOT) {
+                        self.write(place, (Slot(slot), record.into()), None, now.instant, out);
                     }
                 }
                 Action::Start { .. } | Action::Stop { .. } => {}
@@ -65,13 +64,19 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        self.failover.set_has_working_disk(self.disk.works());
-        if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial()) {
+        // A standby may be unable to finish a session whose centre it takes over, and a slow disk can.
+        let is_deciding = |own: &Running| {
+            !own.controller.is_settled(now) && own.controller.status(now).is_centre == Some(true)
+        };
+        let is_borne =
+            || !self.disk.is_stuck(now) && self.buses.iter().flat_map(|bus| &bus.running).any(is_deciding);
+        self.failover.set_has_working_disk(self.disk.works() || is_borne());
+        if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }
         let is_check_due = self.handback_check_due <= now;
         if is_check_due {
-            self.handback_check_due = now + HANDBACK_CHECK_INTERVAL;
+            self.handback_check_due = now + CHECK_INTERVAL;
         }
         let is_settled = |&place: &usize| {
             self.buses[place].running.as_ref().is_some_and(|own| own.controller.is_settled(now))
@@ -104,20 +109,23 @@ impl<T: Tap> Host<T> {
         self.has_boots_pending |= started.is_some();
     }
 
-    /// A controller takes its records to be durable, so it waits until they are. Its supervisor keeps the devices up meanwhile.
+    /// A controller starts from durable records only, so it waits for those that are pending. Its supervisor keeps the devices
+    /// up meanwhile. Without standbys it does not wait for a disk that has stalled, since nobody else could report for it.
     fn boot_if_due(&mut self, place: usize, now: Now) {
         let bus = &mut self.buses[place];
         let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
         bus.supervise(&self.settings, epoch, now.instant);
         self.schedule.mark(Task::Supervisor(place));
-        if !self.disk.is_durable(bus.last_write) {
+        if bus.records.has_pending() && (self.disk.works() || self.shards[bus.shard].guard == Guard::Standbys)
+        {
+            self.review_due = self.review_due.min(now.instant + CHECK_INTERVAL);
             self.has_boots_pending = true;
             return;
         }
         let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw() };
         bus.boot(&self.settings, incarnation, now, &mut self.tap);
         self.schedule.mark(Task::Controller(place));
-        for (slot, record) in bus.records.clone() {
+        for (slot, record) in bus.records.durable().clone() {
             self.copy(place, slot, &record, now.instant);
         }
     }

@@ -46,7 +46,9 @@ impl<T: Tap> Host<T> {
     /// The status of one bus, if its controller is running here, or of all whose controllers are.
     pub fn bus_statuses(&self, only: Option<BusId>, now: Instant) -> impl Iterator<Item = BusStatus<'_>> {
         let chosen = self.buses.iter().filter(move |bus| only.is_none_or(|only| only == bus.config.site.bus));
-        chosen.filter_map(move |bus| bus.status(&self.shards[bus.shard], now))
+        chosen.filter_map(move |bus| {
+            bus.status(&self.shards[bus.shard], self.failover.wall_clock_error_s(), now)
+        })
     }
 
     /// A snapshot for operators.
@@ -78,8 +80,9 @@ impl<T: Tap> Host<T> {
 }
 
 impl Bus {
-    fn status(&self, shard: &Shard, now: Instant) -> Option<BusStatus<'_>> {
+    fn status(&self, shard: &Shard, corrected_s: f64, now: Instant) -> Option<BusStatus<'_>> {
         let mut controller = self.running.as_ref()?.controller.status(now);
+        controller.clock_error_s = controller.clock_error_s.map(|error_s| error_s + corrected_s);
         if shard.is_displaced() {
             (controller.phase, controller.applied, controller.held_up_by) = (Phase::Displaced, None, None);
         } else if !shard.may_act(now) {

@@ -20,7 +20,7 @@ pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<(Fingerprint, u64), IterateDi
 #[derive(Debug, Default)]
 pub(crate) struct Inspector {
     pub saved: SavedIterates,
-    /// The iterate that the machine has last written for the bus, or has found on its disk.
+    /// The iterate that is durable on the machine's disk.
     pub on_disk: Option<Record>,
     site: Fingerprint,
     /// The newest session that this incarnation has resumed or been given a forecast for.

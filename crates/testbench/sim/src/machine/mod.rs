@@ -323,7 +323,9 @@ impl Machine {
             Input::Synced { .. } => {
                 process.synced += process.syncing as u64;
                 for place in process.unsynced.drain(..std::mem::take(&mut process.syncing)) {
-                    self.buses[place].disk.sync_next(&mut self.random);
+                    let disk = &mut self.buses[place].disk;
+                    disk.sync_next(&mut self.random);
+                    process.host.tap.set_iterate_on_disk(place, disk.contents().get(&ITERATE_SLOT));
                 }
                 process.host.on_synced(reading.instant, process.synced);
             }

@@ -3,7 +3,7 @@
 use super::Machine;
 use crate::engine::EventQueue;
 use crate::log::HostEvent;
-use feederwide_controller::{EventKind, ITERATE_SLOT};
+use feederwide_controller::EventKind;
 use feederwide_host::Output;
 use feederwide_model::{HostId, Instant, Train};
 
@@ -43,9 +43,6 @@ impl Machine {
             Output::Write { bus, slot, record } => {
                 let place = self.place_of(bus);
                 let process = self.process.as_mut().expect("only a live process writes");
-                if slot == ITERATE_SLOT {
-                    process.host.tap.wrote_iterate(place, &record);
-                }
                 process.unsynced.push_back(place);
                 self.buses[place].disk.write(slot, record);
             }

@@ -45,9 +45,9 @@ impl Probe {
         self.buses.push(Watched { bus, inspector, solves: 0, sped_up: (Session(0), 1) });
     }
 
-    pub fn wrote_iterate(&mut self, place: usize, record: &Record) {
+    pub fn set_iterate_on_disk(&mut self, place: usize, record: Option<&Record>) {
         if let Some(inspector) = &mut self.buses[place].inspector {
-            inspector.on_disk = Some(record.clone());
+            inspector.on_disk = record.cloned();
         }
     }
 

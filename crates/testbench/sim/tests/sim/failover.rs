@@ -187,3 +187,31 @@ fn a_reload_keeps_the_lease_and_restarts_only_the_bus_that_has_changed() {
         record.events.iter().filter(|row| row.kind == Kind::Restart).map(|row| row.bus).collect();
     assert!(matches!(restarted[..], [first, second] if first == second), "{restarted:?}");
 }
+
+#[test]
+fn a_disk_that_fills_between_sessions_costs_none_even_at_the_centre() {
+    let script = "[[fault]]\nwho = 'centre'\nsession = 1\nafter_s = 280\ndo = { kind = 'disk_full' }";
+    let (_, summary) = run(&sunny(100, 20, 2), &with_standbys(script), Record::default()).unwrap();
+    assert!(matches!(summary.takeovers[..], [only] if only.time_s < 300.0), "{:?}", summary.takeovers);
+    assert_eq!(verdicts(&summary.sessions), [Applied; 2]);
+}
+
+#[test]
+fn a_wrong_wall_clock_costs_nothing_although_its_host_has_taken_over_the_whole_tree() {
+    for ahead_s in [-500, 500] {
+        let script =
+            [1, 2].map(|machine| fault(machine, "session = 1\nafter_s = 100", "'disk_full'")).concat()
+                + &fault(0, "session = 1\nafter_s = 200", &format!("'wall_clock', ahead_s = {ahead_s}"));
+        let options = Options { machines: Some(3), ..with_standbys(&script) };
+        assert_eq!(verdicts(&checked(&sunny(30, 6, 3), &options)), [Applied; 3], "{ahead_s}");
+    }
+}
+
+#[test]
+fn without_standbys_a_reload_does_not_wait_for_a_full_disk() {
+    let script = "[[fault]]\nwho = { buses = [5] }\nsession = 2\ndo = { kind = 'disk_full' }\n\
+                  [[fault]]\nwho = { buses = [5] }\nsession = 2\nafter_s = 100\nfor_s = 50\ndo = { kind = 'old_bundle' }";
+    let (record, _) = run(&sunny(30, 6, 3), &with_script(script), Record::default()).unwrap();
+    assert_eq!(record.events.iter().filter(|row| row.kind == Kind::Restart).count(), 2);
+    assert_eq!(record.fallbacks.len(), 0);
+}
