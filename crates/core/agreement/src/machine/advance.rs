@@ -216,14 +216,12 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn put_on_record(&mut self, vote: Vote<P::Summary, P::Setpoints>, out: &mut Vec<Output<P>>) {
-        let Vote { session, tree, site, id, used, setpoints, .. } = vote;
+        let Vote { session, tree, id, used, setpoints, .. } = vote;
         let used = used.into_iter().map(|(bus, cited)| (bus, cited.id)).collect();
         if self.open_sessions.vote(session, tree) {
             out.push(Output::Report(Event::Forecast(session)));
         }
-        if site == self.votes.site() {
-            out.push(Output::Report(Event::Converged { session, vote: id, used, setpoints }));
-        }
+        out.push(Output::Report(Event::Converged { session, vote: id, used, setpoints }));
     }
 
     fn may_close(&self) -> bool {

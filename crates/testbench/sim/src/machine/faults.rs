@@ -292,17 +292,16 @@ impl Machine {
     }
 }
 
-/// Where the bus has no device, or no balanced line to switch, its limit changes instead.
+/// Where the bus has no device, or no second balanced line, its limit changes instead.
 fn undo(change: Change, BusConfig { site, keys, .. }: &mut BusConfig) {
     match change {
         Change::Device if !site.devices.is_empty() => {
             site.devices.reverse();
             site.devices.iter_mut().for_each(|device| device.s_max_mva *= 2.0);
         }
-        Change::Switch if site.wiring.is_none() && !site.neighbours.is_empty() => {
+        Change::Switch if site.wiring.is_none() && site.neighbours.len() > 1 => {
             site.neighbours.pop();
             keys.pop();
-            site.line.take_if(|_| site.neighbours.is_empty());
         }
         _ => site.v_max_pu = site.v_max_pu.next_up(),
     }

@@ -95,8 +95,10 @@ impl Inspector {
                     self.saved.lock().insert((self.site, digest(record)), (session, estimate_digest(solver)));
                     self.saved_session = session;
                 }
+                // A controller that has taken up no forecast can only be recalling a vote from its disk.
                 Action::Report(vote)
                     if vote.kind == EventKind::Converged
+                        && session > Session(0)
                         && self.has_forecast
                         && vote.session == self.session
                         && vote.session > self.saved_session =>
