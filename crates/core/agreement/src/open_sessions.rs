@@ -252,6 +252,15 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().any(|entry| entry.session == session && now < entry.start.after(DEADLINE))
     }
 
+    /// Whether the bus has had a forecast for a later session than this, but none for this.
+    pub fn has_missed(&self, session: SessionId) -> bool {
+        let newest_first = self.entries.iter().rev().take_while(|entry| entry.session >= session);
+        newest_first
+            .filter(|entry| entry.forecast != Forecast::Missing)
+            .last()
+            .is_some_and(|entry| entry.session > session)
+    }
+
     /// Whether `session` has passed its deadline unanswered.
     pub fn is_overdue(&self, session: SessionId) -> bool {
         self.entries.iter().any(|entry| entry.session == session && entry.deadline != Deadline::Ahead)

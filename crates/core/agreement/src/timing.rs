@@ -12,6 +12,7 @@
 //!
 //! `journal/commit.md` has the measurements behind the constants.
 
+use crate::recovery::UPTIME_ERROR;
 use feederwide_model::Instant;
 use feederwide_model::tolerance::DEADLINE;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,13 @@ impl Timing {
         let by_ms = saturate((by.as_micros() + 500) / 1000);
         let aged = |span_ms: Option<u32>| span_ms.map(|span_ms| span_ms.saturating_add(by_ms));
         Self { age_ms: aged(self.age_ms), uptime_ms: aged(self.uptime_ms), ..self }
+    }
+
+    /// Takes back the part of its ageing that may be an illusion: after a sender's clock has stood still, its datagrams
+    /// seem to be that late. An age that is too high is safe, but an uptime that is too high makes a survivor of nobody.
+    pub fn doubting_uptime(self, excess_delay: Duration) -> Self {
+        let doubtful_ms = saturate(excess_delay.saturating_sub(UPTIME_ERROR).as_millis());
+        Self { uptime_ms: self.uptime_ms.map(|uptime_ms| uptime_ms.saturating_sub(doubtful_ms)), ..self }
     }
 }
 

@@ -93,6 +93,8 @@ pub struct Update<'a> {
     pub bytes: &'a [u8],
     /// An estimate of the time since the neighbour offered it.
     pub age: Duration,
+    /// The part of that by which it seems to have taken longer than the least delay.
+    pub excess: Duration,
 }
 
 impl Link {

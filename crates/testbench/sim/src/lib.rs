@@ -12,6 +12,7 @@
 
 mod deliveries;
 mod engine;
+mod holders;
 mod log;
 mod machine;
 mod observer;

@@ -1,12 +1,14 @@
 //! All that listens to a run's log, and the plainest way to make a run.
 
 use crate::deliveries::Deliveries;
+use crate::holders::{Holders, Standing};
 use crate::log::{Entry, HostEvent};
 use crate::outcome::OutcomeCounter;
 use crate::simulation::{News, simulate};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Summary, Verdict};
+use feederwide_controller::EventKind;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_record::{Recorder, Sink, StoppedClock};
@@ -30,6 +32,7 @@ pub(crate) struct Observer<'a, S> {
     watch: Watch<'a>,
     takeovers: TakeoverLog,
     deliveries: Deliveries,
+    holders: Holders,
     stopped_clocks: Vec<StoppedClock>,
 }
 
@@ -44,13 +47,22 @@ impl<'a, S: Sink> Observer<'a, S> {
             watch: Watch::new(case),
             takeovers: TakeoverLog::new(options.groups(case)?.len()),
             deliveries,
+            holders: Holders::new(case.sites().len()),
             stopped_clocks: Vec::new(),
         })
     }
 
     pub fn see(&mut self, entry: Entry) -> io::Result<()> {
+        let standing = self.holders.see(&entry);
+        let is_order = match &entry.what {
+            HostEvent::Report(event) => matches!(event.kind, EventKind::Release | EventKind::Apply),
+            other => matches!(other, HostEvent::Told(_)),
+        };
+        if is_order && standing == Standing::Overruled {
+            return Ok(());
+        }
         self.tally.count(&entry);
-        self.watch.see(&entry);
+        self.watch.see(&entry, standing);
         self.takeovers.see(&entry);
         self.deliveries.see(&entry);
         if let HostEvent::ClockStopped(span) = entry.what {

@@ -111,8 +111,14 @@ impl<P: Payload> Agreement<P> {
 
     /// Whether a vote in the current session could still be committed in time.
     pub(super) fn is_open(&self, now: Instant) -> bool {
-        let in_time =
-            |age| if self.is_centre() { age + self.path_delay().lead() <= DEADLINE } else { age < DEADLINE };
+        // A restarted centre takes the age from a neighbour, whose clock may have stood still. Its forecast knows better.
+        let in_time = |age| {
+            if self.is_centre() {
+                age + self.path_delay().lead() <= DEADLINE && self.open_sessions.is_in_time(self.session, now)
+            } else {
+                age < DEADLINE
+            }
+        };
         !self.outcomes.is_over(self.session) && self.start.is_some_and(|start| in_time(start.age(now)))
     }
 

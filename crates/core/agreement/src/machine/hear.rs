@@ -59,6 +59,12 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
+    /// Says that the deadline of a session runs from `age` ago at the latest. That does not show the session to be new.
+    pub fn backdate(&mut self, now: Instant, session: SessionId, age: Duration) {
+        self.dirty = true;
+        self.open_sessions.backdate(session, Start::at(now).earlier_by(age));
+    }
+
     fn note_issue(&mut self, session: SessionId, issued: Start, is_fresh: bool) {
         if !is_fresh {
             self.restarted_since = self.restarted_since.max(session);

@@ -18,7 +18,7 @@ use super::Agreement;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
-use feederwide_model::{Fingerprint, Instant, Port};
+use feederwide_model::{Fingerprint, Instant, Port, SessionId};
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,13 +60,20 @@ impl<P: Payload> Agreement<P> {
                 if commit.session > self.outcomes.forgotten {
                     self.decision.get_or_insert(Decision { commit, tree, vote, from: Some(port) });
                 }
-            } else if !self.open_sessions.is_in_time(commit.session, now) {
+            } else if !self.is_surely_in_time(commit.session, now) {
                 self.peers[port].refused =
                     Some(Refusal { commit, is_sure: watermark.recalls(commit.session) });
             } else {
                 self.add_commit(commit, tree, chosen);
             }
         }
+    }
+
+    /// A bus that has restarted since it voted may know the session's age only from the centre.
+    fn is_surely_in_time(&self, session: SessionId, now: Instant) -> bool {
+        let may_be_old =
+            self.open_sessions.has_missed(session) && !self.forecasts.provisional.contains(session);
+        self.open_sessions.is_in_time(session, now) && !may_be_old
     }
 
     /// Lets go of a decision whose fate is known.

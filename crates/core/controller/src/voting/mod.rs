@@ -166,7 +166,8 @@ impl Voting {
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
-        self.peers[port].held_back = Some(Box::new((message, timing.aged(update.age), now)));
+        self.peers[port].held_back =
+            Some(Box::new((message, timing.aged(update.age).doubting_uptime(update.excess), now)));
         true
     }
 

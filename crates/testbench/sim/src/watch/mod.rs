@@ -3,10 +3,11 @@
 mod devices;
 mod iterates;
 
+use crate::holders::Standing;
 use crate::log::{Entry, HostEvent, Observation};
 use devices::Devices;
 use feederwide_grid::Case;
-use feederwide_model::{HostId, Session};
+use feederwide_model::Session;
 use feederwide_record::{Breach, Promise};
 use iterates::Iterates;
 
@@ -20,40 +21,23 @@ pub(crate) struct Watch<'a> {
     case: &'a Case,
     devices: Devices<'a>,
     iterates: Iterates<'a>,
-    /// With standbys, the machine that has last gained each bus's lease.
-    holders: Vec<Option<HostId>>,
-    has_holder_ordered: Vec<bool>,
     pub breaches: Vec<Breach>,
 }
 
 impl<'a> Watch<'a> {
     pub fn new(case: &'a Case) -> Self {
         let network = case.network();
-        Self {
-            case,
-            devices: Devices::new(network),
-            iterates: Iterates::new(network),
-            holders: vec![None; case.sites().len()],
-            has_holder_ordered: vec![false; case.sites().len()],
-            breaches: Vec::new(),
-        }
+        Self { case, devices: Devices::new(network), iterates: Iterates::new(network), breaches: Vec::new() }
     }
 
-    pub fn see(&mut self, entry: &Entry) {
-        if let HostEvent::LeaseGained { host, .. } = entry.what {
-            (self.holders[entry.bus], self.has_holder_ordered[entry.bus]) = (Some(host), false);
-        }
-        let is_succeeded =
-            entry.host.zip(self.holders[entry.bus]).is_some_and(|(host, holder)| host != holder);
-        self.has_holder_ordered[entry.bus] |= !is_succeeded && matches!(entry.what, HostEvent::Told(_));
+    pub fn see(&mut self, entry: &Entry, standing: Standing) {
+        let is_succeeded = standing != Standing::Holder;
         let checked = match &entry.what {
-            // A machine whose clock stood still runs on for a moment. It is judged by what neighbours and devices take.
             &HostEvent::Observation(Observation::Said(port, said)) if is_succeeded => {
                 self.iterates.see_former(entry.bus, port, said);
                 Ok(())
             }
             HostEvent::Observation(_) if is_succeeded => Ok(()),
-            HostEvent::Told(_) if is_succeeded && self.has_holder_ordered[entry.bus] => Ok(()),
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
             other => self.devices.see(entry.bus, other),
         };
