@@ -19,6 +19,10 @@ use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
 use feederwide_model::{Fingerprint, Instant, Port, SessionId};
+use std::time::Duration;
+
+/// A timekeeper's own idea of the session's age can be too low by this much.
+const CLOCK_SLACK: Duration = Duration::from_secs(3);
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +77,7 @@ impl<P: Payload> Agreement<P> {
     fn is_surely_in_time(&self, session: SessionId, now: Instant) -> bool {
         let may_be_old =
             self.open_sessions.has_missed(session) && !self.forecasts.provisional.contains(session);
-        self.open_sessions.is_in_time(session, now) && !may_be_old
+        self.open_sessions.is_in_time(session, now + CLOCK_SLACK) && !may_be_old
     }
 
     /// Lets go of a decision whose fate is known.

@@ -99,10 +99,11 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     let statuses: Vec<_> = world.buses.iter().map(|bus| bus.agreement.status(world.now())).collect();
     // Only the restart of the centre *and* of a neighbour may leave a session's outcome unknown, or that of a timekeeper
-    // which the decision reaches after the deadline.
+    // which the decision reaches too late.
     let restarted = world.buses.iter().filter(|bus| bus.has_restarted()).count();
-    let is_forgotten =
-        |reason| restarted + usize::from(world.is_past_deadline()) > 1 && reason == Some(Reason::Forgotten);
+    let is_forgotten = |reason| {
+        restarted + usize::from(world.is_too_late_to_commit()) > 1 && reason == Some(Reason::Forgotten)
+    };
     let newest_commit = world.history.stories().filter(|(_, story)| story.committed.is_some()).last();
     // A commit cannot spread once every bus may have lost it.
     let is_remembered = |_: &_| !scenario.lossy_disks || restarted < world.buses.len();

@@ -151,8 +151,8 @@ impl World {
         scenario.links().filter(|&(a, b)| self.port(scenario, a, b).and(self.port(scenario, b, a)).is_some())
     }
 
-    pub fn is_past_deadline(&self) -> bool {
-        self.ticks >= 2
+    pub fn is_too_late_to_commit(&self) -> bool {
+        self.ticks >= 1
     }
 
     /// Whether the deadline has passed, but not by the clock of the machine that was paused.

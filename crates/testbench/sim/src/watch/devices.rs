@@ -34,7 +34,14 @@ impl<'a> Devices<'a> {
         Self { network, certified, holding, buses: vec![Bus::default(); network.sites().len()] }
     }
 
-    pub fn see(&mut self, bus: usize, happening: &HostEvent) -> Result<(), Violation> {
+    /// The orders of a machine that `is_succeeded` tell its successor nothing.
+    pub fn see(&mut self, bus: usize, happening: &HostEvent, is_succeeded: bool) -> Result<(), Violation> {
+        let checked = self.check(bus, happening);
+        self.buses[bus].has_died |= is_succeeded;
+        checked
+    }
+
+    fn check(&mut self, bus: usize, happening: &HostEvent) -> Result<(), Violation> {
         let tree = self.network.tree_of(bus);
         match happening {
             HostEvent::Report(event)

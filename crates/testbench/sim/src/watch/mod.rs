@@ -39,7 +39,7 @@ impl<'a> Watch<'a> {
             }
             HostEvent::Observation(_) if is_succeeded => Ok(()),
             HostEvent::Observation(observation) => self.iterates.see(entry.bus, observation),
-            other => self.devices.see(entry.bus, other),
+            other => self.devices.see(entry.bus, other, is_succeeded),
         };
         if let Err((promise, session, what)) = checked
             && self.breaches.len() < BREACHES_KEPT
