@@ -35,6 +35,10 @@ impl Holders {
             }
             holders.push((host, Standing::Holder));
         }
+        // The log begins after the homes have gained their leases.
+        if holders.is_empty() {
+            holders.extend(entry.host.map(|host| (host, Standing::Holder)));
+        }
         let Some(place) = holders.iter().position(|&(host, _)| Some(host) == entry.host) else {
             return Standing::Holder;
         };
