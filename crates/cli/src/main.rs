@@ -10,6 +10,10 @@ use feederwide_grid::InputError;
 use feederwided::{exit, output};
 use std::process::ExitCode;
 
+/// The simulator allocates for every datagram, on many threads. `feederwided` keeps the system's leaner allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Distributed optimal power flow for radial networks, with one controller at each bus.
 #[derive(Parser)]
 #[command(name = "feederwide", version, after_help = format!("{}\n`sim` and `run` have done their work whether or not sessions committed.", exit::HELP))]

@@ -4,7 +4,7 @@ use crate::{Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, bail};
 use feederwide_node::mqtt::{Broker, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
-use rumqttc::{AsyncClient, ConnectionError, Event, Packet, Publish, QoS};
+use rumqttc::{AsyncClient, ConnectionError, Event, Packet, Publish, PublishOptions, QoS};
 use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
@@ -82,7 +82,8 @@ impl<'a> Delivery<'a> {
         client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?;
         for batch in self.batches {
             for (name, body) in self.fleet.names().zip(&batch.bodies) {
-                client.try_publish(batch.id.topic.of(name), QoS::AtLeastOnce, true, body.clone())?;
+                let options = PublishOptions::new(QoS::AtLeastOnce).retain(true);
+                client.try_publish(batch.id.topic.of(name), body.clone(), options)?;
             }
         }
         self.unconfirmed = self.batches.len() * self.fleet.hosts.len();

@@ -11,13 +11,12 @@ use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// The port of MQTT over TLS.
 pub const DEFAULT_PORT: u16 = 8883;
 
 /// A connection that has died without a word is noticed within twice this time.
-const KEEP_ALIVE: Duration = Duration::from_secs(10);
+const KEEP_ALIVE_S: u16 = 10;
 
 /// After a broker's restart the whole fleet queues for its handshakes, and a client that gave up would queue again.
 const CONNECTION_TIME_S: u64 = 30;
@@ -42,8 +41,8 @@ impl Topic {
     }
 
     /// The host in a topic's full name.
-    pub fn host_in(name: &str) -> Option<&str> {
-        name.split('/').nth(1)
+    pub fn host_in(name: &[u8]) -> Option<&str> {
+        str::from_utf8(name).ok()?.split('/').nth(1)
     }
 }
 
@@ -103,14 +102,14 @@ impl Broker {
     ) -> (AsyncClient, EventLoop) {
         // A broker drops a client when another shows the same identifier, so none may be able to guess it.
         let id = format!("{user}-{:016x}", random());
-        let mut options = MqttOptions::new(id, self.endpoint.bare_host(), self.endpoint.port);
+        let mut options = MqttOptions::new(id, (self.endpoint.bare_host(), self.endpoint.port));
         options
-            .set_credentials(user, password)
+            .set_credentials(user, password.to_owned())
             .set_transport(Transport::Tls(TlsConfiguration::Rustls(Arc::clone(&self.tls))))
-            .set_keep_alive(KEEP_ALIVE)
+            .set_keep_alive(KEEP_ALIVE_S)
             .set_inflight(u16::try_from(requests).unwrap_or(u16::MAX))
             .set_max_packet_size(bytes_max, usize::MAX);
-        let (client, mut events) = AsyncClient::new(options, requests);
+        let (client, mut events) = AsyncClient::builder(options).capacity(requests).build();
         events.network_options.set_connection_timeout(CONNECTION_TIME_S).set_tcp_nodelay(true);
         (client, events)
     }

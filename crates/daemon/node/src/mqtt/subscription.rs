@@ -8,7 +8,7 @@ use crate::engine::Handle;
 use crate::forecast::{BadForecast, ForecastKind, Intake, NotTaken};
 use crate::{ProvisionalSubmission, Submission};
 use rumqttc::{
-    AsyncClient, ConnectionError, Event, EventLoop, Packet, QoS, StateError, SubscribeFilter,
+    AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
 };
 use std::sync::Arc;
@@ -76,7 +76,11 @@ impl Subscription {
     /// Sends a receipt if it can. One that is lost only makes the publisher report this host.
     pub fn confirm(&self, receipt: &Receipt) {
         let payload = serde_json::to_vec(receipt).expect("plain data always serialises");
-        let _ = self.client.try_publish(Topic::Receipt.of(&self.host), QoS::AtMostOnce, false, payload);
+        let _ = self.client.try_publish(
+            Topic::Receipt.of(&self.host),
+            payload,
+            PublishOptions::new(QoS::AtMostOnce),
+        );
     }
 
     /// The broker need not repeat anything: a message is only ever lost with its connection, and then comes again.
@@ -92,8 +96,8 @@ impl Subscription {
         Arrival::Failure(problem)
     }
 
-    fn read(&self, topic: &str, payload: &[u8]) -> Result<Arrival, BadForecast> {
-        let (topic, submission) = if topic == Topic::Provisional.of(&self.host) {
+    fn read(&self, topic: &[u8], payload: &[u8]) -> Result<Arrival, BadForecast> {
+        let (topic, submission) = if topic == Topic::Provisional.of(&self.host).as_bytes() {
             (Topic::Provisional, ProvisionalSubmission::from_json(payload)?.into())
         } else {
             (Topic::Forecast, Submission::from_json(payload)?)
