@@ -37,6 +37,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 ## Forecasts and sessions
 - [Publishing](publishing.md): getting a forecast to 12,000 hosts.
 - [Provisional forecasts](provisional-forecasts.md): carrying on when a bus's forecast does not come.
+- [One record of a forecast](forecast-record.md): what is kept of a forecast, by whom, and why `trees` is required.
 - [Session numbers](session-numbers.md): refusing, and undoing, a number that is far too high.
 - [Wall clocks](wall-clocks.md): bearing a host whose clock is wrong.
 - [Every forecast on record](every-forecast.md): reporting a true outcome for each session, also after restarts.
@@ -61,8 +62,12 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [HTTP connections](http-connections.md): letting a forecast in while other clients hold every connection.
 - [The runbook, tried out](operating.md): what carrying out its procedures showed.
 - [The live view](live-view.md): showing a running fleet on a map.
+- [The demo, and one verdict](demo.md): a false alarm in the report, and 12,000 buses on two cores.
 - [Switching](switching.md): changing the network while the controllers run.
 - [The Python package](python.md): using the project from a notebook.
+- [Importing from OpenDSS](opendss.md): reading the solved circuit, and checking every import.
+- [pandapower's limits](pandapower-limits.md): what is controllable, and a rectangle of power made of circles.
+- [Blaming a limit](blame.md): telling an infeasible session from a late one.
 - [Standard words](words.md): the renaming of the project's private terms.
 
 ## Testing and measuring

@@ -1,15 +1,17 @@
 """Cases from other tools' networks."""
 
+import warnings
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
+from typing import Any, Literal
 
 import pandas as pd
 
-from . import _native, opendss
+from . import _native, _pandapower, opendss
 from ._case import Case
 from ._errors import FileError, InputError, require
+from .opendss.comparison import compare as compare_with_opendss
 
 
 def from_pandapower(
@@ -27,8 +29,10 @@ def from_pandapower(
 ) -> Case:
     """Makes a case of a radial pandapower network. docs/import.md says what becomes of each element.
 
-    Buses keep their numbers. Each `sgen`, `gen` and `storage` becomes a device, and the columns `element_type` and
-    `element` of `Case.devices` say which. An unsupported element or a loop raises an `InputError` that names it.
+    Buses keep their numbers. Each `sgen`, `gen` and `storage` that is `controllable` becomes a device within its limits,
+    and the columns `element_type` and `element` of `Case.devices` say which. As in `runopp`, only a `gen` is controllable by
+    default. An unsupported element or a loop raises an `InputError` that names it, and an `ImportMismatch` warns if the
+    voltages differ from pandapower's.
 
     Args:
         unbalanced: Keeps the three phases apart, as `runpp_3ph` does. The network needs that function's zero-sequence data.
@@ -66,12 +70,16 @@ def from_pandapower(
         file = Path(folder, "net.json")
         pandapower.to_json(net, str(file))
         try:
-            elements, notes = _native.import_network(file, Path(folder), settings)
+            found = _native.import_network(file, Path(folder), settings)
         except FileError as error:
             raise InputError(None, None, error.problem) from None
         case = Case.read(folder)
-    origins = pd.DataFrame(elements, columns=["device", "element_type", "element"]).astype({"device": "Int64", "element": "Int64"})
-    case.devices, case.notes = case.devices.merge(origins, on="device", how="left"), notes
+    origins = pd.DataFrame(found["elements"], columns=["device", "element_type", "element"])
+    origins = origins.astype({"device": "Int64", "element": "Int64"})
+    case.devices = case.devices.merge(origins, on="device", how="left")
+    case.notes = [*found["notes"], _pandapower.compare(net, found["voltages_pu"], unbalanced)]
+    if case.devices.empty and any(len(net[table]) for table in ["sgen", "asymmetric_sgen", "storage"]):
+        warnings.warn('the case has no devices. To control the generators, set net.sgen["controllable"] = True', stacklevel=2)
     return case
 
 
@@ -81,19 +89,26 @@ def from_opendss(
     load_scale: float = 1.0,
     v_min_pu: float = 0.95,
     v_max_pu: float = 1.05,
-    ratings: bool = False,
+    ratings: bool | Literal["transformers"] = "transformers",
 ) -> Case:
     """Makes an unbalanced case of one session from an OpenDSS circuit. docs/import.md says what becomes of each element.
 
     The column `name` of `Case.buses` and `Case.devices` has OpenDSS's names. Anything that a case cannot express raises
-    an `UnsupportedElement` that names it.
+    an `UnsupportedElement` that names it. `Case.notes` says what was approximated, and how far the case's power flow is
+    from OpenDSS's. If that is beyond the tolerance, there is an `ImportMismatch` warning.
 
     Args:
         master: The circuit's main file.
-        load_scale: Multiplies every load. Regulators and capacitors are taken where OpenDSS's controls leave them at this load.
-        ratings: Whether each line's normal ampacity is its current limit.
+        load_scale: Multiplies every load, on top of the file's own multipliers. Regulators and capacitors are taken where
+            OpenDSS's controls leave them at this load.
+        ratings: Whether normal ratings are current limits. By default only those of transformers are, since OpenDSS
+            gives 400 A to every line that has none.
     """
     require("load_scale", load_scale, 0)
+    if ratings not in (True, False, "transformers"):
+        raise ValueError(f"ratings is {ratings!r}, but must be True, False or 'transformers'")
     with TemporaryDirectory(prefix="feederwide-") as folder:
-        opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings)
-        return Case.read(folder)
+        imported = opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings)
+        case = Case.read(folder)
+    case.notes = imported.notes + compare_with_opendss(case, imported)
+    return case

@@ -5,8 +5,8 @@
 
 use super::{Broker, MessageId, Receipt, Topic, password_of, random};
 use crate::engine::Handle;
-use crate::forecast::{BadForecast, ForecastKind, Intake, NotTaken};
-use crate::{ProvisionalSubmission, Submission};
+use crate::forecast::{BadForecast, Intake, Submission};
+use feederwide_controller::ForecastKind;
 use rumqttc::{
     AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
@@ -97,11 +97,12 @@ impl Subscription {
     }
 
     fn read(&self, topic: &[u8], payload: &[u8]) -> Result<Arrival, BadForecast> {
-        let (topic, submission) = if topic == Topic::Provisional.of(&self.host).as_bytes() {
-            (Topic::Provisional, ProvisionalSubmission::from_json(payload)?.into())
+        let topic = if topic == Topic::Provisional.of(&self.host).as_bytes() {
+            Topic::Provisional
         } else {
-            (Topic::Forecast, Submission::from_json(payload)?)
+            Topic::Forecast
         };
+        let submission = Submission::from_json(payload)?;
         let id = MessageId { topic, session: submission.session, issued_unix_s: submission.issued_unix_s };
         Ok(Arrival::Forecast(id, submission))
     }
@@ -124,23 +125,22 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 engine.set_broker_problem(Some(problem)).await;
             }
             Arrival::Forecast(id, submission) => {
-                let error = take(&intake, id.topic, submission).await.err().map(|error| error.to_string());
+                let kind = if id.topic == Topic::Provisional {
+                    ForecastKind::Provisional
+                } else {
+                    ForecastKind::Real
+                };
+                let error = intake.take(submission, kind).await.err().map(|error| error.to_string());
                 if let Some(error) = &error {
                     tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker");
                 }
-                subscription.confirm(&Receipt { id, error });
+                let stands_in_for =
+                    engine.status().await.map(|node| node.stands_in_for()).unwrap_or_default();
+                subscription.confirm(&Receipt { id, error, stands_in_for });
             }
             Arrival::Unreadable(error) => {
                 tracing::warn!(%error, "the broker sent something that is no forecast")
             }
         }
     }
-}
-
-async fn take(intake: &Intake, topic: Topic, submission: Submission) -> Result<usize, NotTaken> {
-    let kind = match topic {
-        Topic::Provisional => ForecastKind::Provisional,
-        _ => ForecastKind::Real(submission.issued()?),
-    };
-    intake.take(submission, kind).await
 }
