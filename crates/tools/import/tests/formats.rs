@@ -42,6 +42,20 @@ fn matpower_conversion_code_is_carried_out() {
 }
 
 #[test]
+fn a_matpower_generator_keeps_its_limits_on_real_power_and_the_others_are_noted() {
+    let generator = "7 0.4 0 0.3 -0.1 1 100 1 0.35 0.05";
+    let Imported { case, notes, .. } =
+        import_with(LANE, "7   0.2 0   0   0       1       100 1   0.2 0", generator, &Options::default())
+            .unwrap();
+    let range = case.forecast_at(Session(1), 2).ranges[0];
+    assert_eq!((range.p_min, range.p_max), (0.05, 0.35));
+    assert!(
+        notes.iter().any(|note| note.contains("-0.1 to 0.3 Mvar, it has a rating of 0.500 MVA")),
+        "{notes:?}"
+    );
+}
+
+#[test]
 fn an_unrated_reactance_gets_a_rating_that_no_setpoints_can_reach() {
     let options = Options { added_devices: 1.0, ..Options::default() };
     let Imported { case, notes, .. } =

@@ -74,7 +74,7 @@ fn read_buses(workspace: &Workspace, circuit: &mut Circuit) -> Result<Vec<u64>, 
 
 /// A generator at a reference bus sets the source's voltage. Any other becomes a device.
 fn read_generators(workspace: &Workspace, circuit: &mut Circuit) -> Result<(), String> {
-    for (name, [bus, p, q, q_max, _, v, _, status, _, _]) in rows(workspace, "mpc.gen")? {
+    for (name, [bus, p, q, q_max, q_min, v, _, status, p_max, p_min]) in rows(workspace, "mpc.gen")? {
         let node = circuit.nodes.get_mut(&bus_number(&name, bus)?);
         let node = node.ok_or_else(|| format!("{name} is at `{bus}`, which is not a bus"))?;
         let (output, rating) = (Complex64::new(p, q), if q_max.is_finite() { p.hypot(q_max) } else { 0.0 });
@@ -82,17 +82,25 @@ fn read_generators(workspace: &Workspace, circuit: &mut Circuit) -> Result<(), S
             _ if status <= 0.0 => {}
             Some(source) => *source = v,
             None if output.is_finite() => {
-                node.units.push(Unit {
+                let [p_min, p_max] =
+                    [p_min, p_max].map(|limit| Some(limit).filter(|limit| limit.is_finite()));
+                if p_min.zip(p_max).is_some_and(|(min, max)| min > max) {
+                    return Err(format!("{name} has a PMIN above its PMAX"));
+                }
+                let unit = Unit {
                     kind: DeviceKind::Solar,
                     output,
                     rating,
                     connection: Connection::Wye,
-                    control: Some(Control::FREE),
+                    control: Some(Control { p_min, p_max, ..Control::FREE }),
                     element: None,
-                });
-                circuit
-                    .notes
-                    .push(format!("{name} became a curtailable device, which does not hold its voltage"));
+                };
+                circuit.notes.push(format!(
+                    "{name} became a curtailable device, which does not hold its voltage. In place of its limits of \
+                     {q_min} to {q_max} Mvar, it has a rating of {:.3} MVA",
+                    unit.s_max()
+                ));
+                node.units.push(unit);
             }
             None => return Err(format!("{name} generates `{output}`, which is not a finite number")),
         }
