@@ -14,7 +14,8 @@ set aside for the reasons given, without measurement.
 | What does the access list look like? | Three explicit rules for each host. | One pattern with `%u` is shorter, but would also let in any user that an operator adds for another purpose. |
 | Which client identifier? | A random one. | A broker drops a client when another shows its identifier. With names as identifiers any host could cut off any other. |
 
-The client library is `rumqttc`, which is pure Rust and takes our own `rustls` settings. Its last release pins a `rustls-webpki` with four advisories, so we use its maintained fork, `rumqttc-v4-next`.
+The client library is `rumqttc`, which is pure Rust and takes our own `rustls` settings. Its last release pins a `rustls-webpki` with four advisories, so we use a maintained fork, `rumqttc-v4-next`.
+The fork sends queued messages ahead of a subscription that was asked for first. On a loaded machine, `publish` thus missed a receipt and waited 40 s for it. It now publishes only once its subscription is confirmed.
 
 **Measurement.** `crates/tools/publish/examples/many_hosts.rs` opens one TLS connection for each bundle, with the node's own
 subscription code. Each connection checks its rows against its buses and sends a receipt. **It saves and solves nothing**, so a real host adds

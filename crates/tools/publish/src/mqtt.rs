@@ -63,7 +63,11 @@ impl<'a> Delivery<'a> {
         while self.unanswered > 0 && Instant::now() < until {
             let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
-                Ok(Event::Incoming(Packet::ConnAck(_))) => self.publish(&client)?,
+                Ok(Event::Incoming(Packet::ConnAck(_))) => {
+                    client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?
+                }
+                // The client may send messages ahead of a subscription, and a quick host's receipt would then be lost.
+                Ok(Event::Incoming(Packet::SubAck(_))) => self.publish(&client)?,
                 Ok(Event::Incoming(Packet::PubAck(_))) => {
                     self.unconfirmed = self.unconfirmed.saturating_sub(1)
                 }
@@ -117,7 +121,6 @@ impl<'a> Delivery<'a> {
     }
 
     fn publish(&mut self, client: &AsyncClient) -> Result<()> {
-        client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?;
         for batch in self.batches {
             for (name, body) in self.fleet.names().zip(&batch.bodies) {
                 let options = PublishOptions::new(QoS::AtLeastOnce).retain(true);
