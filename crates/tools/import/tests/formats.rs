@@ -43,16 +43,18 @@ fn matpower_conversion_code_is_carried_out() {
 
 #[test]
 fn a_matpower_generator_keeps_its_limits_on_real_power_and_the_others_are_noted() {
-    let generator = "7 0.4 0 0.3 -0.1 1 100 1 0.35 0.05";
-    let Imported { case, notes, .. } =
-        import_with(LANE, "7   0.2 0   0   0       1       100 1   0.2 0", generator, &Options::default())
-            .unwrap();
-    let range = case.forecast_at(Session(1), 2).ranges[0];
-    assert_eq!((range.p_min, range.p_max), (0.05, 0.35));
-    assert!(
-        notes.iter().any(|note| note.contains("-0.1 to 0.3 Mvar, it has a rating of 0.500 MVA")),
-        "{notes:?}"
-    );
+    let with_limits = |limits: &str| {
+        let generator = format!("7 0.4 0 0.3 -0.1 1 100 1 {limits}");
+        import_with(LANE, "7   0.2 0   0   0       1       100 1   0.2 0", &generator, &Options::default())
+    };
+    for (limits, p_min, p_max) in [("0.35 0.05", 0.05, 0.35), ("9999 0", 0.0, 0.4)] {
+        let Imported { case, notes, .. } = with_limits(limits).unwrap();
+        let range = case.forecast_at(Session(1), 2).ranges[0];
+        assert_eq!((range.p_min, range.p_max), (p_min, p_max));
+        let noted = format!("-0.1 to 0.3 Mvar became {p_min} to {p_max} MW and 0.500 MVA");
+        assert!(notes.iter().any(|note| note.contains(&noted)), "{notes:?}");
+    }
+    assert!(with_limits("0.1 0.2").is_err_and(|error| error.to_string().contains("PMIN above its PMAX")));
 }
 
 #[test]

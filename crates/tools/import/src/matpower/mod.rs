@@ -82,23 +82,29 @@ fn read_generators(workspace: &Workspace, circuit: &mut Circuit) -> Result<(), S
             _ if status <= 0.0 => {}
             Some(source) => *source = v,
             None if output.is_finite() => {
-                let [p_min, p_max] =
-                    [p_min, p_max].map(|limit| Some(limit).filter(|limit| limit.is_finite()));
-                if p_min.zip(p_max).is_some_and(|(min, max)| min > max) {
+                if p_min > p_max {
                     return Err(format!("{name} has a PMIN above its PMAX"));
                 }
+                // Files write a huge number for no limit, so a limit may narrow the range but does not set the rating.
+                let narrowing =
+                    |limit: f64| Some(limit).filter(|limit| limit.abs() <= rating.max(output.norm()));
                 let unit = Unit {
                     kind: DeviceKind::Solar,
                     output,
                     rating,
                     connection: Connection::Wye,
-                    control: Some(Control { p_min, p_max, ..Control::FREE }),
+                    control: Some(Control {
+                        p_min: narrowing(p_min),
+                        p_max: narrowing(p_max),
+                        ..Control::FREE
+                    }),
                     element: None,
                 };
+                let (range, s_max) = (unit.snapshot(), unit.s_max());
                 circuit.notes.push(format!(
-                    "{name} became a curtailable device, which does not hold its voltage. In place of its limits of \
-                     {q_min} to {q_max} Mvar, it has a rating of {:.3} MVA",
-                    unit.s_max()
+                    "{name} became a device, which does not hold its voltage. Its limits of {p_min} to {p_max} MW and \
+                     {q_min} to {q_max} Mvar became {} to {} MW and {s_max:.3} MVA",
+                    range.p_min, range.p_max
                 ));
                 node.units.push(unit);
             }
