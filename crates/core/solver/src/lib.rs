@@ -20,6 +20,7 @@ mod device;
 mod limits;
 mod line;
 mod line_end;
+mod margin;
 mod message;
 mod method;
 mod response;

@@ -1,7 +1,7 @@
 //! One bus's end of one line: the last message received, the next to send, and whether that is worth sending.
 
 use crate::response::{Response, Triple, closed_loop};
-use crate::scale::{PriceScale, ScaleData, Totals, TreeScaling};
+use crate::scale::{PriceScale, ScaleData, Scales, Side};
 use crate::{Message, Method};
 use nalgebra::Matrix3;
 use serde::{Deserialize, Serialize};
@@ -67,16 +67,16 @@ impl LineEnd {
         self.received.map_or_else(Response::default, |received| received.response())
     }
 
-    /// What lies behind a child.
-    pub fn totals(&self) -> Totals {
-        self.received.map_or_else(Totals::default, |received| received.scale_data().into())
+    /// The scale of the neighbour's side.
+    pub fn side(&self) -> Side {
+        self.received.map_or_else(Side::default, |received| received.scale_data().into())
     }
 
     /// Corrects the parent's last supply for a change in the energy price, until the parent speaks again.
     pub fn reprice(&mut self, change: f64) {
         if let (Neighbour::Parent, Some(received)) = (self.neighbour, &mut self.received) {
             let attenuated =
-                Triple::x() * change * TreeScaling::from(received.scale_data()).price_attenuation;
+                Triple::x() * change * Side::from(received.scale_data()).price_attenuation;
             let supply = received.response() - Response::constant(attenuated);
             *received = Message::new(&supply, &self.input, received.scale_data(), received.infeasible());
         }
@@ -115,8 +115,9 @@ impl LineEnd {
     }
 
     /// How far the line's state would move if the neighbour received `outgoing` in place of `last_sent`, in units of
-    /// the least move worth a message. `impedance` is that from the source to this bus.
-    pub fn news(&self, last_sent: &Message, prices: PriceScale, impedance: f64) -> f64 {
+    /// the least move worth a message.
+    pub fn news(&self, last_sent: &Message, scales: &Scales) -> f64 {
+        let Scales { prices, impedance, .. } = *scales;
         let Some(outgoing) = self.outgoing.filter(|outgoing| outgoing != last_sent) else { return 0.0 };
         let (new, old, other) = (outgoing.response(), last_sent.response(), self.response());
         let own_move = closed_loop(new.slope * other.slope) * (new.at(&self.input) - old.at(&self.input));
@@ -137,19 +138,8 @@ impl LineEnd {
         let bent =
             loop_gains(&new).zip_map(&loop_gains(&old), |new, old| (new - old).abs() / (1.0 + new.min(old)));
         let flipped = f64::from(outgoing.infeasible() != last_sent.infeasible());
-        let rescaled =
-            rescaling(self.neighbour, [outgoing.scale_data(), last_sent.scale_data()], self.size, prices);
+        let rescaled = scales.change(outgoing.scale_data().into(), last_sent.scale_data().into());
         let steering = bent.max().max(rescaled).max(flipped) / LEAST_STEERING;
         moved.max(steering.min(2.0))
     }
-}
-
-/// The largest relative change in the numbers of scale that are sent to `neighbour`, on a line of this `size`.
-pub fn rescaling(neighbour: Neighbour, [new, old]: [ScaleData; 2], size: f64, prices: PriceScale) -> f64 {
-    let least = match neighbour {
-        Neighbour::Parent => [0.0, prices.typical, 1.0, 100.0 * prices.resolution].map(|unit| unit * size),
-        Neighbour::Child => [0.0, 0.0, 0.0, 1.0],
-    };
-    let change = |index: usize| (new[index] - old[index]).abs() / (new[index].abs() + least[index] + 1e-12);
-    (0..new.len()).map(change).fold(0.0, f64::max)
 }

@@ -1,22 +1,22 @@
-//! What one bus tells a neighbour: thirteen numbers and a flag, whatever lies behind it.
+//! What one bus tells a neighbour: seventeen numbers and a flag, whatever lies behind it.
 
 use crate::response::{Response, Triple};
-use crate::scale::ScaleData;
+use crate::scale::{SCALE_NUMBERS, ScaleData};
 use nalgebra::Matrix3;
 use serde::{Deserialize, Serialize};
 
-const NUMBERS: usize = 13;
+const NUMBERS: usize = 9 + SCALE_NUMBERS;
 
 /// No honest number comes near this, and products of several stay finite.
 const LARGEST: f32 = 1e18;
 
-/// A bus's side of one line: its response, and four numbers of scale.
+/// A bus's side of one line: its response, and the numbers of scale.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     offset: [f32; 3],
     /// The upper triangle, row by row.
     slope: [f32; 6],
-    scale_data: [f32; 4],
+    scale_data: [f32; SCALE_NUMBERS],
     /// Some limit behind the sender cannot be met.
     infeasible: bool,
 }

@@ -5,7 +5,7 @@ use crate::device::{self, DeviceProblem};
 use crate::limits::{LimitPenalties, Limits};
 use crate::line_end::{LineEnd, Neighbour, Reply, ReplyContext};
 use crate::response::{Response, Triple, closed_loop};
-use crate::scale::{PriceScale, Totals, TreeScaling};
+use crate::scale::{Outlay, Scales, Totals};
 use crate::subproblem::{Point, Subproblem};
 use crate::{Message, Method};
 use feederwide_model::{DeviceRange, Estimate, Forecast, Instant, Line, Port, Power, Site};
@@ -47,9 +47,8 @@ pub struct Solver {
     setpoints: Vec<Power>,
     limits: Limits,
     damping: Damping,
-    totals: Totals,
-    scaling: TreeScaling,
-    prices: PriceScale,
+    scales: Scales,
+    outlay: Outlay,
     residual: f64,
     /// The iterate from before this session, to go back to if the session proves infeasible.
     #[serde(skip)]
@@ -105,9 +104,8 @@ impl Solver {
             setpoints: vec![Power::default(); site.devices.len()],
             limits: Limits::default(),
             damping: Damping::new(method, site),
-            totals: Totals::default(),
-            scaling: TreeScaling::default(),
-            prices: PriceScale::default(),
+            scales: Scales::default(),
+            outlay: Outlay::default(),
             residual: 0.0,
             fallback: None,
             has_voltage_margin: false,
@@ -163,12 +161,12 @@ impl Solver {
     pub fn step_at_time_scale(&mut self, site: &Site, time_scale: u32, now: Instant) {
         let Some(forecast) = self.forecast.take() else { return };
         assert_eq!(self.ends.len(), site.neighbours.len(), "an iterate belongs to one site");
-        self.update_scaling(site, &forecast);
+        self.update_scales(site, &forecast);
         let load = Response::constant(Triple::new(forecast.load.p, forecast.load.q, 0.0));
         let step = Step {
             site,
             forecast: &forecast,
-            devices: self.damping.devices(site, &forecast, self.prices),
+            devices: self.damping.devices(site, &forecast, self.scales.prices),
             below: self.ends[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
             elapsed_s: ((now - self.last_step) * time_scale).min(2 * UPDATE_INTERVAL).as_secs_f64(),
         };
@@ -178,16 +176,16 @@ impl Solver {
             None => self.solve_source(&step),
         };
         self.reply_to_children(&step, &solved);
-        self.residual = ((self.point.demand - before.demand).xy().norm() / self.totals.size())
+        self.residual = ((self.point.demand - before.demand).xy().norm() / self.scales.subtree.size())
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
-        let moving = self.update_multipliers(&step, &solved) | self.update_damping(&step);
+        let moving = self.update_multipliers(&step, &solved) | self.update_damping(&step) | self.scales.update_margin(self.has_voltage_margin && feederwide_model::knob!("budget", 0.7) > 0.0, step.elapsed_s);
         (self.last_step, self.next_step) =
             (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
         self.forecast = Some(forecast);
     }
 
     fn infeasible_reports(&self) -> usize {
-        let absurd = self.point.supply.xy().norm() > ABSURD_PRICE * self.prices.typical;
+        let absurd = self.point.supply.xy().norm() > ABSURD_PRICE * self.scales.prices.typical;
         let own = usize::from(absurd || self.limits.is_saturated());
         own + self.ends.iter().filter(|end| end.reports_infeasible()).count()
     }
@@ -196,23 +194,15 @@ impl Solver {
     fn reply_context(&self, site: &Site) -> ReplyContext {
         ReplyContext {
             method: self.method,
-            prices: self.prices,
+            prices: self.scales.prices,
             oscillation: self.damping.oscillation(),
             infeasible_reports: site.line.map_or(0, |_| self.infeasible_reports()),
         }
     }
 
-    fn update_scaling(&mut self, site: &Site, forecast: &Forecast) {
-        let own = Totals::of_bus(site, forecast, &self.setpoints);
-        self.totals = self.ends[site.child_ports()].iter().fold(own, |sum, child| sum + child.totals());
-        self.scaling = match site.line {
-            None => self.scaling.revised(&self.totals),
-            Some(line) => (self.ends[0]
-                .received
-                .map_or_else(TreeScaling::default, |received| received.scale_data().into()))
-            .beyond(Vector2::new(line.r_pu, line.x_pu).norm()),
-        };
-        self.prices = self.scaling.prices(forecast);
+    fn update_scales(&mut self, site: &Site, forecast: &Forecast) {
+        let own = Totals::of_bus(site, forecast, &self.setpoints, self.outlay);
+        self.scales.update(site, forecast, own, |port| self.ends[port].side());
     }
 
     /// The source's supply is fixed, whatever is drawn.
@@ -231,30 +221,33 @@ impl Solver {
 
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
         let flat = step.flat_supply();
-        let penalty_price = self.prices.typical * if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
+        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
+        let penalties = (self.limits.penalties(step.site, line, &self.scales, gain, self.damping.oscillation())).with_voltage_margin(self.margin_weight(step));
         let problem = Subproblem {
-            line,
+            line: &Line { i_max_pu: penalties.current.map(|rating| rating.limit), ..*line },
             loss_price: step.forecast.loss_price,
             devices: &step.devices,
-            penalties: self
-                .limits
-                .penalties(step.site, line, self.scaling.impedance, penalty_price, self.damping.oscillation())
-                .with_voltage_margin(self.margin_weight(step)),
+            penalties,
             above: self.ends[0]
                 .received
                 .map_or(Response::constant(flat), |received| received.response() + step.energy_price()),
             below: step.below,
-            size: self.totals.size(),
+            size: self.scales.subtree.size(),
         };
         problem.solve(&mut self.point);
         if !self.point.is_sane() {
             self.point = Point::flat(flat);
         }
-        let expansion = problem.expand(&self.point, self.damping.spread(&self.premium(step), self.prices));
+        let Point { demand, supply, current, .. } = self.point;
+        self.outlay = Outlay {
+            loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
+            margin_price: penalties.margin_price(supply.z, current),
+        };
+        let expansion = problem.expand(&self.point, self.damping.spread(&self.premium(step), self.scales.prices));
         let reply = Reply {
             response: expansion.demand_at_parent,
             input: self.point.parent_supply,
-            scale_data: self.totals.into(),
+            scale_data: self.scales.for_parent().into(),
             size: problem.size,
         };
         let context = self.reply_context(step.site);
@@ -262,14 +255,14 @@ impl Solver {
         Solved {
             demand: expansion.demand,
             supply: expansion.supply,
-            by_energy_price: (1.0 - self.scaling.price_attenuation) * expansion.by_price,
-            penalties: Some(problem.penalties),
+            by_energy_price: (1.0 - self.ends[0].side().price_attenuation) * expansion.by_price,
+            penalties: Some(penalties),
         }
     }
 
     fn margin_weight(&self, step: &Step) -> f64 {
-        let own_size = || Totals::of_bus(step.site, step.forecast, &self.setpoints).size();
-        if self.has_voltage_margin { MARGIN_WEIGHT * self.prices.resolution * own_size() } else { 0.0 }
+        let own_size = || Totals::of_bus(step.site, step.forecast, &self.setpoints, self.outlay).size();
+        if self.has_voltage_margin { feederwide_model::knob!("soft", MARGIN_WEIGHT) * self.scales.prices.resolution * own_size() } else { 0.0 }
     }
 
     /// Each child is told the supply that is left when everything at this bus but that child is connected.
@@ -278,16 +271,16 @@ impl Solver {
         for end in &mut self.ends[step.site.child_ports()] {
             let child = end.response();
             let others = solved.demand - child;
-            let mut scaling = self.scaling;
+            let mut side = self.scales.for_child(end.side().totals);
             if self.method == Method::Curvature {
-                scaling.price_attenuation =
+                side.price_attenuation =
                     1.0 - (closed_loop(solved.supply.slope * others.slope) * solved.by_energy_price).x;
             }
             let reply = Reply {
                 response: solved.supply.loaded_with(&others) - step.energy_price(),
                 input: child.at(&self.point.supply),
-                scale_data: scaling.into(),
-                size: if end.received.is_some() { end.totals() } else { self.totals }.size(),
+                scale_data: side.into(),
+                size: if end.received.is_some() { end.side().totals } else { self.scales.subtree }.size(),
             };
             end.set_outgoing(reply, context);
         }
@@ -302,7 +295,7 @@ impl Solver {
         let Point { demand, supply, current, voltage_multiplier, .. } = self.point;
         // Oscillation widens the penalties on purpose, and passes.
         let share = if self.damping.oscillation() > 0.0 { f64::INFINITY } else { COMPLEMENTARITY_SHARE };
-        let allowance = share * self.prices.resolution * self.totals.size();
+        let allowance = share * self.scales.prices.resolution * self.scales.subtree.size();
         // The voltage limits of a subtree share its allowance, each by its part of `m`, the sum of their multipliers.
         let sum = demand.z.abs().max(voltage_multiplier.abs()).max(f64::MIN_POSITIVE);
         let part = (voltage_multiplier.abs() / sum).max(LEAST_PART);
@@ -323,8 +316,8 @@ impl Solver {
             assert!(problem.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
             *setpoint = Power { p: injection.x, q: injection.y };
         }
-        self.damping.observe_prices(&self.premium(step), self.prices, step.elapsed_s)
-            | self.damping.update_anchors(step.site, &self.setpoints, self.prices, step.elapsed_s)
+        self.damping.observe_prices(&self.premium(step), self.scales.prices, step.elapsed_s)
+            | self.damping.update_anchors(step.site, &self.setpoints, self.scales.prices, step.elapsed_s)
     }
 
     /// The nodal prices less the energy price: what losses and binding limits add here.
@@ -344,7 +337,7 @@ impl Solver {
 
     /// How much the message for `port` has changed since `last_sent`. Below 1 it is not worth sending.
     pub fn news(&self, port: Port, last_sent: &Message) -> f64 {
-        self.ends[port].news(last_sent, self.prices, self.scaling.impedance)
+        self.ends[port].news(last_sent, &self.scales)
     }
 
     /// The setpoints of this bus's devices, in the site's order. Whatever was heard, they are within range.
@@ -363,14 +356,14 @@ impl Solver {
             price_v: demand.z,
             voltage_multiplier,
             current_multiplier: current_multiplier * supply.z.max(0.0),
-            size_mva: self.totals.size(),
-            price_resolution: self.prices.resolution,
+            size_mva: self.scales.subtree.size(),
+            price_resolution: self.scales.prices.resolution,
         }
     }
 
     /// The impedance between the source and this bus. Injecting one more MVA here moves its voltage by about this.
     pub fn source_impedance_pu(&self) -> f64 {
-        self.scaling.impedance
+        self.scales.impedance
     }
 
     /// How far the last step moved this bus: its voltage in per unit, or its flow as a share of its size.

@@ -24,7 +24,7 @@ impl VoltageRange {
     /// Within tolerance of the bus's limits and, unless it is held at one voltage, of its iterate.
     pub fn own(site: &Site, estimate: &Estimate) -> Self {
         let end = |magnitude: f64, beyond| Endpoint { v: magnitude.max(0.0).powi(2), beyond };
-        let slack = USABLE * tolerance::VOLTAGE_PU;
+        let slack = feederwide_model::knob!("loose", 1.0) * USABLE * tolerance::VOLTAGE_PU;
         let mut v_range = Self {
             low: end(site.v_min_pu - slack, Obstacle::VoltageLow),
             high: end(site.v_max_pu + slack, Obstacle::VoltageHigh),
@@ -32,8 +32,8 @@ impl VoltageRange {
         if site.line.is_some() {
             let estimated = estimate.v.max(0.0).sqrt();
             v_range.narrow(Self {
-                low: end(estimated - tolerance::RESIDUAL_PU, Obstacle::Residual),
-                high: end(estimated + tolerance::RESIDUAL_PU, Obstacle::Residual),
+                low: end(estimated - feederwide_model::knob!("res", 1.0) * tolerance::RESIDUAL_PU, Obstacle::Residual),
+                high: end(estimated + feederwide_model::knob!("res", 1.0) * tolerance::RESIDUAL_PU, Obstacle::Residual),
             });
         }
         v_range
