@@ -6,7 +6,7 @@
 //!
 //! Each phase has four real coordinates, so `D` is 4, 8 or 12. Phases that a line does not have are zero.
 
-use feederwide_model::{Complex, Phasors};
+use feederwide_model::{Complex, Phases, Phasors};
 use nalgebra::{DMatrix, Matrix2, SMatrix, SVector};
 use std::ops::{Add, Sub};
 
@@ -73,6 +73,19 @@ impl<const D: usize> Ratio<D> {
         let is_identity = ratio.shape() == (D / PER_PHASE, D / PER_PHASE) && ratio.is_identity(0.0);
         let on = |part| between_parts::<D, f64>(part, ratio, part);
         Self((!is_identity).then(|| on(Part::Voltage) + on(Part::Current)))
+    }
+
+    /// Picks the phases of `part` out of `all`.
+    pub fn selecting(part: &Phases, all: &Phases) -> Self {
+        if part == all && all.count() == D / PER_PHASE {
+            return Self(None);
+        }
+        let mut matrix = Matrix::<D>::zeros();
+        for (row, &digit) in part.digits().iter().enumerate() {
+            let column = all.position(digit).expect("a child's phases are among its parent's");
+            matrix.fixed_view_mut::<PER_PHASE, PER_PHASE>(PER_PHASE * row, PER_PHASE * column).fill_diagonal(1.0);
+        }
+        Self(Some(matrix))
     }
 
     /// The same transformer as it acts on a demand, which travels the other way.
