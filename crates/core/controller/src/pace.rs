@@ -59,7 +59,7 @@ impl Pace {
         self.min_delays(ITERATE_LATENCY_BUDGET * slowdown(news, urgency))
     }
 
-    /// Whether a tree of such links is deep enough to need prepared starts and a voltage margin.
+    /// Whether a tree of such links is deep enough to need prepared starts and a margin.
     pub fn is_deep(self, diameter: u16) -> bool {
         self.min_delay * u32::from(diameter) >= DEEP_CROSSING
     }

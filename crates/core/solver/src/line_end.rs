@@ -75,8 +75,7 @@ impl LineEnd {
     /// Corrects the parent's last supply for a change in the energy price, until the parent speaks again.
     pub fn reprice(&mut self, change: f64) {
         if let (Neighbour::Parent, Some(received)) = (self.neighbour, &mut self.received) {
-            let attenuated =
-                Triple::x() * change * Side::from(received.scale_data()).price_attenuation;
+            let attenuated = Triple::x() * change * Side::from(received.scale_data()).price_attenuation;
             let supply = received.response() - Response::constant(attenuated);
             *received = Message::new(&supply, &self.input, received.scale_data(), received.infeasible());
         }

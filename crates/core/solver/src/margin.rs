@@ -6,16 +6,14 @@
 //! much margin the tree can afford:
 //!
 //! ```text
-//! units = BUDGET × cost tolerance / the cost of one unit on every limit,      but at most MOST_UNITS
+//! units = budget / the cost of one unit on every limit,      but at most MOST_UNITS
 //! ```
 //!
-//! Only the solver has a margin. The certificate proves the true limits.
+//! The *budget* is a share of the cost tolerance. Only the solver has a margin. The certificate proves the true limits.
 
-use feederwide_model::{knob, tolerance};
+use feederwide_model::tolerance;
 use serde::{Deserialize, Serialize};
 
-/// The share of the cost tolerance that is spent.
-const BUDGET: f64 = 0.7;
 const MOST_UNITS: f64 = 4.0;
 /// A unit is one tolerance of voltage, and this many of current.
 const CURRENT_TOLERANCES: f64 = 0.55;
@@ -29,6 +27,8 @@ const DEAD_BAND: f64 = 0.04;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Margin {
     units: f64,
+    /// What it may cost the whole tree.
+    budget: f64,
 }
 
 /// A margin in the terms of one bus's limits.
@@ -42,29 +42,28 @@ pub struct Inset {
 }
 
 impl Margin {
-    /// The units that a tree can afford, if one costs `price`. The cap is a smooth one.
-    pub fn affordable(cost_tolerance: f64, price: f64) -> f64 {
-        let per_unit = price.max(0.0) / (knob!("budget", BUDGET) * cost_tolerance);
-        (per_unit.powi(4) + knob!("units", MOST_UNITS).powi(-4)).sqrt().sqrt().recip()
-    }
-
-    /// How much the affordable margin has changed because its `price` has `moved`; 0 if this bus keeps none.
-    pub fn relative_change(self, cost_tolerance: f64, price: f64, moved: f64) -> f64 {
-        let [new, old] = [price, price - moved].map(|price| Self::affordable(cost_tolerance, price));
-        if self.units > 0.0 { (new - old) / new.max(0.1) } else { 0.0 }
-    }
-
-    /// Moves towards `wanted` units. Returns whether it has further to go.
-    pub fn follow(&mut self, wanted: f64, elapsed_s: f64) -> bool {
-        let missing = wanted - self.units;
-        if missing.abs() <= DEAD_BAND * self.units + 1e-3 {
-            if wanted == 0.0 {
-                self.units = 0.0;
-            }
-            return false;
+    /// The units that the budget pays for, if one costs `price`. The cap is a smooth one.
+    fn affordable(self, price: f64) -> f64 {
+        if self.budget == 0.0 {
+            return 0.0;
         }
-        self.units += missing * (elapsed_s / knob!("lag", LAG_S)).min(1.0);
-        true
+        ((price.max(0.0) / self.budget).powi(4) + MOST_UNITS.powi(-4)).sqrt().sqrt().recip()
+    }
+
+    /// The relative change in the affordable margin, if its price goes from `old` to `new`.
+    pub fn relative_change(self, old: f64, new: f64) -> f64 {
+        (self.affordable(new) - self.affordable(old)) / self.affordable(new).max(0.1)
+    }
+
+    /// Moves towards what this `budget` pays for. Returns whether it has further to go.
+    pub fn follow(&mut self, budget: f64, price: f64, elapsed_s: f64) -> bool {
+        self.budget = budget;
+        let missing = self.affordable(price) - self.units;
+        let is_moving = missing.abs() > DEAD_BAND * self.units + 1e-3;
+        if is_moving {
+            self.units += missing * (elapsed_s / LAG_S).min(1.0);
+        }
+        is_moving
     }
 
     /// For a bus at `impedance` from the source of a tree of this size.
@@ -72,7 +71,7 @@ impl Margin {
         Inset {
             units: self.units,
             unit_pu: tolerance::VOLTAGE_PU.min(SHARE_IN_DOUBT * tree_size * impedance),
-            unit_share: knob!("cur", CURRENT_TOLERANCES) * tolerance::CURRENT_SHARE,
+            unit_share: CURRENT_TOLERANCES * tolerance::CURRENT_SHARE,
         }
     }
 }

@@ -28,8 +28,8 @@ pub const COMPLEMENTARITY_SHARE: f64 = 0.3;
 /// A voltage limit has at least this part of that, however small its multiplier.
 const LEAST_PART: f64 = 0.1;
 
-/// The weight of a bus's voltage margin, as a multiple of its own share of the cost tolerance.
-const MARGIN_WEIGHT: f64 = 2.0;
+/// The share of the cost tolerance that a deep tree spends on its margin.
+const MARGIN_BUDGET: f64 = 0.4;
 
 /// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
 /// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.
@@ -54,7 +54,7 @@ pub struct Solver {
     #[serde(skip)]
     fallback: Option<Box<Solver>>,
     #[serde(skip)]
-    has_voltage_margin: bool,
+    is_deep: bool,
     #[serde(skip)]
     last_step: Instant,
     #[serde(skip)]
@@ -108,7 +108,7 @@ impl Solver {
             outlay: Outlay::default(),
             residual: 0.0,
             fallback: None,
-            has_voltage_margin: false,
+            is_deep: false,
             last_step: Instant::default(),
             next_step: None,
         }
@@ -141,9 +141,9 @@ impl Solver {
         }
     }
 
-    /// Sets whether to spend some of the cost tolerance on staying clear of the voltage limits. It is not saved.
-    pub fn set_voltage_margin(&mut self, is_on: bool) {
-        self.has_voltage_margin = is_on && self.method == Method::Curvature;
+    /// Sets whether the tree is so deep that it keeps a margin. That is not saved.
+    pub fn set_deep(&mut self, is_deep: bool) {
+        self.is_deep = is_deep && self.method == Method::Curvature;
     }
 
     /// Takes a neighbour's newest message.
@@ -178,7 +178,10 @@ impl Solver {
         self.reply_to_children(&step, &solved);
         self.residual = ((self.point.demand - before.demand).xy().norm() / self.scales.subtree.size())
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
-        let moving = self.update_multipliers(&step, &solved) | self.update_damping(&step) | self.scales.update_margin(self.has_voltage_margin && feederwide_model::knob!("budget", 0.7) > 0.0, step.elapsed_s);
+        let budget_share = if self.is_deep { MARGIN_BUDGET } else { 0.0 };
+        let moving = self.update_multipliers(&step, &solved)
+            | self.update_damping(&step)
+            | self.scales.update_margin(budget_share, step.elapsed_s);
         (self.last_step, self.next_step) =
             (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
         self.forecast = Some(forecast);
@@ -222,7 +225,8 @@ impl Solver {
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
         let flat = step.flat_supply();
         let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
-        let penalties = (self.limits.penalties(step.site, line, &self.scales, gain, self.damping.oscillation())).with_voltage_margin(self.margin_weight(step));
+        let penalties =
+            self.limits.penalties(step.site, line, &self.scales, gain, self.damping.oscillation());
         let problem = Subproblem {
             line: &Line { i_max_pu: penalties.current.map(|rating| rating.limit), ..*line },
             loss_price: step.forecast.loss_price,
@@ -243,7 +247,8 @@ impl Solver {
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
             margin_price: penalties.margin_price(supply.z, current),
         };
-        let expansion = problem.expand(&self.point, self.damping.spread(&self.premium(step), self.scales.prices));
+        let expansion =
+            problem.expand(&self.point, self.damping.spread(&self.premium(step), self.scales.prices));
         let reply = Reply {
             response: expansion.demand_at_parent,
             input: self.point.parent_supply,
@@ -258,11 +263,6 @@ impl Solver {
             by_energy_price: (1.0 - self.ends[0].side().price_attenuation) * expansion.by_price,
             penalties: Some(penalties),
         }
-    }
-
-    fn margin_weight(&self, step: &Step) -> f64 {
-        let own_size = || Totals::of_bus(step.site, step.forecast, &self.setpoints, self.outlay).size();
-        if self.has_voltage_margin { feederwide_model::knob!("soft", MARGIN_WEIGHT) * self.scales.prices.resolution * own_size() } else { 0.0 }
     }
 
     /// Each child is told the supply that is left when everything at this bus but that child is connected.

@@ -52,6 +52,7 @@ impl LineFlow {
 
 /// A quantity that is positive if a rated line's current is out of tolerance.
 fn overload(line: &Line, delivered: &FlowModel, v: TaylorModel) -> Option<TaylorModel> {
-    let i_max = line.i_max_pu? * (1.0 + feederwide_model::knob!("loose", 1.0) * USABLE * tolerance::CURRENT_SHARE);
+    let i_max =
+        line.i_max_pu? * (1.0 + feederwide_model::knob!("loose", 1.0) * USABLE * tolerance::CURRENT_SHARE);
     Some(delivered.norm_squared() - v * (i_max * i_max))
 }

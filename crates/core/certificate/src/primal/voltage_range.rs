@@ -32,8 +32,14 @@ impl VoltageRange {
         if site.line.is_some() {
             let estimated = estimate.v.max(0.0).sqrt();
             v_range.narrow(Self {
-                low: end(estimated - feederwide_model::knob!("res", 1.0) * tolerance::RESIDUAL_PU, Obstacle::Residual),
-                high: end(estimated + feederwide_model::knob!("res", 1.0) * tolerance::RESIDUAL_PU, Obstacle::Residual),
+                low: end(
+                    estimated - feederwide_model::knob!("res", 1.0) * tolerance::RESIDUAL_PU,
+                    Obstacle::Residual,
+                ),
+                high: end(
+                    estimated + feederwide_model::knob!("res", 1.0) * tolerance::RESIDUAL_PU,
+                    Obstacle::Residual,
+                ),
             });
         }
         v_range
