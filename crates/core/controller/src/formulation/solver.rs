@@ -77,6 +77,10 @@ impl Solver {
         either!(self, solver => solver.set_ranges(ranges));
     }
 
+    pub(crate) fn set_deep(&mut self, is_deep: bool) {
+        either!(self, solver => solver.set_deep(is_deep));
+    }
+
     /// A message of the other kind comes from a neighbour that was provisioned from another case, and is ignored.
     pub(crate) fn hear(&mut self, port: Port, message: &Message) {
         match (self, message) {
