@@ -15,6 +15,7 @@
 //! Every constant is a pure number, applied to a `scale` that the buses sum up among themselves.
 //! `docs/solver.md` has the derivation, and `journal/solver.md` the experiments.
 
+mod cold_start;
 mod damping;
 mod device;
 mod limits;

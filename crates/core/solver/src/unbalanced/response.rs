@@ -83,7 +83,9 @@ impl<const D: usize> Ratio<D> {
         let mut matrix = Matrix::<D>::zeros();
         for (row, &digit) in part.digits().iter().enumerate() {
             let column = all.position(digit).expect("a child's phases are among its parent's");
-            matrix.fixed_view_mut::<PER_PHASE, PER_PHASE>(PER_PHASE * row, PER_PHASE * column).fill_diagonal(1.0);
+            matrix
+                .fixed_view_mut::<PER_PHASE, PER_PHASE>(PER_PHASE * row, PER_PHASE * column)
+                .fill_diagonal(1.0);
         }
         Self(Some(matrix))
     }

@@ -1,0 +1,40 @@
+//! A cold iterate begins with soft limits, which harden while news crosses the tree twice.
+//!
+//! A response does not show a limit that is slack. So from cold, each round trip finds some more limits that bind, and
+//! swings the prices. With wide corners, every limit that is near shows some curvature from the start, and the iterate follows
+//! the optimum as they narrow. An interior-point method does the same with its barrier.
+
+use serde::{Deserialize, Serialize};
+
+/// The limits begin as wide as this much [oscillation](crate::damping) would make them.
+const FIRST_WIDENING: f64 = 0.5;
+/// They harden in this long for each hop of the tree's diameter.
+const HARDENING_S_PER_HOP: f64 = 0.15;
+
+/// How far an iterate has come since it was cold.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ColdStart {
+    age_s: f64,
+    /// How long the limits take to harden; 0 until the solver is told about its tree.
+    #[serde(skip)]
+    duration_s: f64,
+}
+
+impl ColdStart {
+    /// The diameter is not known until news has crossed the tree once. Until then the limits stay soft.
+    pub fn set_diameter(&mut self, hops: Option<u16>) {
+        self.duration_s = HARDENING_S_PER_HOP * f64::from(hops.unwrap_or(u16::MAX));
+    }
+
+    /// Returns whether the limits have yet to harden.
+    pub fn advance(&mut self, elapsed_s: f64) -> bool {
+        let was_soft = self.widening() > 0.0;
+        // Once hard they stay so, also while a restarted bus waits to hear the diameter.
+        self.age_s = if was_soft { self.age_s + elapsed_s } else { f64::MAX };
+        was_soft
+    }
+
+    pub fn widening(&self) -> f64 {
+        if self.age_s < self.duration_s { FIRST_WIDENING * (1.0 - self.age_s / self.duration_s) } else { 0.0 }
+    }
+}
