@@ -41,7 +41,7 @@ pub struct Args {
     /// To publish a session again: the time of issue that was printed the first time. The default is now.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
-    /// How long to keep trying hosts that have not answered.
+    /// How long to keep trying hosts that have not answered, and for which no standby stands in.
     #[arg(long, value_name = "SECONDS", default_value_t = 40)]
     wait_s: u16,
 }
@@ -59,27 +59,36 @@ pub fn run(args: &Args) -> Result<Exit> {
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         io::stdout().write_all(describe(&fleet, batch, outcomes).as_bytes())?;
     }
-    let is_complete = outcomes.iter().flatten().all(|outcome| matches!(outcome, Outcome::Saved(_)));
+    // A covered host's standby is one of the hosts, so it too must have saved the forecast.
+    let is_complete =
+        outcomes.iter().flatten().all(|outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Covered(_)));
     Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
 }
 
 impl Args {
     /// The real forecast comes first. Its 60 seconds begin only after both tables have been checked.
     fn batches(&self, fleet: &Fleet) -> Result<Vec<Batch>> {
-        let mut real = self.read(fleet, &self.table, self.session)?;
-        let next = self.session.saturating_add(1);
-        let provisional = self.provisional.as_ref().map(|path| self.read(fleet, path, next)).transpose()?;
-        let now_s = UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3;
-        real.issued_unix_s = self.issued_unix_s.or(Some(now_s));
-        real.issued()?;
-        Ok([real].iter().chain(&provisional).map(|whole| fleet.cut(whole)).collect())
+        let heading = Heading {
+            session: Session(self.session),
+            energy_price: Some(self.energy_price),
+            loss_price: Some(self.loss_price),
+            issued_unix_s: self.issued_unix_s.or(Some(0.0)),
+            trees: None,
+            buses: None,
+        };
+        let mut tables = vec![Self::read(fleet, &self.table, &heading)?];
+        if let Some(path) = &self.provisional {
+            let session = Session(self.session.saturating_add(1));
+            let next = Heading { session, energy_price: None, loss_price: None, ..heading };
+            tables.push(Self::read(fleet, path, &next)?);
+        }
+        let issued_unix_s = self.issued_unix_s.or(Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3));
+        Ok(tables.into_iter().map(|whole| fleet.cut(&Submission { issued_unix_s, ..whole })).collect())
     }
 
-    fn read(&self, fleet: &Fleet, table: &Path, session: u32) -> Result<Submission> {
-        let (session, energy_price, loss_price) = (Session(session), self.energy_price, self.loss_price);
-        let heading = Heading { session, energy_price, loss_price, issued_unix_s: None, buses: None };
+    fn read(fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {
         let read = || -> Result<_> {
-            let whole = Submission::from_csv(&heading, &fs::read(table)?)?;
+            let whole = Submission::from_csv(heading, &fs::read(table)?)?;
             fleet.check(&whole)?;
             Ok(whole)
         };
@@ -88,14 +97,19 @@ impl Args {
 }
 
 fn describe(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> String {
-    let (mut times, mut problems) = (Vec::new(), Vec::new());
-    for (name, outcome) in fleet.names().zip(outcomes) {
+    let (mut times, mut problems, mut covered) = (Vec::new(), Vec::new(), Vec::new());
+    let names = Vec::from_iter(fleet.names());
+    for (name, outcome) in names.iter().zip(outcomes) {
         match outcome {
             Outcome::Saved(time) => times.push(time.as_secs_f64()),
             Outcome::Refused(reason) => problems.push(format!("  {name} refused it: {reason}\n")),
+            &Outcome::Covered(standby) => {
+                covered.push(format!("  {name} did not answer, but {} stands in for it\n", names[standby]))
+            }
             Outcome::Unanswered => problems.push(format!("  {name} did not answer\n")),
         }
     }
+    problems.append(&mut covered);
     if problems.len() > NAMED_HOSTS_MAX {
         let others = problems.drain(NAMED_HOSTS_MAX..).count();
         problems.push(format!("  and {others} more\n"));

@@ -6,7 +6,7 @@ pub(crate) use subscription::take_forecasts;
 pub use subscription::{Arrival, Subscription};
 
 use crate::{BundleError, Endpoint, crypto_provider, files};
-use feederwide_model::Session;
+use feederwide_model::{HostId, Session};
 use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -29,7 +29,7 @@ const CONNECTION_TIME_S: u64 = 30;
 pub enum Topic {
     /// Its newest [`Submission`](crate::Submission), which the broker retains.
     Forecast,
-    /// Its newest [`ProvisionalSubmission`](crate::ProvisionalSubmission), likewise.
+    /// Its newest provisional one, likewise.
     Provisional,
     /// Its [`Receipt`] for each of those.
     Receipt,
@@ -54,7 +54,7 @@ pub struct MessageId {
     pub topic: Topic,
     /// Its session.
     pub session: Session,
-    /// Its time of issue, unless it is provisional.
+    /// Its time of issue.
     pub issued_unix_s: Option<f64>,
 }
 
@@ -66,6 +66,9 @@ pub struct Receipt {
     pub id: MessageId,
     /// Why it was refused. Without this, it is on the node's disk.
     pub error: Option<String>,
+    /// The hosts whose buses this one runs in their place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stands_in_for: Vec<HostId>,
 }
 
 /// A host's password at the broker. It follows from the host's token, which the broker cannot work out from it.
