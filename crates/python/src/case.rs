@@ -1,6 +1,7 @@
 //! What can be done with a case. In each method, `show` and `threads` are those of [`worker::run`].
 
 use crate::errors::{bad_argument, exception, parse};
+use crate::flow::{self, Phasor};
 use crate::worker::{self, Interrupt};
 use feederwide_bench::outline::outline;
 use feederwide_central::solve_sessions;
@@ -10,6 +11,7 @@ use feederwide_model::Session;
 use feederwide_record::{Allowances, report, verify_with_progress};
 use feederwide_sim::{Faults, Options};
 use pyo3::prelude::*;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,16 +31,6 @@ struct SimulationSettings {
     machines: Option<usize>,
     failover: bool,
     safe_but_unproved: bool,
-}
-
-/// The arguments of `Record.verify`.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-struct Circumstances {
-    links: String,
-    period_s: f64,
-    faults: bool,
-    withheld: Vec<u32>,
 }
 
 /// The columns `session`, `device`, `p_kw` and `q_kvar`.
@@ -74,6 +66,19 @@ impl CheckedCase {
         })
     }
 
+    /// The phasors of a session's power flow, with these devices at these kW and kvar. None if the voltage collapses.
+    fn power_flow(
+        &self,
+        py: Python,
+        session: u32,
+        setpoints: BTreeMap<u64, (f64, f64)>,
+    ) -> PyResult<Option<Vec<Phasor>>> {
+        if !self.0.has_session(Session(session)) {
+            return Err(bad_argument("session", format!("the case has no session {session}")));
+        }
+        Ok(py.detach(|| flow::phasors(&self.0, Session(session), &setpoints)))
+    }
+
     /// Writes a record into `folder`.
     fn simulate(
         &self,
@@ -90,15 +95,10 @@ impl CheckedCase {
     }
 
     /// The verdict on the record in `folder`, as JSON.
-    fn verify(
-        &self,
-        folder: PathBuf,
-        circumstances: Circumstances,
-        show: &Bound<PyAny>,
-        threads: Option<usize>,
-    ) -> PyResult<String> {
-        let (case, allowances) = (self.0.clone(), circumstances.allowances()?);
+    fn verify(&self, folder: PathBuf, show: &Bound<PyAny>, threads: Option<usize>) -> PyResult<String> {
+        let case = self.0.clone();
         worker::run(show, threads, Interrupt::AtOnce, move |progress| {
+            let allowances = Allowances::read(&folder)?;
             Ok(serde_json::to_string(&verify_with_progress(&case, &folder, &allowances, progress)?)?)
         })
     }
@@ -113,7 +113,7 @@ impl CheckedCase {
     ) -> PyResult<PathBuf> {
         let case = self.0.clone();
         worker::run(show, threads, Interrupt::AtOnce, move |progress| {
-            Ok(report::write(&case, &folder, &title, progress)?)
+            Ok(report::write(&case, &folder, &Allowances::read(&folder)?, &title, progress)?.path)
         })
     }
 }
@@ -139,14 +139,5 @@ impl SimulationSettings {
             safe_but_unproved,
             ..Options::default()
         })
-    }
-}
-
-impl Circumstances {
-    fn allowances(self) -> PyResult<Allowances> {
-        let Self { links, period_s, faults, withheld } = self;
-        let min_delay_s = parse::<feederwide_channel::Profile>("links", &links)?.min_delay().as_secs_f64();
-        let withheld = withheld.into_iter().map(Session).collect();
-        Ok(Allowances { faults, min_delay_s, period_s, withheld, ..Allowances::default() })
     }
 }
