@@ -209,6 +209,7 @@ fn absurd_summaries_stop_no_bus() {
 fn absurd_iterates_leave_the_setpoints_in_range() {
     let (case, mut sampler) = (random_case(0), Sampler::new(0, 3));
     let mut solvers: Vec<_> = case.sites().iter().map(Solver::new).collect();
+    solvers.iter_mut().for_each(|solver| solver.set_deep(true));
     solvers
         .iter_mut()
         .zip(case.forecast(Session(1)))
