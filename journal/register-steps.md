@@ -52,7 +52,7 @@ the way. These networks are weak: without control, the voltage of one of them is
 | the same, but from 15 s on, away from the limits where a step is coarse | 96 | 96 | 95 |
 
 All 19 failures of the first row were a voltage above its limit. The second row is what ships. A bus needs no message for it: where
-its nodal price is below the price at the source, the limits call for less injection. A step counts as coarse if it moves the
+its nodal price is below the price at the source (on an unbalanced feeder, the price on the device's own phases), the limits call for less injection. A step counts as coarse if it moves the
 bus's own voltage by a quarter of the tolerance. The rule waits for 15 s and spares fine steps because rounding one way costs money. On the
 networks without the extra load it changed little: 73 sessions against 72 at 50 W, and 22 against 23 at 100 W.
 
@@ -60,6 +60,5 @@ networks without the extra load it changed little: 73 sessions against 72 at 50 
 
 - An inverter that is driven by a *limit* could be told the step above its available power, and would then lose nothing. We keep
   every setpoint inside its range, as the case format demands.
-- Unbalanced feeders round to the nearest step only.
 - A session that fails because of steps gives the usual reason, that the cost is not proved. The centre cannot tell the two apart.
 - A device whose range holds no step is left out, which `verify` accepts only with `--faults`. This happened 12 times in the 96 sessions with 200 W.

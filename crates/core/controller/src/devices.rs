@@ -26,10 +26,10 @@ const COARSE_STEP_SHARE: f64 = 0.25;
 const ALMOST_HALF: f64 = 0.499;
 
 /// How much a bus's injections matter to the limits.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Sensitivity {
-    /// The nodal prices. Where they are below those at the source, the limits call for less injection.
-    pub price: Power,
+    /// For each device, its prices less those at the source. Where they are negative, the limits call for less injection.
+    pub premiums: Vec<Power>,
     /// Between the source and the bus.
     pub impedance_pu: f64,
 }
@@ -148,20 +148,20 @@ impl State {
 
 impl Sensitivity {
     /// The step of each setpoint, or 0 if it is not coarse.
-    fn coarse_steps(self, resolution: Resolution) -> Power {
+    fn coarse_steps(&self, resolution: Resolution) -> Power {
         let is_coarse = |step: &f64| step * self.impedance_pu >= COARSE_STEP_SHARE * tolerance::VOLTAGE_PU;
         let [p, q] =
             [resolution.p, resolution.q].map(|levels| levels.map(|levels| levels.step).filter(is_coarse));
         Power { p: p.unwrap_or(0.0), q: q.unwrap_or(0.0) }
     }
 
-    /// Moves `wanted` so that the nearest level is the one that relieves the limits.
-    fn lean(self, device: &Device, resolution: Resolution, energy_price: f64, wanted: Power) -> Power {
-        let steps = self.coarse_steps(resolution);
-        let premium_p = self.price.p - energy_price + device.q_per_p.unwrap_or(0.0) * self.price.q;
+    /// Moves what the device at `index` wants, so that the nearest level is the one that relieves the limits.
+    fn lean(&self, index: usize, device: &Device, resolution: Resolution, wanted: Power) -> Power {
+        let (steps, premium) = (self.coarse_steps(resolution), self.premiums[index]);
+        let premium_p = premium.p + device.q_per_p.unwrap_or(0.0) * premium.q;
         Power {
             p: wanted.p + ALMOST_HALF * steps.p.copysign(premium_p),
-            q: wanted.q + ALMOST_HALF * steps.q.copysign(self.price.q),
+            q: wanted.q + ALMOST_HALF * steps.q.copysign(premium.q),
         }
     }
 }
@@ -173,7 +173,7 @@ impl Problem {
     }
 
     /// Whether any device's steps are so coarse that the direction of rounding matters.
-    pub fn has_coarse_steps(&self, sensitivity: Sensitivity) -> bool {
+    pub fn has_coarse_steps(&self, sensitivity: &Sensitivity) -> bool {
         self.resolutions
             .iter()
             .flatten()
@@ -183,15 +183,13 @@ impl Problem {
     /// What each device will inject if the solver's `wanted` setpoints are committed. Given a `sensitivity`, coarse steps
     /// are rounded in the direction that relieves the limits.
     pub fn injections(&self, wanted: &[Power], sensitivity: Option<Sensitivity>) -> Vec<Power> {
-        let devices = self.site.devices.iter().zip(&self.narrowed).zip(&self.resolutions).zip(wanted);
-        let injections = devices.map(|(((device, &range), resolution), &wanted)| match resolution {
-            &Some(resolution) => {
-                let lean = |by: Sensitivity| by.lean(device, resolution, self.forecast.energy_price, wanted);
-                resolution.round(device, range, sensitivity.map_or(wanted, lean))
-            }
-            None => device.fallback(range),
-        });
-        injections.collect()
+        let injection = |(index, &wanted): (usize, &Power)| {
+            let (device, range) = (&self.site.devices[index], self.narrowed[index]);
+            let Some(resolution) = self.resolutions[index] else { return device.fallback(range) };
+            let leaning = sensitivity.as_ref().map(|by| by.lean(index, device, resolution, wanted));
+            resolution.round(device, range, leaning.unwrap_or(wanted))
+        };
+        wanted.iter().enumerate().map(injection).collect()
     }
 
     /// What each device is to be told, for these [`injections`](Self::injections).

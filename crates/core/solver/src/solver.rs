@@ -366,6 +366,12 @@ impl Solver {
         self.limits.violation(bus)
     }
 
+    /// For each device, its prices of real and reactive power less the energy price.
+    pub fn device_premiums(&self, site: &Site) -> Vec<Power> {
+        let energy_price = self.forecast.as_ref().map_or(0.0, |forecast| forecast.energy_price);
+        vec![Power { p: self.point.supply.x - energy_price, q: self.point.supply.y }; site.devices.len()]
+    }
+
     /// The impedance between the source and this bus. Injecting one more MVA here moves its voltage by about this.
     pub fn source_impedance_pu(&self) -> f64 {
         self.scales.impedance

@@ -128,11 +128,12 @@ impl Solver {
         either!(self, solver => solver.setpoints())
     }
 
-    /// How much this bus's injections matter to the limits. Only the balanced solver can tell.
-    pub(crate) fn sensitivity(&self) -> Option<Sensitivity> {
-        let Self::Balanced(solver) = self else { return None };
-        let feederwide_model::Estimate { price_p: p, price_q: q, .. } = solver.estimate();
-        Some(Sensitivity { price: Power { p, q }, impedance_pu: solver.source_impedance_pu() })
+    /// How much this bus's injections matter to the limits.
+    pub(crate) fn sensitivity(&self, site: &Site) -> Sensitivity {
+        either!(self, solver => Sensitivity {
+            premiums: solver.device_premiums(site),
+            impedance_pu: solver.source_impedance_pu(),
+        })
     }
 
     /// This bus's estimate of the optimum around it.

@@ -226,9 +226,8 @@ impl Voting {
         // has settled.
         if self.late_at().is_some_and(|at| at <= now) {
             self.late_session = self.agreement.session();
-            let solved = iteration.solved_problem().zip(iteration.solver().sensitivity());
-            let rounds_anew =
-                solved.is_some_and(|(problem, sensitivity)| problem.has_coarse_steps(sensitivity));
+            let rounds_anew = (iteration.solved_problem())
+                .is_some_and(|problem| problem.has_coarse_steps(&iteration.solver().sensitivity(site)));
             if rounds_anew || iteration.solver().estimate().says_more_when_late() {
                 self.agreement.on_setpoints_changed();
             }
@@ -401,8 +400,8 @@ fn assess(
         return Assessment::NotReady;
     }
     let solver = iteration.solver();
-    let injections =
-        problem.injections(solver.setpoints(), solver.sensitivity().filter(|_| request.age >= LATE));
+    let injections = problem
+        .injections(solver.setpoints(), (request.age >= LATE).then(|| solver.sensitivity(&problem.site)));
     let own = Vote {
         site: &problem.site,
         forecast: &problem.forecast,

@@ -52,8 +52,10 @@ fn a_step_that_would_break_a_voltage_limit_is_rounded_the_other_way() {
     let (network, mut conditions) = sunny(30, 6, 6).into_parts();
     conditions.iter_mut().for_each(|session| session.loads[0].p = 5.0);
     let devices = DeviceOptions { resolution: Resolution::uniform(200e-6), ..DeviceOptions::default() };
-    let sessions = checked(&Case::new(network, conditions), &Options { devices, ..Options::default() });
-    assert_eq!(verdicts(&sessions), [Applied; 6]);
+    let (balanced, options) = (Case::new(network, conditions), Options { devices, ..Options::default() });
+    for case in [balanced.clone(), balanced.unbalanced(8)] {
+        assert_eq!(verdicts(&checked(&case, &options)), [Applied; 6]);
+    }
 }
 
 #[test]
