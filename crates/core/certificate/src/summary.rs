@@ -3,6 +3,7 @@
 use crate::fictitious::FictitiousLosses;
 use crate::wire::{Reader, Writer};
 use crate::{dual, primal};
+use feederwide_model::SubtreeVote;
 use serde::{Deserialize, Serialize, Serializer};
 use std::fmt;
 
@@ -63,6 +64,16 @@ impl Summary {
         summary.bytes.get_mut(..own.len())?.copy_from_slice(own);
         *bytes = rest;
         Some(summary)
+    }
+
+    /// What a downstream summary says, if the squared voltage at its top is `v`.
+    pub fn subtree_at(&self, v: f64) -> Option<SubtreeVote> {
+        let Halves::Downstream(primal, dual) = self.contents().halves else { return None };
+        Some(SubtreeVote {
+            flow: primal.flow_at(v),
+            v_range: primal.v_range(),
+            gradient: dual.main.gradient(),
+        })
     }
 
     /// Rounds `contents` for the wire, unless it holds a number that the wire cannot carry.

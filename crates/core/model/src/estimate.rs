@@ -1,6 +1,7 @@
-//! What a solver hands to the certificate beside its setpoints.
+//! What a solver hands to the certificate beside its setpoints, and what it reads from the votes of others.
 
-use crate::{Phasors, Power};
+use crate::{Phasors, Power, Site, tolerance};
+use nalgebra::{Matrix3, Vector3};
 use serde::{Deserialize, Serialize};
 
 /// A bus's current estimate of the optimum around it.
@@ -27,6 +28,26 @@ pub struct Estimate {
     /// The tree's cost tolerance divided by the size of the tree: a price error that is just affordable if
     /// every device makes it. Always positive.
     pub price_resolution: f64,
+}
+
+/// What a child's vote says of its frozen subtree, as seen from this end of its line. It helps a bus to choose its own
+/// vote, and no proof rests on it.
+#[derive(Clone, Copy, Debug)]
+pub struct SubtreeVote {
+    /// What the subtree draws.
+    pub flow: Power,
+    /// The least and the greatest `v` at which it is proved to be within its limits.
+    pub v_range: [f64; 2],
+    /// The gradient of its share of the lower bound, if it has one. That is the flow and the price of voltage
+    /// `(P, Q, m)`, as an offset plus a matrix times `(price_p, price_q, v)`.
+    pub gradient: Option<(Vector3<f64>, Matrix3<f64>)>,
+}
+
+impl SubtreeVote {
+    /// The range of `v` in which a bus by itself is within the published tolerance of its limits.
+    pub fn v_range_of(site: &Site) -> [f64; 2] {
+        [site.v_min_pu - tolerance::VOLTAGE_PU, site.v_max_pu + tolerance::VOLTAGE_PU].map(|v| v * v)
+    }
 }
 
 /// The [`Estimate`] of an unbalanced bus. These too are only hints.

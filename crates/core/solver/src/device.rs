@@ -5,7 +5,7 @@
 //! best response and a finite slope.
 
 use crate::search::first_crossing;
-use feederwide_model::{Device, DeviceRange};
+use feederwide_model::{Device, DeviceRange, Power};
 use nalgebra::{Matrix2, Vector2};
 
 /// A device's problem in one session: minimise `Σ curvature x² - (linear + price)·x` over `x = (p, q)`.
@@ -59,6 +59,13 @@ impl DeviceProblem {
             Some(ratio) => self.best_along(Vector2::new(1.0, ratio), &half_linear),
             None => self.best_in_circle(&half_linear),
         }
+    }
+
+    /// The injection that best answers `price`.
+    pub fn setpoint(&self, price: &Vector2<f64>) -> Power {
+        let injection = self.best_response(price).injection;
+        assert!(self.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
+        Power { p: injection.x, q: injection.y }
     }
 
     fn best_along(&self, ray: Vector2<f64>, half_linear: &Vector2<f64>) -> BestResponse {

@@ -1,5 +1,7 @@
 //! The iterate of one bus, and its step.
 
+mod vote;
+
 use crate::damping::Damping;
 use crate::device::{self, DeviceProblem};
 use crate::limits::{LimitPenalties, Limits};
@@ -222,11 +224,14 @@ impl Solver {
         }
     }
 
+    fn penalties(&self, site: &Site, line: &Line) -> LimitPenalties {
+        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
+        self.limits.penalties(site, line, &self.scales, gain, self.damping.oscillation())
+    }
+
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
         let flat = step.flat_supply();
-        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
-        let penalties =
-            self.limits.penalties(step.site, line, &self.scales, gain, self.damping.oscillation());
+        let penalties = self.penalties(step.site, line);
         let problem = Subproblem {
             line: &Line { i_max_pu: penalties.current.map(|rating| rating.limit), ..*line },
             loss_price: step.forecast.loss_price,
@@ -312,9 +317,7 @@ impl Solver {
 
     fn update_damping(&mut self, step: &Step) -> bool {
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
-            let injection = problem.best_response(&self.point.supply.xy()).injection;
-            assert!(problem.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
-            *setpoint = Power { p: injection.x, q: injection.y };
+            *setpoint = problem.setpoint(&self.point.supply.xy());
         }
         self.damping.observe_prices(&self.premium(step), self.scales.prices, step.elapsed_s)
             | self.damping.update_anchors(step.site, &self.setpoints, self.scales.prices, step.elapsed_s)
@@ -347,7 +350,11 @@ impl Solver {
 
     /// This bus's estimate of the optimum around it.
     pub fn estimate(&self) -> Estimate {
-        let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = self.point;
+        self.estimate_at(&self.point)
+    }
+
+    fn estimate_at(&self, point: &Point) -> Estimate {
+        let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = *point;
         Estimate {
             v: supply.z,
             inflow: Power { p: demand.x, q: demand.y },

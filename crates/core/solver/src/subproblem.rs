@@ -59,6 +59,7 @@ pub struct Expansion {
     pub by_price: Triple,
 }
 
+#[derive(Clone, Copy)]
 pub struct Subproblem<'a> {
     pub line: &'a Line,
     pub loss_price: f64,

@@ -1,5 +1,6 @@
 //! The solver of either kind of feeder.
 
+use super::Summary;
 use crate::devices::Sensitivity;
 use feederwide_model::{BusId, DeviceRange, Forecast, Instant, PhaseEstimate, Port, Power, Site, Violation};
 use feederwide_solver::{self as balanced, Method, unbalanced};
@@ -129,6 +130,23 @@ impl Solver {
         let Self::Balanced(solver) = self else { return None };
         let feederwide_model::Estimate { price_p: p, price_q: q, .. } = solver.estimate();
         Some(Sensitivity { price: Power { p, q }, impedance_pu: solver.source_impedance_pu() })
+    }
+
+    /// The setpoints and the estimate to vote with. A balanced bus corrects its iterate for the votes that it has `heard`,
+    /// if those are its children's and its own goes to its parent.
+    pub(crate) fn proposal(&self, site: &Site, heard: &[(Port, &Summary)]) -> (Vec<Power>, Estimate) {
+        let is_from_children = heard.iter().map(|(port, _)| *port).eq(site.child_ports());
+        let vote = |port: Port, v| match heard[port - site.child_ports().start].1 {
+            Summary::Balanced(summary) => summary.subtree_at(v),
+            Summary::Unbalanced(_) => None,
+        };
+        if let Self::Balanced(solver) = self
+            && is_from_children
+            && let Some((setpoints, estimate)) = solver.corrected(site, vote)
+        {
+            return (setpoints, Estimate::Balanced(estimate));
+        }
+        (self.setpoints().to_vec(), self.estimate())
     }
 
     /// This bus's estimate of the optimum around it.

@@ -401,15 +401,16 @@ fn assess(
         return Assessment::NotReady;
     }
     let solver = iteration.solver();
-    let injections =
-        problem.injections(solver.setpoints(), solver.sensitivity().filter(|_| request.age >= LATE));
+    let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect();
+    let (wanted, estimate) = solver.proposal(&problem.site, &heard);
+    let injections = problem.injections(&wanted, solver.sensitivity().filter(|_| request.age >= LATE));
     let own = Vote {
         site: &problem.site,
         forecast: &problem.forecast,
         setpoints: &injections,
-        estimate: solver.estimate(),
+        estimate,
         age: request.age,
-        heard: request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect(),
+        heard,
     };
     let verdict = match request.towards {
         Some(port) => own.summarise(port).map(|summary| Some((digest, summary))),

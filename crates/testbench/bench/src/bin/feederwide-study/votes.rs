@@ -59,11 +59,16 @@ impl<'a> Votes<'a> {
                 .map(|(port, &(outer, _))| Some((port, self.latest[outer - self.first]?)))
                 .collect();
             let Some(heard) = heard else { continue };
+            let (site, solver) = (&self.case.sites()[bus], &solvers[index]);
+            let vote = |port, v| heard.iter().find(|(from, _)| *from == port)?.1.subtree_at(v);
+            let corrected = (voter.inward == site.parent_port()).then(|| solver.corrected(site, vote));
+            let (setpoints, estimate) =
+                corrected.flatten().unwrap_or_else(|| (solver.setpoints().to_vec(), solver.estimate()));
             let own = Frozen {
-                site: &self.case.sites()[bus],
+                site,
                 forecast: &self.forecasts[index],
-                setpoints: solvers[index].setpoints(),
-                estimate: solvers[index].estimate(),
+                setpoints: &setpoints,
+                estimate,
                 age: HOP * hop as u32,
             };
             let refusal = match voter.inward {

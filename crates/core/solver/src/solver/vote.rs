@@ -1,0 +1,71 @@
+//! What a bus votes for: its iterate, corrected for the votes of its children.
+//!
+//! The iterate assumes that each subtree will respond to its prices. But a subtree that has voted is frozen, and it froze
+//! when it knew less than this bus does now. So before a bus votes towards the source it solves its subproblem twice
+//! more, with the children's votes in place of their responses:
+//!
+//! - **for its setpoints,** each subtree is a fixed load that needs the voltage within a range. The bus's devices thus make
+//!   up for the errors of those further out;
+//! - **for its multipliers,** each subtree is the gradient of its lower bound, in which the multipliers are fixed. The bus's
+//!   own then maximise the bound that is still to be had.
+//!
+//! The source's side has yet to vote, so its response stands in both. If the votes agree with the iterate, nothing changes.
+//! Neither solution is kept, and the certificate takes them on trust no more than it does the iterate.
+
+use super::Solver;
+use crate::response::{Response, Triple};
+use crate::subproblem::{Point, Subproblem};
+use feederwide_model::{Estimate, Line, Port, Power, Site, SubtreeVote};
+
+impl Solver {
+    /// The setpoints and the estimate to vote with, given the `vote` of each child as read at a squared voltage.
+    /// There are none unless the parent has been heard, and every child has voted.
+    pub fn corrected(
+        &self,
+        site: &Site,
+        vote: impl Fn(Port, f64) -> Option<SubtreeVote>,
+    ) -> Option<(Vec<Power>, Estimate)> {
+        let (line, forecast) = (site.line.as_ref()?, self.forecast.as_ref()?);
+        let above = self.ends[0].received?.response()
+            + Response::constant(Triple::new(forecast.energy_price, 0.0, 0.0));
+        let load = Triple::new(forecast.load.p, forecast.load.q, 0.0);
+
+        // The limits keep the pull that they have in the iterate, which is the price of voltage `m`.
+        let mut frozen = load + self.point.demand.z * Triple::z();
+        let mut v_range = SubtreeVote::v_range_of(site);
+        let mut bound = Response::constant(load);
+        for port in site.child_ports() {
+            let SubtreeVote { flow, v_range: [low, high], gradient } = vote(port, self.point.supply.z)?;
+            frozen += Triple::new(flow.p, flow.q, 0.0);
+            v_range = [v_range[0].max(low), v_range[1].min(high)];
+            bound = bound
+                + gradient.map_or(self.ends[port].response(), |(offset, slope)| Response { offset, slope });
+        }
+
+        let devices = self.damping.devices(site, forecast, self.scales.prices);
+        let penalties = self.penalties(site, line);
+        let for_multipliers = Subproblem {
+            line: &Line { i_max_pu: penalties.current.map(|rating| rating.limit), ..*line },
+            loss_price: forecast.loss_price,
+            devices: &devices,
+            penalties,
+            above,
+            below: bound,
+            size: self.scales.subtree.size(),
+        };
+        let for_setpoints = Subproblem {
+            penalties: penalties.walled_in(v_range),
+            below: Response::constant(frozen),
+            ..for_multipliers
+        };
+        let [primal, dual] = [for_setpoints, for_multipliers].map(|problem| {
+            let mut point = self.point;
+            problem.solve(&mut point);
+            if point.is_sane() { point } else { self.point }
+        });
+
+        let setpoints = devices.iter().map(|device| device.setpoint(&primal.supply.xy())).collect();
+        let supply = dual.supply.xy().push(primal.supply.z);
+        Some((setpoints, self.estimate_at(&Point { supply, ..dual })))
+    }
+}
