@@ -68,6 +68,13 @@ impl<const N: usize> Damping<N> {
         }
     }
 
+    /// Multiplies the prices that it remembers by `factor`.
+    pub fn scale_prices(&mut self, factor: f64) {
+        self.last_premium *= factor;
+        self.mean_premium *= factor;
+        self.price_deviation *= factor;
+    }
+
     pub fn oscillation(&self) -> f64 {
         let excess = (self.total_variation - OSCILLATION_THRESHOLD).max(0.0);
         excess / (excess + HALF_OSCILLATION)

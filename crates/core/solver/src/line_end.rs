@@ -1,6 +1,6 @@
 //! One bus's end of one line: the last message received, the next to send, and whether that is worth sending.
 
-use crate::response::{Response, Triple, closed_loop};
+use crate::response::{Response, Triple, closed_loop, price_scaling};
 use crate::scale::{PriceScale, ScaleData, Scales, Side};
 use crate::{Message, Method};
 use nalgebra::Matrix3;
@@ -72,13 +72,20 @@ impl LineEnd {
         self.received.map_or_else(Side::default, |received| received.scale_data().into())
     }
 
-    /// Corrects the parent's last supply for a change in the energy price, until the parent speaks again.
-    pub fn reprice(&mut self, change: f64) {
-        if let (Neighbour::Parent, Some(received)) = (self.neighbour, &mut self.received) {
-            let attenuated = Triple::x() * change * Side::from(received.scale_data()).price_attenuation;
-            let supply = received.response() - Response::constant(attenuated);
-            *received = Message::new(&supply, &self.input, received.scale_data(), received.infeasible());
-        }
+    /// Multiplies the prices in the last message by `factor`. A supply is also corrected for a further `change` in the
+    /// energy price. That stands until the neighbour speaks again.
+    pub fn reprice(&mut self, factor: f64, change: f64) {
+        let Some(received) = self.received else { return };
+        let (on_supply, on_demand) = price_scaling(factor);
+        let (on_output, attenuated) = match self.neighbour {
+            Neighbour::Parent => (on_supply, Triple::x() * change * self.side().price_attenuation),
+            Neighbour::Child => (on_demand, Triple::zeros()),
+        };
+        let Response { offset, slope } = received.response();
+        // The inverse of the scaling of the input is that of the output, divided by the factor.
+        let slope = on_output * slope * on_output / factor;
+        let response = Response { offset: on_output * offset - attenuated, slope };
+        self.received = Some(Message::new(&response, &self.input, received.scale_data(), received.infeasible()));
     }
 
     pub fn set_outgoing(&mut self, reply: Reply, context: ReplyContext) {

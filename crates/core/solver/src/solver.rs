@@ -33,6 +33,9 @@ const LEAST_PART: f64 = 0.1;
 /// The share of the cost tolerance that a deep tree spends on its margin.
 const MARGIN_BUDGET: f64 = 0.4;
 
+/// A change of the typical price by more than this factor is a large one.
+const LARGE_PRICE_RATIO: f64 = 1.5;
+
 /// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
 /// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.
 const PLAIN_GAIN: f64 = 8.0;
@@ -124,14 +127,27 @@ impl Solver {
             *self = *fallback;
         }
         self.fallback = Some(Box::new(self.clone()));
-        let old_price = self.forecast.replace(forecast.clone()).map(|old| old.energy_price);
-        let change = forecast.energy_price - old_price.unwrap_or(0.0);
-        self.point.parent_supply.x += change;
-        if old_price.is_some() {
-            self.ends.iter_mut().for_each(|end| end.reprice(change));
+        match self.forecast.replace(forecast.clone()) {
+            Some(old) => self.reprice(&old, forecast),
+            None => self.point.parent_supply.x += forecast.energy_price,
         }
         self.damping.set_forecast(forecast);
         (self.last_step, self.next_step) = (now, Some(now));
+    }
+
+    /// Carries the iterate over to a new energy price, which every bus learns at once.
+    ///
+    /// A small change is added to the supply, and the neighbours' slopes foretell the rest. Over a large one they would
+    /// foretell flows far beyond the devices' ranges. So the iterate is first scaled: if every cost were multiplied by a
+    /// factor, the optimum would keep its flows and voltages, and have all its prices multiplied by that factor.
+    fn reprice(&mut self, old: &Forecast, new: &Forecast) {
+        let ratio = self.scales.typical_price(new) / self.scales.typical_price(old);
+        let factor = if ratio.max(ratio.recip()) > LARGE_PRICE_RATIO { ratio } else { 1.0 };
+        let change = new.energy_price - factor * old.energy_price;
+        self.point.scale_prices(factor);
+        self.point.parent_supply.x += change;
+        self.damping.scale_prices(factor);
+        self.ends.iter_mut().for_each(|end| end.reprice(factor, change));
     }
 
     /// Replaces the devices' ranges in the middle of a session, as when a device is lost.

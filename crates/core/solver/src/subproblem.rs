@@ -8,7 +8,7 @@
 use crate::device::{self, DeviceProblem};
 use crate::limits::LimitPenalties;
 use crate::line::TwoPort;
-use crate::response::{Response, Triple};
+use crate::response::{Response, Triple, price_scaling};
 use crate::search::fixed_point;
 use feederwide_model::Line;
 use nalgebra::{Matrix2, Matrix3, Vector2};
@@ -37,6 +37,15 @@ impl Point {
     /// No flow, and the same supply at both ends of the line.
     pub fn flat(supply: Triple) -> Self {
         Self { supply, parent_supply: supply, ..Self::default() }
+    }
+
+    /// Multiplies every price and multiplier by `factor`.
+    pub fn scale_prices(&mut self, factor: f64) {
+        let (on_supply, on_demand) = price_scaling(factor);
+        (self.supply, self.parent_supply) = (on_supply * self.supply, on_supply * self.parent_supply);
+        self.demand = on_demand * self.demand;
+        self.voltage_multiplier *= factor;
+        self.current_multiplier *= factor;
     }
 
     /// Only a neighbour's absurd message can lead to a point that is not.
