@@ -85,7 +85,8 @@ impl LineEnd {
         // The inverse of the scaling of the input is that of the output, divided by the factor.
         let slope = on_output * slope * on_output / factor;
         let response = Response { offset: on_output * offset - attenuated, slope };
-        self.received = Some(Message::new(&response, &self.input, received.scale_data(), received.infeasible()));
+        self.received =
+            Some(Message::new(&response, &self.input, received.scale_data(), received.infeasible()));
     }
 
     pub fn set_outgoing(&mut self, reply: Reply, context: ReplyContext) {

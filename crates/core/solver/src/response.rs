@@ -53,7 +53,10 @@ impl Response {
 
 /// The matrices that multiply the prices by `factor`: those in a supply, and that in a demand.
 pub fn price_scaling(factor: f64) -> (Matrix3<f64>, Matrix3<f64>) {
-    (Matrix3::from_diagonal(&Triple::new(factor, factor, 1.0)), Matrix3::from_diagonal(&Triple::new(1.0, 1.0, factor)))
+    (
+        Matrix3::from_diagonal(&Triple::new(factor, factor, 1.0)),
+        Matrix3::from_diagonal(&Triple::new(1.0, 1.0, factor)),
+    )
 }
 
 /// `(I - open_loop)⁻¹`. Only a neighbour that breaks the sign rules can make that singular; it is then ignored.

@@ -24,7 +24,7 @@ use batch::Batch;
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Forecast, Instant, Port, Session, Site};
 use feederwide_solver::{Message, Solver};
-use scenario::{SCENARIOS, Scenario, empty_forecast};
+use scenario::{SCENARIOS, Scenario, empty_forecast, usual_price};
 use std::time::Duration;
 
 /// The lane that carries the scenarios' messages.
@@ -52,7 +52,7 @@ pub(crate) struct Scenarios {
     iterates: Vec<Option<Prepared>>,
     /// Empty, or one for each port.
     peers: Vec<ScenarioPeer>,
-    last_positive_price: f64,
+    usual_price: f64,
     sampling: Option<Sampling>,
     /// When the iterates may next take a step.
     rested_at: Instant,
@@ -92,7 +92,7 @@ impl Scenarios {
             provisional: None,
             iterates: Vec::new(),
             peers: Vec::new(),
-            last_positive_price: 0.0,
+            usual_price: 0.0,
             sampling: None,
             rested_at: now,
         }
@@ -129,14 +129,14 @@ impl Scenarios {
             Some(rows) => Forecast { load: rows.load, ranges: rows.ranges.clone(), ..present.clone() },
             None => present.clone(),
         };
-        if base.energy_price > 0.0 {
-            self.last_positive_price = base.energy_price;
+        if self.session() != Some(base.session) {
+            self.usual_price = usual_price(self.usual_price, base.energy_price);
         }
         let has_predecessors = self.session() > Some(Session(0));
         let prepare = |(at, scenario): (usize, &Scenario)| {
             let is_new =
                 |forecast: &Forecast| provisional.is_some() || forecast.energy_price != present.energy_price;
-            let forecast = scenario.forecast(site, &base, self.last_positive_price)?;
+            let forecast = scenario.forecast(site, &base, self.usual_price)?;
             if matches!(scenario, Scenario::Price(_)) && !is_new(&forecast) {
                 return None;
             }

@@ -5,20 +5,20 @@ use feederwide_model::{DeviceKind, DeviceRange, Forecast, Power, Session, Site};
 /// A forecast that the next one might resemble: the *base*, with one thing changed.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Scenario {
-    /// The energy price is this many times the last positive one.
+    /// The energy price is this many times the [usual one](usual_price).
     Price(f64),
     /// Every solar device has this share of its rating available.
     Sun(f64),
 }
 
-/// A scenario's index here names it on the wire. The prices are powers of `√3`, so any from 0.44 to 4 times the
-/// present one is within a third of some scenario.
+/// A scenario's index here names it on the wire. At the highest price the devices' own costs hardly count, so it serves for
+/// any higher one too.
 pub(super) const SCENARIOS: [Scenario; 8] = [
     Scenario::Price(0.0),
-    Scenario::Price(0.58),
+    Scenario::Price(0.5),
     Scenario::Price(1.0),
-    Scenario::Price(1.73),
-    Scenario::Price(3.0),
+    Scenario::Price(2.5),
+    Scenario::Price(15.0),
     Scenario::Sun(0.1),
     Scenario::Sun(0.45),
     Scenario::Sun(0.8),
@@ -27,12 +27,29 @@ pub(super) const SCENARIOS: [Scenario; 8] = [
 /// Before the first forecast there is no load to set against the sun, so the scenarios above this share are left out.
 const MOST_NET_SUN: f64 = 0.5;
 
+/// A price that differs from the usual one by more than this factor is a spike or a slump, which will probably pass.
+const SPIKE: f64 = 3.5;
+/// The usual price follows one by this factor in each session.
+const DRIFT: f64 = 1.15;
+
+/// The usual energy price after a session at `price`, given the `usual` one before it. That is 0 until a price is positive.
+pub(super) fn usual_price(usual: f64, price: f64) -> f64 {
+    if price <= 0.0 {
+        usual
+    } else if usual == 0.0 || (usual / SPIKE..usual * SPIKE).contains(&price) {
+        price
+    } else {
+        price.clamp(usual / DRIFT, usual * DRIFT)
+    }
+}
+
 impl Scenario {
     /// This scenario's version of `base`, if it has one.
-    pub fn forecast(self, site: &Site, base: &Forecast, last_positive_price: f64) -> Option<Forecast> {
+    pub fn forecast(self, site: &Site, base: &Forecast, usual_price: f64) -> Option<Forecast> {
         match self {
-            Self::Price(factor) => (last_positive_price > 0.0)
-                .then(|| Forecast { energy_price: factor * last_positive_price, ..base.clone() }),
+            Self::Price(factor) => {
+                (usual_price > 0.0).then(|| Forecast { energy_price: factor * usual_price, ..base.clone() })
+            }
             Self::Sun(share) if base.session == Session(0) && share > MOST_NET_SUN => None,
             Self::Sun(share) => {
                 let ranges = site.devices.iter().zip(&base.ranges).map(|(device, &range)| {
