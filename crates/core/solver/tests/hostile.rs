@@ -60,8 +60,9 @@ proptest! {
         for (tick, message) in (0..).zip(nonsense.into_iter().chain(honest)) {
             solver.hear(0, message);
             solver.step(&site, Instant::from_micros(tick * 500_000));
-            let Power { p, q } = solver.setpoints()[0];
-            prop_assert!((0.0..=0.9).contains(&p) && p.hypot(q) <= 1.0 + 1e-9);
+            for Power { p, q } in [solver.setpoints()[0], solver.corrected(&site, |_, _| None).unwrap().0[0]] {
+                prop_assert!((0.0..=0.9).contains(&p) && p.hypot(q) <= 1.0 + 1e-9);
+            }
             let outgoing = solver.message(0).unwrap();
             prop_assert_eq!(Message::from_bytes(&outgoing.to_bytes()), Some(outgoing));
         }

@@ -43,6 +43,8 @@ pub(super) fn usual_price(usual: f64, price: f64) -> f64 {
     }
 }
 
+const GUESSED_PRICE: f64 = 50.0;
+
 impl Scenario {
     /// This scenario's version of `base`, if it has one.
     pub fn forecast(self, site: &Site, base: &Forecast, usual_price: f64) -> Option<Forecast> {
@@ -64,14 +66,28 @@ impl Scenario {
     }
 }
 
-/// What stands in for the base before the first forecast: no load, no prices, and idle devices.
+/// What stands in for the base before the first forecast: no load, idle devices, and a guess at the prices. Any positive
+/// prices give the lines their curvature, and the solver scales the iterate to the real ones.
 pub(super) fn empty_forecast(site: &Site) -> Forecast {
     Forecast {
         session: Session(0),
-        energy_price: 0.0,
-        loss_price: 0.0,
+        energy_price: GUESSED_PRICE,
+        loss_price: GUESSED_PRICE,
         load: Power::default(),
         phase_loads: Vec::new(),
         ranges: vec![DeviceRange { p_ref: 0.0, p_min: 0.0, p_max: 0.0 }; site.devices.len()],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::usual_price;
+
+    #[test]
+    fn the_usual_price_outlasts_a_spike_but_follows_a_lasting_change() {
+        let after = |prices: &[f64]| prices.iter().fold(0.0, |usual, &price| usual_price(usual, price));
+        assert_eq!(after(&[-5.0, 50.0, 0.0, 120.0]), 120.0);
+        assert!(after(&[50.0, 3000.0, 3000.0]) < 70.0);
+        assert_eq!(after(&[&[50.0], &[3000.0; 30][..]].concat()), 3000.0);
     }
 }

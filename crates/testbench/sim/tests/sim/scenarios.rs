@@ -37,6 +37,14 @@ fn a_price_shock_is_prepared_for() {
     assert!(seconds[2] < 27.0, "{seconds:?}");
 }
 
+#[test]
+fn a_spike_and_its_end_are_applied() {
+    let (network, mut conditions) = sunny(1500, 300, 3).into_parts();
+    conditions[1].energy_price *= 60.0;
+    let seconds = seconds(&Case::new(network, conditions), &Options::default());
+    assert!(seconds[1..].iter().all(|seconds| seconds.is_finite()), "{seconds:?}");
+}
+
 /// The sweep's networks are too small to have scenarios.
 #[test]
 fn random_faults_break_no_promise_in_a_tree_with_scenarios() {
