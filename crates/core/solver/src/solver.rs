@@ -1,5 +1,7 @@
 //! The iterate of one bus, and its step.
 
+mod vote;
+
 use crate::damping::Damping;
 use crate::device::{self, DeviceProblem};
 use crate::limits::{LimitPenalties, Limits};
@@ -30,6 +32,9 @@ const LEAST_PART: f64 = 0.1;
 
 /// The share of the cost tolerance that a deep tree spends on its margin.
 const MARGIN_BUDGET: f64 = 0.4;
+
+/// A change of the typical price by more than this factor is a large one.
+const LARGE_PRICE_RATIO: f64 = 1.5;
 
 /// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
 /// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.
@@ -122,14 +127,27 @@ impl Solver {
             *self = *fallback;
         }
         self.fallback = Some(Box::new(self.clone()));
-        let old_price = self.forecast.replace(forecast.clone()).map(|old| old.energy_price);
-        let change = forecast.energy_price - old_price.unwrap_or(0.0);
-        self.point.parent_supply.x += change;
-        if old_price.is_some() {
-            self.ends.iter_mut().for_each(|end| end.reprice(change));
+        match self.forecast.replace(forecast.clone()) {
+            Some(old) => self.reprice(&old, forecast),
+            None => self.point.parent_supply.x += forecast.energy_price,
         }
         self.damping.set_forecast(forecast);
         (self.last_step, self.next_step) = (now, Some(now));
+    }
+
+    /// Carries the iterate over to a new energy price, which every bus learns at once.
+    ///
+    /// A small change is added to the supply, and the neighbours' slopes foretell the rest. Over a large one they would
+    /// foretell flows far beyond the devices' ranges. So the iterate is first scaled: if every cost were multiplied by a
+    /// factor, the optimum would keep its flows and voltages, and have all its prices multiplied by that factor.
+    fn reprice(&mut self, old: &Forecast, new: &Forecast) {
+        let ratio = self.scales.typical_price(new) / self.scales.typical_price(old);
+        let factor = if ratio.max(ratio.recip()) > LARGE_PRICE_RATIO { ratio } else { 1.0 };
+        let change = new.energy_price - factor * old.energy_price;
+        self.point.scale_prices(factor);
+        self.point.parent_supply.x += change;
+        self.damping.scale_prices(factor);
+        self.ends.iter_mut().for_each(|end| end.reprice(factor, change));
     }
 
     /// Replaces the devices' ranges in the middle of a session, as when a device is lost.
@@ -222,11 +240,14 @@ impl Solver {
         }
     }
 
+    fn penalties(&self, site: &Site, line: &Line) -> LimitPenalties {
+        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
+        self.limits.penalties(site, line, &self.scales, gain, self.damping.oscillation())
+    }
+
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
         let flat = step.flat_supply();
-        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
-        let penalties =
-            self.limits.penalties(step.site, line, &self.scales, gain, self.damping.oscillation());
+        let penalties = self.penalties(step.site, line);
         let problem = Subproblem {
             line: &Line { i_max_pu: penalties.current.map(|rating| rating.limit), ..*line },
             loss_price: step.forecast.loss_price,
@@ -312,9 +333,7 @@ impl Solver {
 
     fn update_damping(&mut self, step: &Step) -> bool {
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
-            let injection = problem.best_response(&self.point.supply.xy()).injection;
-            assert!(problem.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
-            *setpoint = Power { p: injection.x, q: injection.y };
+            *setpoint = problem.setpoint(&self.point.supply.xy());
         }
         self.damping.observe_prices(&self.premium(step), self.scales.prices, step.elapsed_s)
             | self.damping.update_anchors(step.site, &self.setpoints, self.scales.prices, step.elapsed_s)
@@ -347,7 +366,11 @@ impl Solver {
 
     /// This bus's estimate of the optimum around it.
     pub fn estimate(&self) -> Estimate {
-        let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = self.point;
+        self.estimate_at(&self.point)
+    }
+
+    fn estimate_at(&self, point: &Point) -> Estimate {
+        let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = *point;
         Estimate {
             v: supply.z,
             inflow: Power { p: demand.x, q: demand.y },
