@@ -21,6 +21,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
 - [Margins](margins.md): spending some of the cost tolerance to be within the limits sooner.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, which treat each phase separately.
+- [Deep and cold unbalanced feeders](deep-unbalanced.md): hinges, short messages and soft limits, to fit the deadline.
 
 ## Proving them right
 - [The certificate](certificate.md): how votes of fixed size prove the limits and the cost.
