@@ -56,5 +56,5 @@ We expected the same to help after a cloud. It does not: it disturbs prices that
 
 ## Not built
 - **Correcting a vote for the frozen votes behind it,** as balanced trees do. On these feeders the devices are on services at the ends of laterals, so the buses on the trunk have nothing to correct with.
-- **Offsets at full pace, and slopes only when they change.** By the formula in `link/src/pacing.rs` that could save at most 9 ms of a hop's 75. The messages that matter most are those in which a slope has changed, and a second lane needs its own rules for sessions and restarts.
+- **Offsets at full pace, and slopes only when they change.** By the formula in `link/src/pacing.rs` that could save at most about 10 ms of a hop's 75. The messages that matter most are those in which a slope has changed, and a second lane needs its own rules for sessions and restarts.
 - **Hinges for voltage limits, sent upstream.** Hundreds of them bind together, so three would describe little.
