@@ -8,6 +8,9 @@ use feederwide_model::{BusId, Port};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
+/// The height of a side that contains a ring.
+pub(crate) const ENDLESS: u16 = u16::MAX;
+
 /// The sender's side of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Subtree {
@@ -56,6 +59,11 @@ impl Topology {
     /// The outer port with the longest path behind it; `None` at a leaf.
     pub fn tallest_outer(&self) -> Option<Port> {
         self.tallest_except(self.inward).map(|(_, port)| port)
+    }
+
+    /// The port with the longest path behind it, other than this `port`.
+    pub fn tallest_besides(&self, port: Port) -> Option<Port> {
+        self.tallest_except(Some(port)).map(|(_, port)| port)
     }
 
     /// The height of this bus's side, as seen from `port`.

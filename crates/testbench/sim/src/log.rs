@@ -1,12 +1,13 @@
 //! What the hosts tell the outside world.
 
-use crate::host::IterateDigest;
+use crate::machine::IterateDigest;
 use feederwide_controller::{Event, Order};
 use feederwide_grid::Case;
-use feederwide_model::{HostId, Instant, Port, Session};
+use feederwide_model::{Epoch, HostId, Instant, Port, Session};
 use feederwide_plant::Mode;
 use feederwide_record::{ChargeRow, Recorder, Sink, What};
 use std::io;
+use std::time::Duration;
 
 /// One thing that happened at one bus.
 #[derive(Debug)]
@@ -14,6 +15,8 @@ pub(crate) struct Entry {
     pub at: Instant,
     /// The bus's index in the case.
     pub bus: usize,
+    /// The machine at which it happened, unless that was at a device.
+    pub host: Option<HostId>,
     pub what: HostEvent,
 }
 
@@ -29,12 +32,15 @@ pub(crate) enum HostEvent {
     Metered(ChargeRow),
     /// The solver ran at this time scale, for the first time in this session.
     SpedUp(Session, u32),
+    /// The controller's clock stands still for this long.
+    ClockStopped(Duration),
     Down(Outage),
     Up(Outage),
     /// This machine started the controller, having gained the lease of its shard.
     LeaseGained {
         shard: HostId,
         host: HostId,
+        epoch: Epoch,
     },
     Observation(Observation),
 }
@@ -56,7 +62,7 @@ pub(crate) enum Observation {
 pub(crate) enum Outage {
     Kill,
     Pause,
-    /// Its machine's lease has ended.
+    /// Its machine's lease has ended, a neighbour follows a higher epoch, or a reload has changed its bus.
     Lease,
 }
 
@@ -66,7 +72,10 @@ impl Entry {
         let mut push = |what| recorder.push(feederwide_record::Entry { time_s, bus: site.bus, what });
         match self.what {
             HostEvent::Report(event) => push(What::Report(*event)),
-            HostEvent::Told(_) | HostEvent::SpedUp(..) | HostEvent::Observation(_) => Ok(()),
+            HostEvent::Told(_)
+            | HostEvent::ClockStopped(_)
+            | HostEvent::SpedUp(..)
+            | HostEvent::Observation(_) => Ok(()),
             HostEvent::Device(device, mode) => push(mode.observed_at(site.devices[device].id)),
             HostEvent::Metered(row) => push(What::Metered(row)),
             HostEvent::Down(Outage::Kill) => push(What::Crash),

@@ -2,6 +2,7 @@
 
 use crate::engine::Engine;
 use crate::log::Entry;
+use crate::machine::Machine;
 use feederwide_model::{HostId, Instant};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,14 +34,10 @@ pub(crate) fn run_until(engine: &mut Engine, end: Instant, viewer: &mut Option<V
 }
 
 fn look(engine: &mut Engine) -> BTreeMap<HostId, MachineStatus> {
-    let (now, mut machines) = (engine.now(), BTreeMap::new());
-    for failover in engine.machines().filter_map(|machine| machine.status(now)) {
-        machines.insert(failover.host, MachineStatus { failover, buses: Vec::new() });
-    }
-    for host in engine.hosts() {
-        if let Some(machine) = machines.get_mut(&host.machine()) {
-            machine.buses.extend(host.status(now));
-        }
-    }
-    machines
+    let now = engine.now();
+    let look_at = |machine: &Machine| {
+        let failover = machine.status(now)?.failover?;
+        Some((failover.host, MachineStatus { failover, buses: machine.controllers(now).collect() }))
+    };
+    engine.machines().filter_map(look_at).collect()
 }

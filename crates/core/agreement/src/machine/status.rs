@@ -2,7 +2,7 @@
 
 use super::Agreement;
 use crate::{Commit, Payload, Phase, Status};
-use feederwide_model::{BusId, Instant, Session};
+use feederwide_model::{BusId, Instant, SessionId};
 
 impl<P: Payload> Agreement<P> {
     /// Where this bus stands, as of the last poll.
@@ -30,8 +30,7 @@ impl<P: Payload> Agreement<P> {
 
     /// The committed setpoints that this incarnation has told the devices to follow.
     pub fn applying(&self) -> Option<(Commit, &P::Setpoints)> {
-        let vote =
-            self.commit_record.chosen.as_ref().filter(|vote| Some(vote.session) == self.switch.applying())?;
+        let vote = self.applicable_vote().filter(|vote| Some(vote.session) == self.switch.applying())?;
         Some((self.commit_record.commit?, &vote.setpoints))
     }
 
@@ -47,14 +46,14 @@ impl<P: Payload> Agreement<P> {
         let is_withheld = self.sole.is_some() && self.open_sessions.contains(session);
         if !self.is_caught_up() {
             Phase::CatchingUp
-        } else if session == Session(0) {
+        } else if session == SessionId(0) {
             Phase::Idle
         } else if self.switch.applying() == Some(session) {
             Phase::Applied
         } else if self.commit_record.applied == session {
             Phase::Idle
         } else if self.outcomes.committed() == session {
-            if self.commit_record.chosen.is_some() { Phase::Switching } else { Phase::LocalControl }
+            if self.applicable_vote().is_some() { Phase::Switching } else { Phase::LocalControl }
         } else if self.outcomes.why_failed(session).is_some() && !is_withheld {
             Phase::Failed
         } else if self.open_sessions.is_overdue(session) {

@@ -1,0 +1,60 @@
+//! Putting on record when each bus has a controller.
+//!
+//! Without standbys a bus is down just while its machine is. With them it is down from when its holder fails until any
+//! machine starts its controller, so a machine that only restarts has nothing to record.
+
+use super::Machine;
+use crate::engine::EventQueue;
+use crate::log::{HostEvent, Outage};
+use feederwide_model::Instant;
+
+impl Machine {
+    /// A fault has begun or ended.
+    pub(super) fn record_outages(&mut self, now: Instant, queue: &mut EventQueue) {
+        for place in 0..self.buses.len() {
+            let is_running = self.is_running(place, now);
+            let outage = match (self.buses[place].outage, self.faults.now.outage()) {
+                (Some(Outage::Lease), None) => Some(Outage::Lease),
+                (Some(before), fault) if self.world.has_standbys && (fault.is_some() || !is_running) => {
+                    Some(before)
+                }
+                (_, fault) => fault,
+            };
+            self.record(place, outage, now, queue);
+        }
+    }
+
+    /// A shard has stopped, or a reload has stopped some controllers.
+    pub(super) fn record_stops(&mut self, now: Instant, queue: &mut EventQueue) {
+        for place in 0..self.buses.len() {
+            if self.buses[place].outage.is_none() && !self.is_running(place, now) {
+                self.record(place, Some(Outage::Lease), now, queue);
+            }
+        }
+    }
+
+    pub(super) fn record_boot(&mut self, place: usize, now: Instant, queue: &mut EventQueue) {
+        let (shard, host) = (self.config.buses[place].home, self.config.failover.host);
+        let epoch = self.process.as_mut().and_then(|process| process.starting.remove(&place));
+        match epoch.filter(|_| self.world.has_standbys) {
+            Some(epoch) => {
+                self.log(place, now, HostEvent::LeaseGained { shard, host, epoch }, queue);
+                self.buses[place].outage = None;
+            }
+            None => self.record(place, None, now, queue),
+        }
+    }
+
+    fn is_running(&self, place: usize, now: Instant) -> bool {
+        let bus = self.config.buses[place].site.bus;
+        self.process.as_ref().is_some_and(|process| process.host.is_running(bus, self.clock.read(now)))
+    }
+
+    fn record(&mut self, place: usize, outage: Option<Outage>, now: Instant, queue: &mut EventQueue) {
+        let before = std::mem::replace(&mut self.buses[place].outage, outage);
+        if before != outage {
+            let changes = [before.map(HostEvent::Up), outage.map(HostEvent::Down)];
+            changes.into_iter().flatten().for_each(|change| self.log(place, now, change, queue));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! What the simulator sees inside a host's controllers, and the bugs that it plants around them.
+
+use super::inspector::{Inspector, SavedIterates};
+use crate::Bug;
+use crate::log::HostEvent;
+use feederwide_controller::{Action, Controller, ForecastKind, ForecastRecord, Slot};
+use feederwide_host::{Record, Tap};
+use feederwide_model::{BusId, Port, Session, Site};
+
+/// Buses are known by their places among the machine's.
+pub(super) struct Probe {
+    buses: Vec<Watched>,
+    bug: Option<Bug>,
+    /// The controllers that have booted since the machine last looked, and likewise for the next two.
+    pub booted: Vec<usize>,
+    pub seen: Vec<(usize, HostEvent)>,
+    pub solves: u64,
+    /// Whether the clock has stood still for so long that a forecast may seem to be from the future, and wait.
+    pub has_stood_still: bool,
+}
+
+struct Watched {
+    bus: BusId,
+    inspector: Option<Box<Inspector>>,
+    solves: u64,
+    /// The newest session in which the solver ran faster than usual, and its fastest time scale in it.
+    sped_up: (Session, u32),
+}
+
+impl Probe {
+    pub fn new(bug: Option<Bug>) -> Self {
+        Self {
+            buses: Vec::new(),
+            bug,
+            booted: Vec::new(),
+            seen: Vec::new(),
+            solves: 0,
+            has_stood_still: false,
+        }
+    }
+
+    /// Adds the next bus. It is inspected if it has `saved` iterates.
+    pub fn watch(&mut self, bus: BusId, saved: Option<SavedIterates>, on_disk: Option<Record>) {
+        let inspector = saved.map(|saved| Box::new(Inspector::new(saved, on_disk)));
+        self.buses.push(Watched { bus, inspector, solves: 0, sped_up: (Session(0), 1) });
+    }
+
+    pub fn wrote_iterate(&mut self, place: usize, record: &Record) {
+        if let Some(inspector) = &mut self.buses[place].inspector {
+            inspector.on_disk = Some(record.clone());
+        }
+    }
+
+    /// Returns the bus's place.
+    fn inspect(&mut self, site: &Site, look: impl FnOnce(&mut Inspector)) -> usize {
+        let place = self.buses.binary_search_by_key(&site.bus, |own| own.bus).expect("every bus is watched");
+        if let Some(inspector) = &mut self.buses[place].inspector {
+            look(inspector);
+            self.seen
+                .extend(inspector.observations.drain(..).map(|seen| (place, HostEvent::Observation(seen))));
+        }
+        place
+    }
+}
+
+impl Tap for Probe {
+    fn boot(
+        &mut self,
+        site: &Site,
+        mut saved: Vec<(Slot, Vec<u8>)>,
+        boot: impl FnOnce(Vec<(Slot, Vec<u8>)>) -> Controller,
+    ) -> Controller {
+        if let Some(Bug::Boot(tamper)) = self.bug {
+            tamper(&mut saved);
+        }
+        let controller = boot(saved);
+        let place = self.inspect(site, |inspector| inspector.booted(&controller, site));
+        self.buses[place].solves = 0;
+        self.booted.push(place);
+        controller
+    }
+
+    fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {
+        let session = record.forecast.session;
+        let must_take = record.kind == ForecastKind::Real && !self.has_stood_still;
+        self.inspect(site, |inspector| {
+            if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
+        });
+    }
+
+    fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {
+        self.inspect(site, |inspector| inspector.given_datagram(controller, port));
+    }
+
+    fn polled(&mut self, site: &Site, controller: &Controller, actions: &mut Vec<Action>) {
+        if let Some(Bug::Actions(tamper)) = self.bug {
+            tamper(site, actions);
+        }
+        let place = self.inspect(site, |inspector| inspector.polled(controller, actions));
+        let watched = &mut self.buses[place];
+        self.solves += controller.solves() - std::mem::replace(&mut watched.solves, controller.solves());
+        let (session, time_scale) = (controller.iterate().0, controller.time_scale());
+        if time_scale > 1 && (session, time_scale) > watched.sped_up {
+            watched.sped_up = (session, time_scale);
+            self.seen.push((place, HostEvent::SpedUp(session, time_scale)));
+        }
+    }
+}
