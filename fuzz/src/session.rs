@@ -47,7 +47,7 @@ pub fn config(bus: usize) -> Config {
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
     let keys = vec![Key(KEY).into(); neighbours.len()];
     let site = Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, devices: vec![battery], wiring: None };
-    Config { site, session_limit: None, method: Method::Curvature, safe_but_unproved: false, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
+    Config { site, method: Method::Curvature, safe_but_unproved: false, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
 }
 
 /// Polls with an instant disk and instant devices, checking every order. Returns the actions.
@@ -140,7 +140,7 @@ impl Recording {
         let (to, from) = (usize::from(datagram[1]), usize::from(datagram[2]));
         let (controller, port) = (buses[to].clone(), usize::from(to > 0 && from > to));
         buses[to].on_datagram(at, port, &datagram);
-        if datagram[0] == 0x20 {
+        if datagram[0] == 0x30 {
             incarnations[from][to].copy_from_slice(&datagram[4..21]);
         } else {
             let context = [b"\x04data", &datagram[1..3], &incarnations[from][to], &incarnations[to][from]].concat();

@@ -9,9 +9,11 @@
 //! 2. Votes start at the leaves and flow *inward*, to the centre. Each freezes a bus's setpoints together with
 //!    the latest vote of every *outer* neighbour (`votes`).
 //! 3. The centre commits its first sound vote if enough time is left (`timing`), and otherwise closes the
-//!    session. Either fact floods the tree (`outcomes`).
+//!    session. Either fact floods the tree (`outcomes`), a commit once another machine agrees about the time (`witness`).
 //! 4. A bus releases its old setpoints, and applies the new ones once every neighbour has released (`switch`).
 //! 5. At the deadline, a bus that has not released reports the session as failed or in doubt (`open_sessions`).
+//!
+//! The network can change meanwhile. Each vote and outcome therefore belongs to one version of one tree (`machine::version`).
 //!
 //! # What the links must do
 //! Each direction of a link carries one [`Message`], a state that supersedes all before it. The link layer
@@ -19,6 +21,7 @@
 //! message after a newer one, nor one that was meant for a former incarnation of this bus. Once it has sent to a
 //! neighbour's new incarnation, it accepts nothing more from the former one.
 
+mod forecasts;
 mod interface;
 mod machine;
 mod message;
@@ -33,12 +36,12 @@ mod topology;
 mod votes;
 
 pub use interface::{
-    Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
+    Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
 };
 pub use machine::Agreement;
-pub use message::{Message, OfferedVote};
+pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
-pub use recovery::{RecoveryReply, Sole};
+pub use recovery::RecoveryReply;
 pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, PathDelay, Timing};
 pub use topology::Subtree;

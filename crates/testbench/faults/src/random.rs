@@ -15,6 +15,15 @@ const MOST_FAULTS_A_SESSION: u32 = 6;
 /// The share of scripts in which devices go out of reach too.
 const DEVICE_FAULT_SHARE: f64 = 0.5;
 
+/// The share in which virtual machines are paused too.
+const PAUSED_MACHINE_SHARE: f64 = 0.4;
+
+/// A smaller error of a wall clock is not corrected, and the promises allow for what that can do.
+const LEAST_WALL_ERROR_S: f64 = 5.0;
+
+/// The share in which hosts get old bundles too.
+const OLD_BUNDLE_SHARE: f64 = 0.3;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -34,6 +43,19 @@ impl Script {
                 let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
                 (0..draw.random.random_range(0..=2))
                     .for_each(|_| draw.lose_devices(Session(session), left_s));
+            }
+        }
+        if draw.random.random_bool(PAUSED_MACHINE_SHARE) {
+            for session in 1..=faulty {
+                let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
+                (0..draw.random.random_range(0..=1))
+                    .for_each(|_| draw.pause_machine(Session(session), left_s));
+            }
+        }
+        if draw.random.random_bool(OLD_BUNDLE_SHARE) {
+            for session in 1..=faulty {
+                let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
+                (0..draw.random.random_range(0..=2)).for_each(|_| draw.old_bundle(Session(session), left_s));
             }
         }
         Self { faults: draw.faults }
@@ -106,7 +128,8 @@ impl Draw<'_> {
         }
         let stormy_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty);
         let after_s = self.log_uniform(1e-3 * stormy_s, stormy_s);
-        let ahead_s = self.log_uniform(5.0, 1e5) * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
+        let ahead_s = self.log_uniform(LEAST_WALL_ERROR_S, 1e5)
+            * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
         self.faults.push(Fault {
             every: None,
             session: Some(Session(1)),
@@ -140,6 +163,60 @@ impl Draw<'_> {
             on,
             after_s: 0.0,
             spread_s,
+            for_s,
+            who,
+            effect,
+        });
+    }
+
+    /// Pauses a virtual machine, most often the centre's. Its monotonic clock stands still, and its datagrams wait or
+    /// are lost. If no wall clock is wrong yet, its own may stand still too, and stay behind.
+    fn pause_machine(&mut self, session: Session, left_s: f64) {
+        use Trigger::{Apply, Converged, Release, Start};
+        let on = self.pick(&[Start, Start, Start, Converged, Release, Apply]);
+        let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
+        let left_s = 0.99 * if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
+        let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
+        let longest_s = self.pick(&[10.0_f64, 100.0, 500.0]);
+        let for_s = self.random.random_range(longest_s / 10.0..longest_s).min(left_s - after_s);
+        let bus = self.layout.sites.choose(&mut self.random).expect("a case has a bus").bus;
+        let who = if self.random.random_bool(0.6) { Who::Centre } else { Who::Buses(vec![bus]) };
+
+        let mut effects = vec![(Effect::ClockStep { by_s: -for_s }, for_s), (Effect::Pause {}, for_s)];
+        if self.random.random_bool(0.5) {
+            effects.push((Effect::Cut { neighbour: None, direction: Direction::In }, for_s));
+        }
+        let is_wrong = |fault: &Fault| matches!(fault.effect, Effect::WallClock { .. });
+        if for_s >= LEAST_WALL_ERROR_S && self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
+            effects.push((Effect::WallClock { ahead_s: -for_s }, left_s - after_s));
+        }
+        self.faults.extend(effects.into_iter().map(|(effect, for_s)| Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s,
+            spread_s: 0.0,
+            for_s: Some(for_s),
+            who: who.clone(),
+            effect,
+        }));
+    }
+
+    /// Has some hosts reload twice: at any time, or just as their bus votes or releases.
+    fn old_bundle(&mut self, session: Session, left_s: f64) {
+        use Trigger::{Converged, Release, Start};
+        let on = self.pick(&[Start, Start, Converged, Release]);
+        let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
+        let left_s = 0.99 * if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
+        let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
+        let for_s = Some(self.log_uniform(0.01, 500.0).min(left_s - after_s));
+        let (who, effect) = (self.who(), Effect::OldBundle {});
+        self.faults.push(Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s,
+            spread_s: 0.0,
             for_s,
             who,
             effect,

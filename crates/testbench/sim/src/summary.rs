@@ -2,8 +2,9 @@
 
 use crate::{Faults, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
+use feederwide_model::Session;
 use feederwide_plant::StageTotal;
-use feederwide_record::{Allowances, Breach};
+use feederwide_record::{Allowances, Breach, StoppedClock};
 use serde::Serialize;
 
 /// What `summary.json` holds. Like the record, it depends on nothing but the case and the options.
@@ -21,6 +22,10 @@ pub struct Summary {
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
     pub takeovers: Vec<Takeover>,
+    /// The sessions in which takeovers had left too few hosts to outvote a wrong wall clock.
+    pub undatable: Vec<Session>,
+    /// When faults had the clock of a running controller stand still.
+    pub stopped_clocks: Vec<StoppedClock>,
     /// The excursions of the plant.
     pub excursions: Vec<StageTotal>,
 }
@@ -39,7 +44,9 @@ impl Summary {
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
+            undatable: self.undatable.clone(),
             withheld: withheld.map(|session| session.session).collect(),
+            stopped_clocks: self.stopped_clocks.clone(),
         }
     }
 

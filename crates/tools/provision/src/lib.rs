@@ -24,7 +24,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, LinkKeys, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{Fingerprint, Session};
+use feederwide_model::{Fingerprint, HostId, Session};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, Keyring, LinksConfig,
     NodeConfig, Part, Row, Submission,
@@ -60,6 +60,8 @@ pub struct Settings {
 pub struct Division<'a> {
     case: &'a Case,
     hosts: Vec<Host>,
+    /// By host: its number, which it keeps while other hosts come and go.
+    numbers: Vec<HostId>,
     /// By bus index.
     host_of: Vec<usize>,
     /// Likewise.
@@ -84,9 +86,11 @@ impl<'a> Division<'a> {
         };
         let mut buses_of = vec![Vec::new(); nodes];
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
+        let numbers = (0..nodes as u32).map(HostId).collect();
         Ok(Self {
             case,
             hosts,
+            numbers,
             host_of,
             runnable_on: buses_of.clone(),
             buses_of,

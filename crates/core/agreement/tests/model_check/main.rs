@@ -11,7 +11,10 @@ mod world;
 
 use history::Promise;
 use properties::{PROMISES, broken_promise};
-use scenario::{Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, PAIR, STAR_OF_4, Scenario};
+use scenario::{
+    Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, JOINED_PAIRS, MOVED_BUS, MOVED_CENTRE, MOVED_COORDINATOR, PAIR,
+    REFITTED_CHAIN, REFITTED_PAIR, SPLIT_CHAIN, STAR_OF_4, Scenario,
+};
 use stateright::{Checker, Model};
 use world::Step;
 
@@ -43,8 +46,9 @@ macro_rules! keeps_every_promise {
 }
 
 macro_rules! finds_the_bug {
-    ($($name:ident: $bug:ident breaks $promise:ident on $tree:ident { $($field:ident: $value:expr),* };)*) => {$(
+    ($($(#[$attribute:meta])* $name:ident: $bug:ident breaks $promise:ident on $tree:ident { $($field:ident: $value:expr),* };)*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $name() {
             let found = search(Scenario { $($field: $value,)* bug: Some(Bug::$bug), ..Scenario::on($tree) });
             assert_eq!(found.as_ref().map(|(promise, _)| *promise), Some(Promise::$promise), "{found:?}");
@@ -85,7 +89,26 @@ keeps_every_promise! {
     a_provisional_forecast_and_a_lost_disk: PAIR {
         provisional: true, restarts: 1, lossy_disks: true, deadline: true
     };
+    a_paused_centre: CHAIN_OF_3 { machine: 0b010, pause: true, slow_disks: true, in_flight: 2 };
+    a_paused_centre_and_its_neighbour: CHAIN_OF_3 { machine: 0b011, pause: true, slow_disks: true };
+    a_paused_witness: CHAIN_OF_3 { machine: 0b001, pause: true };
+    a_pause_and_a_lost_disk: CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1, lossy_disks: true };
+    a_relay_and_a_lost_disk: CHAIN_OF_4 { machine: 0b0111, restarts: 1, lossy_disks: true };
+    a_relay_in_overlapping_sessions: CHAIN_OF_3 { machine: 0b011, sessions: 2 };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
+    change_of_devices_in_a_session: REFITTED_CHAIN { history: 1, deadline: true };
+    change_of_devices_after_its_forecast: REFITTED_CHAIN { history: 1, changed_in: 2, deadline: true };
+    change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    change_of_devices_and_a_lost_disk: REFITTED_PAIR { history: 1, restarts: 1, lossy_disks: true, deadline: true };
+    change_of_devices_with_everything_slow: REFITTED_PAIR { history: 1, slow_disks: true, slow_devices: true, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_the_centre: MOVED_CENTRE { history: 1 };
+    change_that_moves_a_bus_to_another_tree: MOVED_BUS { history: 1, deadline: true };
+    change_that_moves_a_bus_after_its_forecast: MOVED_BUS { history: 1, changed_in: 2, deadline: true };
+    change_that_moves_a_centre_to_another_tree: MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees: JOINED_PAIRS { history: 1 };
+    change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 
     #[ignore = "deep"]
     deep_two_lost_disks_at_the_deadline: CHAIN_OF_3 { restarts: 2, lossy_disks: true, deadline: true };
@@ -108,6 +131,22 @@ keeps_every_promise! {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
     #[ignore = "deep"]
+    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_a_bus_and_a_restart: MOVED_BUS { history: 1, restarts: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
+    #[ignore = "deep"]
+    deep_a_paused_relay: CHAIN_OF_4 { machine: 0b0111, pause: true };
+    #[ignore = "deep"]
+    deep_a_relay_and_two_lost_disks: CHAIN_OF_4 { machine: 0b0111, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
+    deep_a_pause_and_two_lost_disks: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]
     deep_a_second_copy_at_the_deadline: CHAIN_OF_3 { restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
@@ -122,7 +161,7 @@ finds_the_bug! {
     finds_reused_vote_numbers: ReusedVoteNumbers breaks Certified on PAIR { restarts: 1, lossy_disks: true };
     finds_a_hasty_release: HastyRelease breaks Aligned on PAIR { history: 1, slow_devices: true };
     finds_a_trusted_disk: TrustedDisk breaks FailedForGood on PAIR { restarts: 1, lossy_disks: true, deadline: true };
-    finds_a_missing_fence: NoFence breaks Recovers on PAIR { restarts: 1 };
+    finds_a_missing_fence: NoFence breaks FailedForGood on PAIR { restarts: 1, deadline: true };
     finds_unconfirmed_failures: UnconfirmedFailures breaks FailedForGood on PAIR {
         restarts: 1, second_copy: true, deadline: true
     };
@@ -131,5 +170,10 @@ finds_the_bug! {
     };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
+    #[ignore = "deep"]
+    deep_finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
+    finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
+    finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
+    finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

@@ -46,7 +46,6 @@ paths:
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
         - { in: query, name: issued_unix_s, schema: { type: number } }
-        - { in: query, name: trees, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
       requestBody:
         required: true
@@ -122,11 +121,11 @@ components:
     ProvisionalForecast:
       type: object
       additionalProperties: false
-      required: [session, issued_unix_s, trees, rows]
+      required: [session, issued_unix_s, rows]
       properties:
         session: { type: integer, minimum: 1 }
         issued_unix_s: { type: number, minimum: 0, description: When it was first sent. It expires 15 minutes later. }
-        trees: { $ref: "#/components/schemas/Forecast/properties/trees" }
+        trees: { type: array, items: { type: integer }, description: Ignored. Those of the real forecast count. }
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Taken:
@@ -154,13 +153,14 @@ components:
         tap_pu: { type: number, minimum: 0.7, maximum: 1.3, description: "The position of the regulator that feeds that phase, as a factor on its ratio. If the bus's tap_side is secondary, its impedance grows with the square." }
     Node:
       type: object
-      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, broker_problem, clock_error_s, events, reason, failover, datagrams, store]
+      required: [name, version, uptime_s, ready, epoch, has_seen_second_copy, has_working_disk, session, oldest_session, provisional_session, provisional_buses, phases, devices, left_out_devices, proof_void_buses, unproved_buses, links_down, broker_problem, clock_error_s, events, reason, failover, datagrams, store]
       properties:
         name: { type: string }
         version: { type: string }
         uptime_s: { type: number }
         ready: { type: boolean, description: "No bus is still joining, and no former copy of the node can still be writing to its devices." }
         epoch: { type: integer, description: "Of two copies of a node, the neighbours accept the one with the higher epoch." }
+        has_working_disk: { type: boolean, description: Its writes become durable within 3 s. }
         has_seen_second_copy: { type: boolean, description: A second copy of this node has been running at the same time as this process. }
         session: { type: integer, description: The newest session of which any bus has a forecast. }
         oldest_session: { type: integer, description: The newest session of which every bus has one. }
@@ -281,6 +281,6 @@ components:
             malformed: { type: integer }
             unauthentic: { type: integer }
     Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt, displaced] }
-    Cause: { type: string, enum: [silent, no_forecast, implausible_session, different_settings, different_prices, different_issue_times, limit, unproved, inexact, forgotten, superseded, out_of_time] }
+    Cause: { type: string, enum: [silent, no_forecast, different_settings, different_prices, different_issue_times, limit, unproved, inexact, forgotten, superseded, out_of_time] }
     DeviceState: { type: string, enum: [following, released, unconfirmed, lapsed] }
     EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt] }

@@ -21,6 +21,8 @@ pub(super) struct Devices<'a> {
 #[derive(Clone, Copy, Default)]
 struct Bus {
     applying: Option<Session>,
+    /// The last session that it has ordered, whether or not it has released that since.
+    last_applied: Session,
     /// Whether it has died since it last gave an order, and so may not know what its devices do.
     has_died: bool,
 }
@@ -40,21 +42,43 @@ impl<'a> Devices<'a> {
             {
                 self.certified[tree].insert(event.session);
             }
-            HostEvent::Down(Outage::Kill) | HostEvent::LeaseGained { .. } => self.buses[bus].has_died = true,
+            HostEvent::Down(Outage::Kill | Outage::Lease) | HostEvent::LeaseGained { .. } => {
+                self.buses[bus].has_died = true
+            }
             HostEvent::Told(Order::Release) => return self.release(tree, bus),
             HostEvent::Told(Order::Apply { session, .. }) => return self.apply(tree, bus, *session),
             &HostEvent::Device(nth, mode) => {
                 let session = if let Mode::Setpoint(session, _) = mode { Some(session) } else { None };
                 self.holding[self.network.devices_at(bus).start + nth] = session;
+                return session.map_or(Ok(()), |session| self.take_setpoint(bus, session));
             }
             _ => {}
         }
         Ok(())
     }
 
+    /// Whoever wrote it, the setpoint must be of the bus's last order, and no adjacent device may hold another session's.
+    fn take_setpoint(&self, bus: usize, session: Session) -> Result<(), Violation> {
+        let ordered = self.buses[bus].last_applied;
+        if session != ordered {
+            let what = format!("had a device take a setpoint after its order for session {ordered}");
+            return Err((Promise::Recovery, session, what));
+        }
+        let near = self.network.links(bus).iter().map(|&(other, _)| other);
+        let mut held = near.flat_map(|other| &self.holding[self.network.devices_at(other)]).flatten();
+        held.find(|&&theirs| theirs != session).map_or(Ok(()), |theirs| {
+            Err((
+                Promise::Adjacent,
+                session,
+                format!("had a device take a setpoint next to one of session {theirs}"),
+            ))
+        })
+    }
+
     fn release(&mut self, tree: usize, bus: usize) -> Result<(), Violation> {
-        match std::mem::take(&mut self.buses[bus]) {
-            Bus { applying: Some(session), has_died: false }
+        let released = Bus { last_applied: self.buses[bus].last_applied, ..Bus::default() };
+        match std::mem::replace(&mut self.buses[bus], released) {
+            Bus { applying: Some(session), has_died: false, .. }
                 if self.certified[tree].last() <= Some(&session) =>
             {
                 Err((Promise::SafeFailure, session, "released its devices with no newer commit".into()))
@@ -64,7 +88,7 @@ impl<'a> Devices<'a> {
     }
 
     fn apply(&mut self, tree: usize, bus: usize, session: Session) -> Result<(), Violation> {
-        self.buses[bus] = Bus { applying: Some(session), has_died: false };
+        self.buses[bus] = Bus { applying: Some(session), last_applied: session, has_died: false };
         if !self.certified[tree].contains(&session) {
             return Err((
                 Promise::Converged,

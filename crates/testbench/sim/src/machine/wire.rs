@@ -1,4 +1,4 @@
-//! An actor's end of one link, between two buses or between two machines.
+//! A machine's end of one link, between two buses or between two machines.
 
 use super::HANDLING;
 use super::faults::Faults;
@@ -10,20 +10,36 @@ use std::time::Duration;
 
 #[derive(Debug)]
 pub(crate) struct Wire {
-    /// The actors that can be at the other end, with their machines. Without standbys there is one.
-    pub ends: Vec<(HostId, u32)>,
-    /// What they call this link.
-    peer_port: u32,
+    /// The indices in the case of the buses at this end and at the other, unless it joins two machines.
+    pub buses: Option<(usize, usize)>,
+    /// The machines that can be at the other end.
+    pub ends: Vec<End>,
     /// The direction away from this actor.
     pub channel: Channel,
     /// Whether both ends always run on the same machine, so that cutting the machine off does not cut it.
     pub is_internal: bool,
     /// All that this actor has offered to the link, every copy and its headers included.
     pub sent_bytes: u64,
-    /// Whether a fault keeps the other direction from arriving.
-    pub deaf: bool,
-    /// What faults add to the delay of the direction away from this actor.
+    pub impairment: Impairment,
+}
+
+/// One machine at the other end of a wire.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct End {
+    pub host: HostId,
+    /// The index of this link among that machine's wires.
+    pub wire: u32,
+}
+
+/// What the active faults do to a wire, apart from its loss.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Impairment {
+    /// Whether nothing arrives.
+    pub is_deaf: bool,
+    /// What is added to the delay of the direction away from this machine.
     pub detour: Detour,
+    pub is_duplicating: bool,
+    pub is_recorded: bool,
 }
 
 /// A delay on top of a link's profile.
@@ -34,32 +50,33 @@ pub(crate) struct Detour {
 }
 
 impl Wire {
-    pub fn new(ends: Vec<(HostId, u32)>, peer_port: usize, channel: Channel, is_internal: bool) -> Self {
-        let (peer_port, detour) = (peer_port as u32, Detour::default());
-        Self { ends, peer_port, channel, is_internal, sent_bytes: 0, deaf: false, detour }
+    pub fn new(buses: Option<(usize, usize)>, ends: Vec<End>, channel: Channel, is_internal: bool) -> Self {
+        Self { buses, ends, channel, is_internal, sent_bytes: 0, impairment: Impairment::default() }
     }
 
-    /// Sends a train to the actor `to`, and tells `arrives` when it gets what.
+    /// Sends a train to one of its ends, and tells `arrives` when that gets what.
     ///
     /// Every copy is charged and drawn, but only the first to arrive is delivered unless a fault asks for all.
     pub(super) fn send(
         &mut self,
         now: Instant,
-        (to, bytes, train): (u32, Vec<u8>, Train),
+        (to, bytes, train): (End, Vec<u8>, Train),
         (faults, random): (&mut Faults, &mut impl Rng),
         mut arrives: impl FnMut(Instant, Input),
     ) {
-        let (handling, port) = (faults.slowed(HANDLING) + self.detour.draw(random), self.peer_port);
+        let (handling, wire) = (faults.slowed(HANDLING) + self.impairment.detour.draw(random), to.wire);
         self.sent_bytes += train.wire_bytes();
-        faults.overhear(to, port, &bytes);
-        if faults.now.duplicating {
+        if self.impairment.is_recorded {
+            faults.overhear(to, &bytes);
+        }
+        if self.impairment.is_duplicating {
             self.channel.send_each(now, train, |at| {
                 for delay in [handling, handling + Duration::from_millis(random.random_range(0..3000))] {
-                    arrives(at + delay, Input::Datagram { port, bytes: bytes.clone() });
+                    arrives(at + delay, Input::Datagram { wire, bytes: bytes.clone() });
                 }
             });
         } else if let Some(at) = self.channel.send(now, train) {
-            arrives(at + handling, Input::Datagram { port, bytes });
+            arrives(at + handling, Input::Datagram { wire, bytes });
         }
     }
 }

@@ -1,0 +1,124 @@
+//! Looking after the leases, and starting and stopping shards to match.
+
+use crate::bus::Incarnation;
+use crate::schedule::Task;
+use crate::shard::Guard;
+use crate::{Host, Now, Output, Tap};
+use feederwide_controller::{Forecasts, Slot};
+use feederwide_failover::Action;
+use feederwide_model::{Epoch, Instant, Train};
+use std::time::Duration;
+
+/// How often a host that stands in for another looks whether the moment is right to hand back.
+const HANDBACK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+impl<T: Tap> Host<T> {
+    pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
+        self.brief_failover(now.instant, out);
+        let mut actions = Vec::new();
+        self.review_due = self.failover.poll(now.instant, &mut actions);
+        self.has_seen_second_copy |= self.failover.has_seen_second_copy();
+        // A shard stops before the datagram leaves that gives up its lease.
+        (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
+        for action in actions {
+            match action {
+                Action::Transmit { to, datagram, copies, gap } => {
+                    let train = Train { payload_bytes: datagram.len(), copies, gap };
+                    out.push(Output::ToHost { host: to, datagram, train });
+                }
+                Action::Store { shard, key: (bus, slot), record } => {
+                    // A host may send only the controllers' records of the shard that it runs.
+                    let bus = self.place_of(bus).map(|place| &mut self.buses[place]);
+                    if let Some(bus) =
+                        bus.filter(|bus| bus.config.home == shard && Slot(slot) != Forecasts::SLOT)
+                    {
+                        bus.write(Slot(slot), record.into(), &mut self.disk, now.instant, out);
+                    }
+                }
+                Action::Start { .. } | Action::Stop { .. } => {}
+            }
+        }
+        if std::mem::take(&mut self.has_boots_pending) {
+            (0..self.buses.len()).for_each(|place| self.boot_if_due(place, now));
+        }
+    }
+
+    /// A neighbour follows the epoch `rival`, which is higher than that of a shard that runs here.
+    pub(crate) fn give_way(
+        &mut self,
+        shard: usize,
+        rival: Epoch,
+        had_caught_up: bool,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let shard = &mut self.shards[shard];
+        if shard.guard == Guard::Standbys {
+            self.failover.outbid(shard.home, rival, now);
+        } else {
+            shard.displace(rival, had_caught_up);
+            self.has_seen_second_copy |= had_caught_up;
+            out.push(Output::Stopped(shard.home));
+        }
+        self.review_due = now;
+    }
+
+    fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
+        self.disk.check(now);
+        self.failover.set_has_working_disk(self.disk.works());
+        if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial()) {
+            bus.write_held(&mut self.disk, now, out);
+        }
+        let is_check_due = self.handback_check_due <= now;
+        if is_check_due {
+            self.handback_check_due = now + HANDBACK_CHECK_INTERVAL;
+        }
+        let is_settled = |&place: &usize| {
+            self.buses[place].running.as_ref().is_some_and(|own| own.controller.is_settled(now))
+        };
+        for shard in self.shards.iter().filter(|shard| shard.home != self.number && shard.epoch().is_some()) {
+            self.failover.set_settled(shard.home, is_check_due && shard.places.iter().all(is_settled));
+        }
+    }
+
+    fn follow_lease(&mut self, index: usize, now: Now, out: &mut Vec<Output>) {
+        let shard = &mut self.shards[index];
+        let lease = self.failover.lease(shard.home, now.instant);
+        let has_stopped = shard.stop_unless_under(lease);
+        if shard.set_lease(lease, now.instant) {
+            let awaiting = std::mem::take(&mut shard.awaiting_lease);
+            for place in awaiting {
+                self.schedule.mark(Task::Controller(place));
+                self.schedule.mark(Task::Supervisor(place));
+            }
+            if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
+                shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
+            }
+        }
+        let started = shard.start_if_due(now);
+        if has_stopped || started.is_some() {
+            shard.places.iter().for_each(|&place| self.buses[place].stop());
+        }
+        out.extend(has_stopped.then_some(Output::Stopped(shard.home)));
+        out.extend(started.map(|epoch| Output::Started(shard.home, epoch)));
+        self.has_boots_pending |= started.is_some();
+    }
+
+    /// A controller takes its records to be durable, so it waits until they are. Its supervisor keeps the devices up meanwhile.
+    fn boot_if_due(&mut self, place: usize, now: Now) {
+        let bus = &mut self.buses[place];
+        let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
+        bus.supervise(&self.settings, epoch, now.instant);
+        self.schedule.mark(Task::Supervisor(place));
+        if !self.disk.is_durable(bus.last_write) {
+            self.has_boots_pending = true;
+            return;
+        }
+        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw() };
+        bus.boot(&self.settings, incarnation, now, &mut self.tap);
+        self.schedule.mark(Task::Controller(place));
+        for (slot, record) in bus.records.clone() {
+            self.copy(place, slot, &record, now.instant);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! What a host shows of itself.
+
+use crate::bus::Bus;
+use crate::shard::{Guard, Shard};
+use crate::{Host, Tap};
+use feederwide_controller::{ForecastKind, Phase};
+use feederwide_model::{BusId, Epoch, Instant, Session, Site};
+use feederwide_supervisor::DeviceStatus;
+
+/// A snapshot of a host, apart from its buses.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// Whether each shard that it can run is running somewhere, and no former holder of one that runs here can still be
+    /// writing to its devices.
+    pub is_ready: bool,
+    /// The highest epoch of its controllers.
+    pub epoch: Epoch,
+    /// Whether a second copy of the host has run beside this one.
+    pub has_seen_second_copy: bool,
+    /// Whether its writes become durable in good time.
+    pub has_working_disk: bool,
+    /// For each bus whose controller is not running, the sessions of its newest real and provisional forecasts.
+    pub held_sessions: Vec<(Session, Session)>,
+    /// With standbys, who runs the shards of its groups.
+    pub failover: Option<feederwide_failover::Status>,
+}
+
+/// A snapshot of one bus whose controller runs here.
+#[derive(Clone, Debug)]
+pub struct BusStatus<'a> {
+    /// The bus.
+    pub site: &'a Site,
+    /// Its controller.
+    pub controller: feederwide_controller::Status,
+    /// Its devices, unless the host only advises.
+    pub devices: Vec<DeviceStatus>,
+}
+
+impl<T: Tap> Host<T> {
+    /// Whether a bus's controller is running here, and may act.
+    pub fn is_running(&self, bus: BusId, now: Instant) -> bool {
+        let bus = self.place_of(bus).map(|place| &self.buses[place]);
+        bus.is_some_and(|bus| bus.running.is_some() && self.shards[bus.shard].may_act(now))
+    }
+
+    /// The status of one bus, if its controller is running here, or of all whose controllers are.
+    pub fn bus_statuses(&self, only: Option<BusId>, now: Instant) -> impl Iterator<Item = BusStatus<'_>> {
+        let chosen = self.buses.iter().filter(move |bus| only.is_none_or(|only| only == bus.config.site.bus));
+        chosen.filter_map(move |bus| bus.status(&self.shards[bus.shard], now))
+    }
+
+    /// A snapshot for operators.
+    pub fn status(&self, now: Instant) -> Status {
+        let has_standbys = self.shards.iter().any(|shard| shard.guard == Guard::Standbys);
+        let failover = has_standbys.then(|| self.failover.status(now));
+        let is_ready = |shard: &Shard| match (shard.epoch(), self.settings.devices) {
+            (None, _) => shard.guard == Guard::Standbys,
+            (Some(_), Some(timing)) => {
+                shard.leased_since().is_some_and(|since| since + timing.write_delay <= now)
+            }
+            (Some(_), None) => true,
+        };
+        let epochs = self.buses.iter().filter_map(|bus| Some(bus.running.as_ref()?.epoch));
+        let idle = self.buses.iter().filter(|bus| bus.running.is_none());
+        Status {
+            is_ready: !self.has_boots_pending
+                && self.shards.iter().all(is_ready)
+                && failover.as_ref().is_none_or(|failover| failover.stopped().next().is_none()),
+            epoch: epochs.max().unwrap_or_default(),
+            has_seen_second_copy: self.has_seen_second_copy,
+            has_working_disk: self.disk.works(),
+            held_sessions: idle
+                .map(|bus| (bus.held.newest(ForecastKind::Real), bus.held.newest(ForecastKind::Provisional)))
+                .collect(),
+            failover,
+        }
+    }
+}
+
+impl Bus {
+    fn status(&self, shard: &Shard, now: Instant) -> Option<BusStatus<'_>> {
+        let mut controller = self.running.as_ref()?.controller.status(now);
+        if shard.is_displaced() {
+            (controller.phase, controller.applied, controller.held_up_by) = (Phase::Displaced, None, None);
+        } else if !shard.may_act(now) {
+            return None;
+        }
+        let supervisor = self.supervising.as_ref().filter(|_| !shard.is_displaced());
+        let devices = supervisor.map(|own| own.supervisor.statuses(now)).unwrap_or_default();
+        Some(BusStatus { site: &self.config.site, controller, devices })
+    }
+}
