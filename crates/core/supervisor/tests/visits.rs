@@ -220,3 +220,16 @@ fn a_release_waits_for_a_write_that_got_no_answer() {
     let allowed = DeviceTiming::ANSWER_TIME + DeviceTiming::default().write_delay;
     assert_eq!(bench.seconds_to_confirm(&mut own), allowed.as_secs_f64());
 }
+
+#[test]
+fn a_jump_of_the_clock_does_not_cut_short_the_wait_for_a_device_s_timer() {
+    for (wait_s, jump_s) in [(0.0, 7), (1.0, 6), (3.0, 100), (20.0, 2)] {
+        let (mut bench, mut own) = Bench::following();
+        bench.device.cut_off(true);
+        own.release();
+        bench.run(&mut own, wait_s);
+        own.now = own.now + Duration::from_secs(jump_s);
+        bench.seconds_to_confirm(&mut own);
+        assert_eq!(bench.modes, [Mode::Fallback], "a jump of {jump_s} s after {wait_s} s");
+    }
+}

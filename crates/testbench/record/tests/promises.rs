@@ -3,7 +3,9 @@
 mod script;
 
 use feederwide_model::{BusId, Power, Session};
-use feederwide_record::{Allowances, AssumedRow, EventRow, Figures, Kind, Promise, Record, Verdict, verify};
+use feederwide_record::{
+    Allowances, AssumedRow, EventRow, Figures, Kind, Promise, Record, StoppedClock, Verdict, verify,
+};
 use script::{BUS, Script};
 
 fn with_faults() -> Allowances {
@@ -183,6 +185,21 @@ fn a_failure_must_be_reported_and_in_time() {
     assert_found(Promise::SafeFailure, "reported nothing", |record| {
         last(record, Kind::Failed, 3).time_s = 661.5
     });
+}
+
+#[test]
+fn a_report_may_be_late_by_just_the_time_that_its_clock_stood_still() {
+    let is_excused = |bus, from_s: f64, for_s: f64| {
+        let stopped_clocks = vec![StoppedClock { bus, from_s, until_s: from_s + for_s }];
+        let late = |record: &mut Record| last(record, Kind::Failed, 3).time_s = 662.5;
+        verdict_with(Allowances { stopped_clocks, ..with_faults() }, late).breaches.is_empty()
+    };
+    assert!(is_excused(BUS, 610.0, 1.6));
+    assert!(
+        !is_excused(BUS, 610.0, 1.4)
+            && !is_excused(BUS, 590.0, 1.6)
+            && !is_excused(BusId(BUS.0 + 1), 610.0, 1.6)
+    );
 }
 
 #[test]

@@ -215,3 +215,17 @@ fn without_standbys_a_reload_does_not_wait_for_a_full_disk() {
     assert_eq!(record.events.iter().filter(|row| row.kind == Kind::Restart).count(), 2);
     assert_eq!(record.fallbacks.len(), 0);
 }
+
+/// Its standby commits the next session, whose forecast waits for it too. It wakes too deaf to hear of that.
+#[test]
+fn a_machine_whose_clock_stood_still_through_a_takeover_does_no_harm() {
+    let fault = |effect, for_s| {
+        format!(
+            "[[fault]]\nsession = 1\nafter_s = 200\nfor_s = {for_s}\nwho = {{ machine = 7 }}\ndo = {{ {effect} }}\n"
+        )
+    };
+    let script = fault("kind = 'pause'", 250)
+        + &fault("kind = 'clock_step', by_s = -250", 250)
+        + &fault("kind = 'cut', direction = 'in'", 260);
+    assert_eq!(verdicts(&checked(&sunny(100, 20, 3), &with_standbys(&script))), [Applied; 3]);
+}
