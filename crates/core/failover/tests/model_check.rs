@@ -323,11 +323,23 @@ searches! {
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
-    #[ignore] deep_stopped_clock_and_a_restart: { ticks: 5, stops: true, restarts: 1 } breaks [ONE_HOLDER];
-    #[ignore] deep_stopped_clock: { ticks: 5, stops: true } breaks [ONE_HOLDER];
     #[ignore] deep_restart: { ticks: 3, restarts: 1, zombies: true, apart: false } breaks [];
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];
     #[ignore] deep_late_message_and_handback: { ticks: 3, delays: 1, releases: 1 } breaks [];
     #[ignore] deep_late_message_and_restart: { ticks: 3, delays: 1, restarts: 1, zombies: true } breaks [];
     #[ignore] deep_two_restarts: { ticks: 4, restarts: 2, zombies: true } breaks [];
+}
+
+/// A search that is long enough for this is too large, so the steps are given.
+#[test]
+fn a_member_that_has_forgotten_the_takeover_does_not_confirm_the_former_lease() {
+    use Step::{Poll, Restart, Send, StoppedTick, Tick};
+    let round = |host| [Poll(host), Send(host, 2), Send(2, host)];
+    let pause = [StoppedTick; 2];
+    let steps =
+        [&round(0)[..], &round(0), &pause, &round(1), &round(1), &[Restart(2)], &pause, &[Tick], &round(0)];
+    let scenario = Scenario { ticks: 5, stops: true, restarts: 1, ..THREE };
+    let take = |world, step| scenario.next_state(&world, step).expect("the step is possible");
+    let world = steps.concat().into_iter().fold(scenario.init_states().remove(0), take);
+    assert!(world.takeover.is_some() && !world.is_former_lease_confirmed());
 }
