@@ -11,6 +11,7 @@ checker can tell whether a bus applies exactly what the centre certified.
 | a delivery | of any message on its way, which loses or outruns those before it; or of the last one again |
 | a forecast | at any bus, in any order, again after a restart, or never |
 | a restart | with the write under way lost or landed, or with *any* earlier state of the disk. What the former life sent can arrive until the handshake |
+| a change of the network | each bus whose site differs restarts with its new one, in any order. Forecasts name the old trees or the new |
 | a sync, a device's confirmation, a solver's move | at any time |
 | a tick | past the centre's last moment to decide, then past the deadline |
 
@@ -41,6 +42,11 @@ None breaks a promise. The short ones run with the tests. The deep ones run with
 | both restart, and the deadline | pair | 29,401 |
 | both disks lost after two commits, and the deadline | pair | 2,370,833 |
 | two lost disks | chain of 3 | 655,986 |
+| a change of devices, before or after the forecast that names it, and the deadline | chain of 3 | 325,447 and 200,989 |
+| a change of devices, a lost disk and the deadline | pair | 471,760 |
+| a bus moves to another tree, and the deadline | 3 buses | 156,040 |
+| a centre moves to another tree, slow disks and the deadline | 3 buses | 639,786 |
+| a tree is split in two | chain of 4 | 252,581 |
 
 | deep | tree | states |
 | --- | --- | --- |
@@ -88,6 +94,8 @@ Each of these is planted around the shipped code by a test, which demands that t
 | a bus says that it has released as soon as it knows of the commit | 2 |
 | a restarted bus believes its disk about which sessions may be committed | 3 |
 | messages do not carry the session's age | 3 |
+| a failure counts for whatever tree the receiver is in (a deep search) | 3 |
+| a commit counts for whatever tree the receiver is in | 1 |
 | a ballot counts for whatever session the receiver is in | 4 |
 | a former life's messages are accepted after the handshake | recovery |
 | learning a session's age is no reason to send | recovery |

@@ -45,6 +45,8 @@ That alone left 1,390 a second, because the solver never settles in a ring eithe
 
 **What the tests show.** `crates/core/controller/tests/controller/switching.rs` makes a change at 64 moments of a session, in all 6 orders of the three
 restarts, with 3 gaps between them. Those 1,152 runs passed without rule 1 and without rule 2, so they are weaker evidence than their number suggests.
+The sweeps give hosts old bundles for a while, with another limit, other devices or a line less, under all their other faults. They never
+commit on such a network and never move a bus between trees, because a record is checked against one case.
 `crates/cli/tests/processes/switching.rs` makes changes on eight real nodes, also with an old bundle, and with standbys and a dead host.
 
 **The runbook, tried.** pandapower's `mv_oberrhein` imports with all its 322 switches. It ran on 12 daemons with a broker, and with signals in place of
