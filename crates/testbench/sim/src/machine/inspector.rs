@@ -56,7 +56,7 @@ impl Inspector {
         }
         (self.session, self.saved_session, self.has_forecast) = (session, session, false);
         (self.said, self.heard) = (vec![None; ports], vec![None; ports]);
-        self.observations.push(Observation::Booted { resumed: expected.is_some() });
+        self.observations.push(Observation::Booted { ports, resumed: expected.is_some() });
     }
 
     pub fn given_forecast(&mut self, session: Session) {
@@ -95,8 +95,10 @@ impl Inspector {
                     self.saved.lock().insert((self.site, digest(record)), (session, estimate_digest(solver)));
                     self.saved_session = session;
                 }
+                // A controller that has taken up no forecast can only be recalling a vote from its disk.
                 Action::Report(vote)
                     if vote.kind == EventKind::Converged
+                        && session > Session(0)
                         && self.has_forecast
                         && vote.session == self.session
                         && vote.session > self.saved_session =>
