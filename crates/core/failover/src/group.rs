@@ -3,7 +3,11 @@
 use feederwide_model::HostId;
 use serde::{Deserialize, Serialize};
 
-const STANDBYS: usize = 2;
+/// A majority of seven outlives three hosts, and so must a candidate. A smaller group has lost its majority by then, so
+/// it does with two standbys, and shows each host less of the network.
+const fn standbys_among(members: usize) -> usize {
+    if members >= 7 { 3 } else { 2 }
+}
 
 /// The other members of a group, as steps from its home in the list of hosts, with the standbys first.
 ///
@@ -31,7 +35,7 @@ impl Group {
 
     /// One group for each of `hosts`, which must be listed so that hosts near each other in the tree are adjacent.
     ///
-    /// For example, in a list of 100 the standbys of host 50 are hosts 52 and 46, and its witnesses are 56, 44, 48
+    /// For example, in a list of 100 the standbys of host 50 are hosts 52, 46 and 56, and its witnesses are 44, 48
     /// and 54. Near an end of the list, steps that would leave it are replaced by longer ones the other way.
     pub fn plan(hosts: &[HostId]) -> Vec<Self> {
         let count = hosts.len().cast_signed();
@@ -40,7 +44,7 @@ impl Group {
         let group = |(place, &home): (usize, &HostId)| {
             let others = steps.clone().filter_map(|step| hosts.get(place.checked_add_signed(step * stride)?));
             let mut standbys: Vec<HostId> = others.copied().take(STEPS.len()).collect();
-            let witnesses = standbys.split_off(STANDBYS.min(standbys.len()));
+            let witnesses = standbys.split_off(standbys_among(hosts.len()).min(standbys.len()));
             Self { home, standbys, witnesses }
         };
         hosts.iter().enumerate().map(group).collect()
@@ -110,7 +114,21 @@ mod tests {
             for group in &groups {
                 assert_eq!(BTreeSet::from_iter(group.members()).len(), count.min(7) as usize, "{group:?}");
                 let held = groups.iter().filter(|other| other.rank_of(group.home).is_some()).count();
-                assert!(held <= 5, "host {} of {count} holds {held} shards", group.home);
+                assert!(held <= 5.min(count as usize - usize::from(count > 4)), "host {} of {count} holds {held} shards", group.home);
+            }
+        }
+    }
+
+    fn survives(group: &Group, is_up: impl Fn(&HostId) -> bool) -> bool {
+        group.members().filter(&is_up).count() >= group.quorums().to_gain && group.candidates().any(|host| is_up(&host))
+    }
+
+    #[test]
+    fn any_three_hosts_may_fail_together() {
+        for count in 7..20 {
+            let groups = plan(count);
+            for down in (0..count.pow(3)).map(|draw| [draw % count, draw / count % count, draw / count / count]) {
+                assert!(groups.iter().all(|group| survives(group, |host| !down.contains(&host.0))), "{down:?} of {count}");
             }
         }
     }
@@ -120,8 +138,7 @@ mod tests {
         for first in 0..=94 {
             let is_up = |host: &HostId| !(first..first + 6).contains(&host.0);
             for group in plan(100) {
-                let has_majority = group.members().filter(is_up).count() >= group.quorums().to_gain;
-                assert!(has_majority && group.candidates().any(|host| is_up(&host)), "{first}: {group:?}");
+                assert!(survives(&group, is_up), "{first}: {group:?}");
             }
         }
     }

@@ -262,6 +262,7 @@ impl Failover {
         self.notice_stall(now);
         out.append(&mut self.stores);
         let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
+        self.pool_copies(now);
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake =
             self.peers.iter().map(Peer::due).chain(lease_due).min().unwrap_or(Instant::from_micros(u64::MAX));
@@ -312,7 +313,7 @@ impl Failover {
                     [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
                 own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
             };
-            let record = self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment));
+            let record = self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment, now));
             self.stores.extend(record.map(|(key, record)| Action::Store { shard, key, record }));
         }
     }
@@ -325,6 +326,23 @@ impl Failover {
             let Some(running) = &shard.running else { continue };
             for (&key, (count, record)) in &running.records {
                 peer.outbox.push(shard.home(), key, (running.epoch, *count), Arc::clone(record));
+            }
+        }
+    }
+
+    /// Passes the last copies from a holder that has fallen silent on to the other standbys.
+    fn pool_copies(&mut self, now: Instant) {
+        for Shard { member, inbox, .. } in &mut self.shards {
+            let is_gone = |peer: &Peer| member.holder(now) == Some(peer.host) && peer.up_for(now).is_none();
+            if !self.peers.iter().any(is_gone) {
+                continue;
+            }
+            for (key, version, record) in inbox.drain_recent(now) {
+                let is_standby = |peer: &&mut Peer| member.group().rank_of(peer.host).is_some() && peer.up_for(now).is_some();
+                for peer in self.peers.iter_mut().filter(is_standby) {
+                    peer.outbox.push(member.group().home, key, version, Arc::clone(&record));
+                    peer.send_by(now);
+                }
             }
         }
     }

@@ -1,7 +1,13 @@
 //! Puts the fragments of one shard's records together, in whatever order they arrive.
 
 use super::{Fragment, RecordKey, Version};
+use feederwide_model::Instant;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// By this age a copy has reached the other standbys too, if its sender had time to repeat it.
+const RECENT: Duration = Duration::from_secs(10);
 
 /// Versions are not saved. After a restart, a late copy can replace a newer record until the holder has sent all
 /// of them again, which to a controller is no worse than an old disk.
@@ -11,11 +17,13 @@ pub(crate) struct Inbox {
     complete: BTreeMap<RecordKey, Version>,
     /// The fragments so far of a still newer one, by index.
     partial: BTreeMap<RecordKey, (Version, BTreeMap<u16, Vec<u8>>)>,
+    /// The complete ones that the other standbys may lack, with when they came.
+    recent: BTreeMap<RecordKey, (Instant, Arc<[u8]>)>,
 }
 
 impl Inbox {
     /// Returns the record, if this fragment completes a newer version than any before.
-    pub fn take(&mut self, fragment: Fragment) -> Option<(RecordKey, Vec<u8>)> {
+    pub fn take(&mut self, fragment: Fragment, now: Instant) -> Option<(RecordKey, Vec<u8>)> {
         let Fragment { key, version, index, count, bytes, .. } = fragment;
         let is_outdated = self.complete.get(&key).is_some_and(|&complete| version <= complete)
             || self.partial.get(&key).is_some_and(|&(partial, _)| version < partial);
@@ -30,6 +38,14 @@ impl Inbox {
             return None;
         }
         self.complete.insert(key, version);
-        Some((key, parts.into_values().flatten().collect()))
+        let record: Vec<u8> = parts.into_values().flatten().collect();
+        self.recent.insert(key, (now, record.as_slice().into()));
+        Some((key, record))
+    }
+
+    /// Takes out the records that have come lately.
+    pub fn drain_recent(&mut self, now: Instant) -> impl Iterator<Item = (RecordKey, Version, Arc<[u8]>)> {
+        let recent = std::mem::take(&mut self.recent).into_iter();
+        recent.filter(move |(_, (at, _))| now < *at + RECENT).map(|(key, (_, record))| (key, self.complete[&key], record))
     }
 }

@@ -5,7 +5,9 @@
 //!
 //! Waiting for a copy to be acknowledged before a vote is passed on would triple the time of every hop. Instead, the
 //! copy is *sent* before the vote leaves the host. A datagram that has been sent arrives whether or not its sender
-//! dies, so only loss can leave a standby without a vote that the rest of the tree relies on.
+//! dies, so only loss can leave a standby without a vote that the rest of the tree relies on. The standbys therefore
+//! pool their last copies when the holder falls silent, which is about three seconds before one of them can take over.
+//! A vote is then missing only if its copy was lost on the way to every one of them.
 
 mod inbox;
 mod outbox;
@@ -63,7 +65,7 @@ mod tests {
             let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
             let (mut saved, mut copied, mut held_back) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
             let mut deliver = |outbox: &mut Outbox, (batch, fragments): (u32, Vec<Fragment>)| {
-                copied.extend(fragments.into_iter().filter_map(|fragment| inbox.take(fragment)));
+                copied.extend(fragments.into_iter().filter_map(|fragment| inbox.take(fragment, Instant::default())));
                 outbox.acknowledge(batch);
             };
             let mut now = Instant::default();

@@ -13,7 +13,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// Its acknowledgement counts for this long all the same, because a round trip can take longer than [`RETRY_AFTER`].
 const FORGET_AFTER: Duration = Duration::from_secs(6);
 
-/// Names one fragment: the holder's count of its record's version, and its index.
+/// Names one fragment: the number under which its record was queued, and its index.
 type FragmentId = (u64, u16);
 
 /// It holds at most one version of each record, so its size is bounded.
@@ -27,10 +27,12 @@ pub(crate) struct Outbox {
     /// Those that have been queued again, oldest first.
     overdue: VecDeque<Batch>,
     batches_sent: u32,
+    records_queued: u64,
 }
 
 #[derive(Clone, Debug)]
 struct Unacknowledged {
+    number: u64,
     shard: HostId,
     version: Version,
     bytes: Arc<[u8]>,
@@ -46,11 +48,13 @@ struct Batch {
 }
 
 impl Outbox {
-    /// Queues a record in place of any older version. A host must count the versions of all its shards together.
+    /// Queues a record in place of any older version.
     pub fn push(&mut self, shard: HostId, key: RecordKey, version: Version, bytes: Arc<[u8]>) {
         let missing: Vec<u16> = (0..fragment_count(&bytes)).collect();
-        self.unsent.extend(missing.iter().map(|&index| ((version.1, index), key)));
-        self.records.insert(key, Unacknowledged { shard, version, bytes, missing });
+        self.records_queued += 1;
+        let number = self.records_queued;
+        self.unsent.extend(missing.iter().map(|&index| ((number, index), key)));
+        self.records.insert(key, Unacknowledged { number, shard, version, bytes, missing });
     }
 
     /// Drops the records of a shard that this host no longer runs.
@@ -102,8 +106,8 @@ impl Outbox {
             batches.iter().position(|batch| batch.number == number).and_then(|place| batches.remove(place))
         };
         let Some(batch) = take(&mut self.in_flight).or_else(|| take(&mut self.overdue)) else { return };
-        for ((count, index), key) in batch.fragments {
-            if let Some(record) = self.records.get_mut(&key).filter(|record| record.version.1 == count) {
+        for ((queued, index), key) in batch.fragments {
+            if let Some(record) = self.records.get_mut(&key).filter(|record| record.number == queued) {
                 record.missing.retain(|&missing| missing != index);
                 if record.missing.is_empty() {
                     self.records.remove(&key);
@@ -113,9 +117,9 @@ impl Outbox {
     }
 
     /// `None` if a newer version has replaced it.
-    fn fragment(&self, (count, index): FragmentId, key: RecordKey) -> Option<Fragment> {
+    fn fragment(&self, (queued, index): FragmentId, key: RecordKey) -> Option<Fragment> {
         let &Unacknowledged { shard, version, ref bytes, .. } =
-            self.records.get(&key).filter(|record| record.version.1 == count)?;
+            self.records.get(&key).filter(|record| record.number == queued)?;
         let part = bytes.chunks(FRAGMENT_BYTES).nth(index.into()).unwrap_or_default();
         Some(Fragment { shard, key, version, index, count: fragment_count(bytes), bytes: part.to_vec() })
     }
