@@ -15,7 +15,7 @@ use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
 
-const NEVER: Instant = Instant::from_micros(u64::MAX);
+pub(crate) const NEVER: Instant = Instant::from_micros(u64::MAX);
 
 pub(crate) struct Shard {
     pub home: HostId,

@@ -1,5 +1,6 @@
 //! The node's links: one UDP socket, and a schedule of what is to be sent or delivered when.
 
+mod peer;
 mod routes;
 #[cfg(test)]
 mod tests;
@@ -32,7 +33,7 @@ const RECEIVE_BATCH: usize = 256;
 pub struct WireCounters {
     /// Sent over UDP.
     pub sent: u64,
-    /// Refused by the kernel, and so lost.
+    /// Refused by the kernel or for a name that has not resolved, and so lost.
     pub unsent: u64,
     /// Received over UDP.
     pub received: u64,
@@ -107,6 +108,16 @@ impl Wire {
         })
     }
 
+    /// Checks the peers' addresses as [`bind`](Self::bind) would.
+    pub fn check(bundle: &Bundle) -> Result<(), NodeError> {
+        let own = bundle.config.links.listen;
+        bundle
+            .part
+            .host_addresses()
+            .into_values()
+            .try_for_each(|address| peer::literal(address, own).map(drop))
+    }
+
     /// Takes the routes of a new bundle, and has the scheduler read its files again.
     pub fn reload(&mut self, routes: Option<Routes>) -> Result<(), BundleError> {
         self.scheduler.reload()?;
@@ -126,7 +137,7 @@ impl Wire {
         train: Train,
     ) {
         for index in 0..self.routes.links[&address].len() {
-            let (candidate, destination) = self.routes.links[&address][index];
+            let (candidate, destination) = self.routes.links[&address][index].clone();
             if host.zip(candidate).is_none_or(|(host, candidate)| host == candidate) {
                 let is_internal = matches!(destination, Destination::Own);
                 let outgoing = Outgoing { address: Some(address), host: candidate, is_internal, train };
@@ -138,7 +149,7 @@ impl Wire {
     /// Schedules a train of copies of a datagram about leases.
     pub fn transmit_to_host(&mut self, now: Instant, host: HostId, datagram: Rc<[u8]>, train: Train) {
         let outgoing = Outgoing { address: None, host: Some(host), is_internal: false, train };
-        self.enqueue(now, Destination::Peer(self.routes.hosts[&host]), &datagram, outgoing);
+        self.enqueue(now, Destination::Peer(self.routes.hosts[&host].clone()), &datagram, outgoing);
     }
 
     fn enqueue(&mut self, now: Instant, destination: Destination, datagram: &Rc<[u8]>, outgoing: Outgoing) {
@@ -146,7 +157,7 @@ impl Wire {
             self.scheduled += 1;
             self.schedule.insert(
                 (time, self.scheduled),
-                Departure { destination, datagram: Rc::clone(datagram), copies },
+                Departure { destination: destination.clone(), datagram: Rc::clone(datagram), copies },
             );
         };
         self.scheduler.schedule(now, outgoing, &mut schedule);
@@ -166,7 +177,10 @@ impl Wire {
                     // Only a reload can have taken its link away.
                     let _ = deliver(&datagram);
                 }
-                Destination::Peer(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
+                Destination::Peer(peer) => match peer.address() {
+                    Some(address) => (0..copies).for_each(|_| self.send(&datagram, address)),
+                    None => self.counters.unsent += u64::from(copies),
+                },
             }
         }
     }
@@ -221,6 +235,12 @@ impl Wire {
     pub fn counters(&self) -> WireCounters {
         self.counters
     }
+}
+
+/// Each peer whose name does not resolve at present, and why. This waits for the name servers.
+pub fn unresolved_peers(bundle: &Bundle) -> Vec<(&str, io::Error)> {
+    let failure = |name| Some((name, peer::look_up(name, bundle.config.links.listen).err()?));
+    bundle.part.host_addresses().into_values().filter_map(failure).collect()
 }
 
 fn open_socket(address: SocketAddr) -> io::Result<AsyncFd<UdpSocket>> {
