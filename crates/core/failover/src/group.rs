@@ -114,21 +114,31 @@ mod tests {
             for group in &groups {
                 assert_eq!(BTreeSet::from_iter(group.members()).len(), count.min(7) as usize, "{group:?}");
                 let held = groups.iter().filter(|other| other.rank_of(group.home).is_some()).count();
-                assert!(held <= 5.min(count as usize - usize::from(count > 4)), "host {} of {count} holds {held} shards", group.home);
+                assert!(
+                    held <= 5.min(count as usize - usize::from(count > 4)),
+                    "host {} of {count} holds {held} shards",
+                    group.home
+                );
             }
         }
     }
 
     fn survives(group: &Group, is_up: impl Fn(&HostId) -> bool) -> bool {
-        group.members().filter(&is_up).count() >= group.quorums().to_gain && group.candidates().any(|host| is_up(&host))
+        group.members().filter(&is_up).count() >= group.quorums().to_gain
+            && group.candidates().any(|host| is_up(&host))
     }
 
     #[test]
     fn any_three_hosts_may_fail_together() {
         for count in 7..20 {
             let groups = plan(count);
-            for down in (0..count.pow(3)).map(|draw| [draw % count, draw / count % count, draw / count / count]) {
-                assert!(groups.iter().all(|group| survives(group, |host| !down.contains(&host.0))), "{down:?} of {count}");
+            for down in
+                (0..count.pow(3)).map(|draw| [draw % count, draw / count % count, draw / count / count])
+            {
+                assert!(
+                    groups.iter().all(|group| survives(group, |host| !down.contains(&host.0))),
+                    "{down:?} of {count}"
+                );
             }
         }
     }

@@ -313,7 +313,8 @@ impl Failover {
                     [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
                 own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
             };
-            let record = self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment, now));
+            let record =
+                self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment, now));
             self.stores.extend(record.map(|(key, record)| Action::Store { shard, key, record }));
         }
     }
@@ -338,7 +339,9 @@ impl Failover {
                 continue;
             }
             for (key, version, record) in inbox.drain_recent(now) {
-                let is_standby = |peer: &&mut Peer| member.group().rank_of(peer.host).is_some() && peer.up_for(now).is_some();
+                let is_standby = |peer: &&mut Peer| {
+                    member.group().rank_of(peer.host).is_some() && peer.up_for(now).is_some()
+                };
                 for peer in self.peers.iter_mut().filter(is_standby) {
                     peer.outbox.push(member.group().home, key, version, Arc::clone(&record));
                     peer.send_by(now);

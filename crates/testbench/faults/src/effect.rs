@@ -52,6 +52,16 @@ pub enum Effect {
         #[serde(default)]
         direction: Direction,
     },
+    /// Nothing passes between the bus's home and one other machine. Both still reach all the rest. It needs standbys, and
+    /// only the start of a session can set it off.
+    CutPath {
+        /// The other machine. By default it is drawn from those that have a bus next to one of the home's.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        machine: Option<usize>,
+        /// Which way nothing passes.
+        #[serde(default)]
+        direction: Direction,
+    },
     /// This share of what the bus sends is lost.
     Loss {
         /// From 0 to 1.

@@ -15,6 +15,9 @@ const MOST_FAULTS_A_SESSION: u32 = 6;
 /// The share of scripts in which devices go out of reach too.
 const DEVICE_FAULT_SHARE: f64 = 0.5;
 
+/// With standbys, the share of sessions in which a path between two machines is cut.
+const CUT_PATH_SHARE: f64 = 0.2;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -35,6 +38,9 @@ impl Script {
                 (0..draw.random.random_range(0..=2))
                     .for_each(|_| draw.lose_devices(Session(session), left_s));
             }
+        }
+        if layout.has_standbys {
+            (1..=faulty).for_each(|session| draw.cut_path(Session(session), faulty));
         }
         Self { faults: draw.faults }
     }
@@ -140,6 +146,31 @@ impl Draw<'_> {
             on,
             after_s: 0.0,
             spread_s,
+            for_s,
+            who,
+            effect,
+        });
+    }
+
+    /// In some sessions, cuts the path between two machines for anything up to the rest of the `faulty` ones.
+    fn cut_path(&mut self, session: Session, faulty: u32) {
+        if !self.random.random_bool(CUT_PATH_SHARE) {
+            return;
+        }
+        let left_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty + 1 - session.0);
+        let after_s = self.log_uniform(0.2, 90.0).min(left_s / 3.0);
+        let direction = self.pick(&[Direction::Both, Direction::In, Direction::Out]);
+        let (for_s, who) = (
+            Some(self.random.random_range(0.0..left_s - after_s)),
+            Who::Machine(self.pick(self.layout.machines)),
+        );
+        let effect = Effect::CutPath { machine: None, direction };
+        self.faults.push(Fault {
+            session: Some(session),
+            every: None,
+            on: Trigger::Start,
+            after_s,
+            spread_s: 0.0,
             for_s,
             who,
             effect,

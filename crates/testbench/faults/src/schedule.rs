@@ -1,7 +1,8 @@
 //! From a script to what happens at each bus.
 
-use crate::{Delivery, Effect, Fault, Script, ScriptError, Trigger, Who};
+use crate::{Delivery, Direction, Effect, Fault, Script, ScriptError, Trigger, Who};
 use feederwide_model::{Session, Site};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,16 @@ pub struct Layout<'a> {
     pub period: Duration,
 }
 
+impl Layout<'_> {
+    /// The other machines that have a bus next to one on the machine of `bus`.
+    fn adjacent_machines(&self, bus: usize) -> Vec<usize> {
+        let (own, placed) = (self.machines[bus], || self.sites.iter().zip(self.machines.iter().copied()));
+        let adjacent =
+            BTreeSet::from_iter(placed().filter(|&(_, on)| on == own).flat_map(|(site, _)| &site.neighbours));
+        placed().filter(|&(site, on)| on != own && adjacent.contains(&site.bus)).map(|(_, on)| on).collect()
+    }
+}
+
 /// One fault at one bus, or at one of its devices.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ScheduledFault {
@@ -48,6 +59,20 @@ pub struct ScheduledFault {
 }
 
 impl ScheduledFault {
+    /// A cut between its machine and the `other`, as a fault of each end that can no longer send.
+    fn cut_ends(self, other: usize, direction: Direction, layout: &Layout) -> impl Iterator<Item = Self> {
+        let mute = |bus, to| Self {
+            bus,
+            effect: Effect::CutPath { machine: Some(to), direction: Direction::Out },
+            ..self
+        };
+        let far_bus = layout.machines.iter().position(|&machine| machine == other);
+        let outward = (direction != Direction::In).then(|| mute(self.bus, other));
+        let inward =
+            far_bus.filter(|_| direction != Direction::Out).map(|bus| mute(bus, layout.machines[self.bus]));
+        outward.into_iter().chain(inward)
+    }
+
     /// Whether it delays or withholds the bus's forecast.
     pub fn holds_up_forecast(&self) -> bool {
         matches!(self.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })
@@ -64,6 +89,7 @@ impl ScheduledFault {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
             Loss { .. } | Duplicate {} | Replay {} => self.is_aimed_at_machine,
+            CutPath { .. } => true,
             Unreachable {} | Forecast { .. } => false,
         }
     }
@@ -85,11 +111,11 @@ impl Script {
             let targets =
                 targets.map_err(|(key, value)| ScriptError::Value { fault: index + 1, key, value })?;
             let is_aimed_at_machine = matches!(fault.who, Who::Machine(_) | Who::MachineShare(_));
-            let mut waits_s = BTreeMap::new();
+            let (mut waits_s, mut cut_at) = (BTreeMap::new(), BTreeSet::new());
             for (bus, device) in targets {
                 let drawn_s = fault.after_s + fault.spread_s * random.random::<f64>();
                 let target = if is_aimed_at_machine { (layout.machines[bus], None) } else { (bus, device) };
-                scheduled_faults.push(ScheduledFault {
+                let scheduled = ScheduledFault {
                     bus,
                     device,
                     session,
@@ -98,7 +124,18 @@ impl Script {
                     lasts: fault.for_s.map(Duration::from_secs_f64),
                     effect: fault.effect,
                     is_aimed_at_machine,
-                });
+                };
+                match fault.effect {
+                    Effect::CutPath { machine, direction } if cut_at.insert(layout.machines[bus]) => {
+                        let other =
+                            machine.or_else(|| layout.adjacent_machines(bus).choose(&mut random).copied());
+                        scheduled_faults.extend(
+                            other.into_iter().flat_map(|other| scheduled.cut_ends(other, direction, layout)),
+                        );
+                    }
+                    Effect::CutPath { .. } => {}
+                    _ => scheduled_faults.push(scheduled),
+                }
             }
         }
         Ok(scheduled_faults)
@@ -139,6 +176,14 @@ impl Fault {
     fn targets(&self, layout: &Layout, random: &mut Pcg64Mcg) -> Result<Vec<Target>, Misfit> {
         if let Some(session) = self.session.filter(|session| session.0 > layout.sessions) {
             return Err(("session", format!("{session}, which is not in the case")));
+        }
+        if let Effect::CutPath { machine, .. } = self.effect {
+            if !layout.has_standbys || self.on != Trigger::Start {
+                return Err(("kind", "cut_path, without standbys or with `on`".into()));
+            }
+            if let Some(machine) = machine.filter(|machine| !layout.machines.contains(machine)) {
+                return Err(("machine", format!("{machine}, which is not in the run")));
+            }
         }
         if self.effect == (Effect::Unreachable {}) {
             return self.devices(layout, random);

@@ -21,8 +21,11 @@ const CROWD_NICENESS: i32 = 19;
 
 /// Whether real processes can be made to suffer this. The rest is for the simulator.
 pub fn can_inject(effect: Effect) -> bool {
-    use Effect::{Cut, Forecast, Kill, Loss, Pause, Unreachable};
-    matches!(effect, Kill { .. } | Pause {} | Cut { .. } | Loss { .. } | Forecast { .. } | Unreachable {})
+    use Effect::{Cut, CutPath, Forecast, Kill, Loss, Pause, Unreachable};
+    matches!(
+        effect,
+        Kill { .. } | Pause {} | Cut { .. } | CutPath { .. } | Loss { .. } | Forecast { .. } | Unreachable {}
+    )
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,6 +111,10 @@ impl<'a> Nodes<'a> {
         match scheduled.effect {
             Effect::Cut { direction, .. } if is_machine_wide => self.isolate(node, direction, 1.0, begins)?,
             Effect::Loss { share } if is_machine_wide => self.isolate(node, Direction::Out, share, begins)?,
+            Effect::CutPath { machine, .. } => {
+                let host = machine.map(|machine| HostId(machine as u32));
+                self.set_loss(node, LinkLoss::Host { host, share: 1.0 }, begins)?
+            }
             Effect::Kill { disk } => {
                 faults.kills += change;
                 faults.damage.extend(begins.then_some(disk));

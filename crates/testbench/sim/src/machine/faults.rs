@@ -11,7 +11,7 @@ use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Instant, Session};
+use feederwide_model::{BusId, HostId, Instant, Session};
 use rand::Rng;
 use std::time::Duration;
 
@@ -47,6 +47,7 @@ pub(super) struct Conditions {
     pub disk_full: bool,
     pub sync: Duration,
     pub recording: bool,
+    has_cut_path: bool,
 }
 
 impl Faults {
@@ -127,6 +128,12 @@ impl Faults {
         wire.channel.set_loss(loss);
     }
 
+    /// Whether nothing that this machine sends reaches `host`.
+    pub fn is_cut_from(&self, host: HostId) -> bool {
+        let cut = Effect::CutPath { machine: Some(host.0 as usize), direction: Direction::Out };
+        self.now.has_cut_path && self.active().any(|scheduled| scheduled.effect == cut)
+    }
+
     /// Once the recording has ended, delivers it all again, some time after `earliest`.
     pub fn replay(
         &mut self,
@@ -175,6 +182,7 @@ impl Faults {
                 Effect::DiskFull {} => all.disk_full = true,
                 Effect::DiskSlow { sync_s } => all.sync = all.sync.max(Duration::from_secs_f64(sync_s)),
                 Effect::Replay {} => all.recording = true,
+                Effect::CutPath { .. } => all.has_cut_path = true,
                 Effect::ClockStep { .. }
                 | Effect::Duplicate {}
                 | Effect::Cut { .. }

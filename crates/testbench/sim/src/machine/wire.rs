@@ -66,6 +66,9 @@ impl Wire {
     ) {
         let (handling, wire) = (faults.slowed(HANDLING) + self.impairment.detour.draw(random), to.wire);
         self.sent_bytes += train.wire_bytes();
+        if faults.is_cut_from(to.host) {
+            return;
+        }
         if self.impairment.is_recorded {
             faults.overhear(to, &bytes);
         }
