@@ -29,7 +29,7 @@ use std::time::Duration;
 
 /// The least time between two hellos. On a link that is up it is a retry's, which bounds what replays can provoke.
 const SPACING: Duration = Duration::from_millis(20);
-const FIRST_RETRY: Duration = Duration::from_millis(250);
+pub(crate) const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
 
 /// Which incarnation of its bus a link end belongs to. All the links of one controller are given the same.
@@ -191,10 +191,12 @@ impl Handshake {
             (self.answer.due, self.answer.quiet_until) = (None, now + FIRST_RETRY);
             (Purpose::Answer, &mut self.answer)
         } else {
+            let is_unanswered =
+                if self.mutual { self.own.due.is_none() } else { self.retry == LONGEST_RETRY };
             self.own.quiet_until = now + if self.mutual { FIRST_RETRY } else { SPACING };
             self.own.due = (!self.mutual).then(|| now + self.retry);
             self.retry = (self.retry * 3 / 2).min(LONGEST_RETRY);
-            (Purpose::Join, &mut self.own)
+            (if is_unanswered { Purpose::Inquiry } else { Purpose::Join }, &mut self.own)
         };
         outgoing.sent_at = now;
         let (echo, to) = (outgoing.echo, outgoing.to.take());

@@ -1,11 +1,11 @@
 //! One end of a link.
 
-use crate::handshake::{Handshake, Identity};
+use crate::handshake::{FIRST_RETRY, Handshake, Identity};
 use crate::keys::LinkKeys;
 use crate::lane::{LANES, Lane, Outbox};
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
 use crate::pairing::{PairKeys, Pairing};
-use crate::wire::{Address, Body, Data, Envelope, Hello, MAX_VALUE_BYTES, Value};
+use crate::wire::{Address, Body, Data, Envelope, Hello, MAX_VALUE_BYTES, Purpose, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
 use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
 use std::time::Duration;
@@ -22,6 +22,13 @@ const _: () = assert!(SILENCE.as_secs() > 2 * HEARTBEAT.as_secs(), "one lost hea
 
 /// An end that has waited this long for any reply sends hellos as well as data, to find out why.
 const INQUIRE_AFTER: Duration = Duration::from_secs(3);
+
+/// An end that waits for nothing does so when two heartbeats are missing, which is before the neighbour counts as down.
+const INQUIRE_WHEN_IDLE: Duration = Duration::from_secs(2 * HEARTBEAT.as_secs() + 1);
+
+/// After an inquiry both ends suspect the path for this long. Neither can tell by which way a datagram came, so the only
+/// test of the path is to rely on it again. If it is still cut, that holds up a running session for [`INQUIRE_AFTER`].
+const SUSPICION: Duration = Duration::from_secs(1000);
 
 /// An end that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(500);
@@ -45,6 +52,7 @@ pub struct Link {
     free_at: Instant,
     /// When the settling time after the last stall ends.
     steady_from: Instant,
+    suspect_until: Instant,
     counters: Counters,
     pairing: Option<Pairing>,
     outboxes: [Outbox; LANES],
@@ -110,6 +118,7 @@ impl Link {
             wake: now,
             free_at: now,
             steady_from: now,
+            suspect_until: now,
             counters: Counters::default(),
             pairing: None,
             outboxes: Default::default(),
@@ -184,7 +193,17 @@ impl Link {
     }
 
     fn take_hello(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Received<'static>> {
-        let accepted = self.handshake.hear(hello, tag, now)?;
+        let accepted = self.handshake.hear(hello, tag, now);
+        if hello.purpose == Purpose::Inquiry {
+            self.suspect_until = now + SUSPICION;
+            if let Some(pairing) = &mut self.pairing {
+                pairing.bare_due = pairing.bare_due.min(now + FIRST_RETRY);
+            }
+        } else if accepted.is_some() && self.pairing.is_some() {
+            // The neighbour's restart explains its silence.
+            self.suspect_until = now;
+        }
+        let accepted = accepted?;
         let keys =
             PairKeys::new(&self.keys, self.address, self.handshake.incarnation(), accepted.incarnation);
         self.pairing = Some(Pairing::new(keys, &accepted, now));
@@ -228,7 +247,9 @@ impl Link {
     fn hello_due(&self) -> Option<Instant> {
         let in_doubt_from = self.heard_at().filter(|_| self.handshake.is_mutual()).map(|heard_at| {
             let unanswered = self.outboxes.iter().filter_map(Outbox::unanswered_since);
-            unanswered.map(|since| since.max(heard_at) + INQUIRE_AFTER).fold(heard_at + SILENCE, Instant::min)
+            unanswered
+                .map(|since| since.max(heard_at) + INQUIRE_AFTER)
+                .fold(heard_at + INQUIRE_WHEN_IDLE, Instant::min)
         });
         self.handshake.due(in_doubt_from)
     }
@@ -260,6 +281,9 @@ impl Link {
 
     fn next_hello(&mut self, now: Instant) -> (Vec<u8>, Option<HostId>) {
         let (hello, host) = self.handshake.next_hello(now);
+        if hello.purpose == Purpose::Inquiry {
+            self.suspect_until = now + SUSPICION;
+        }
         let mut datagram = hello.encode(self.address);
         self.hello_keys().seal(&mut datagram);
         (datagram, host)
@@ -308,6 +332,11 @@ impl Link {
     /// The epoch of a higher incarnation of this end's own bus, if the neighbour has accepted one. This end is then silent.
     pub fn rival(&self) -> Option<Epoch> {
         self.handshake.rival()
+    }
+
+    /// Whether either end has lately waited in vain for the other. Its datagrams had then better go by other ways too.
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        now < self.suspect_until
     }
 
     /// When the neighbour was last heard, if ever.

@@ -95,6 +95,8 @@ pub(crate) enum Purpose {
     Join,
     /// The reply to a join that cannot be accepted. It is never replied to.
     Answer,
+    /// A join from an end that has long had no reply. The path may be cut, in either direction.
+    Inquiry,
 }
 
 /// What two incarnations send each other after the handshake.

@@ -230,6 +230,11 @@ impl Controller {
             && self.links.iter().all(|link| link.is_up(now))
     }
 
+    /// Whether the path to the neighbour on `port` may be cut.
+    pub fn suspects_path(&self, port: Port, now: Instant) -> bool {
+        self.links[port].is_suspect(now)
+    }
+
     /// Replaces one link's keys, without interrupting it.
     pub fn set_keys(&mut self, port: Port, keys: LinkKeys) {
         self.links[port].set_keys(keys);
