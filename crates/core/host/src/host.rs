@@ -33,6 +33,8 @@ pub struct Host<T = ()> {
     /// When the leases and shards are next to be looked after.
     pub(crate) review_due: Instant,
     pub(crate) handback_check_due: Instant,
+    /// Until when it leaves its shards to others, because it could not reach a neighbour.
+    pub(crate) unfit_until: Instant,
     /// Whether a shard may be running while one of its controllers is not.
     pub(crate) has_boots_pending: bool,
     pub(crate) has_seen_second_copy: bool,
@@ -77,6 +79,7 @@ impl<T: Tap> Host<T> {
             saving: Vec::new(),
             review_due: now.instant,
             handback_check_due: now.instant,
+            unfit_until: now.instant,
             has_boots_pending: false,
             has_seen_second_copy: false,
             entropy,

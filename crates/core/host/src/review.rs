@@ -64,7 +64,11 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        self.failover.set_has_working_disk(self.disk.works());
+        if self.buses.iter().filter_map(|bus| bus.running.as_ref()).any(|own| own.controller.is_cut_off(now))
+        {
+            self.unfit_until = now + Duration::from_secs(1000);
+        }
+        self.failover.set_has_working_disk(self.disk.works() && self.unfit_until <= now);
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial()) {
             bus.write_held(&mut self.disk, now, out);
         }
