@@ -3,7 +3,7 @@
 use crate::lease::{Member, Process, Stage, Timing};
 use crate::peer::{Arrival, LeaseNews, Peer};
 use crate::replication::Inbox;
-use crate::wire::{self, HostState, Message, Stamp};
+use crate::wire::{self, Body, Forward, HostState, Message, Stamp};
 use crate::{Group, Lease, RecordKey};
 use feederwide_link::LinkKeys;
 use feederwide_model::{Epoch, HostId, Instant};
@@ -200,22 +200,18 @@ impl Failover {
     }
 
     /// Takes any bytes at all. What is not authentic is counted, and has no other effect.
-    pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) {
+    ///
+    /// Returns a link's datagram if another host asks this one to [forward](Self::forward) that.
+    pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) -> Option<Forward> {
         self.notice_stall(now);
         let place =
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
-        let received = place.and_then(|place| self.peers[place].receive(datagram, self.own.nonce, now));
-        let Some((place, (message, arrival))) = place.zip(received) else {
-            self.rejected += 1;
-            return;
-        };
-        if arrival == Arrival::First {
-            self.copy_all_to(place);
+        match place.and_then(|place| Some((place, self.peers[place].inbound.open(datagram)?))) {
+            Some((place, Body::Message(message))) => self.hear(place, message, now),
+            Some((_, Body::Forward(forward))) => return Some(forward),
+            None => self.rejected += 1,
         }
-        self.hear_leases(place, &message, arrival, now);
-        if arrival != Arrival::Stale {
-            self.hear_copies(place, message, now);
-        }
+        None
     }
 
     /// Copies a record that a shard's controller has asked to save.
@@ -274,6 +270,17 @@ impl Failover {
         if lateness > STALL {
             self.shards.iter_mut().for_each(|shard| shard.member.on_stall(lateness));
             self.wake = now;
+        }
+    }
+
+    fn hear(&mut self, place: usize, message: Message, now: Instant) {
+        let arrival = self.peers[place].receive(&message, self.own.nonce, now);
+        if arrival == Arrival::First {
+            self.copy_all_to(place);
+        }
+        self.hear_leases(place, &message, arrival, now);
+        if arrival != Arrival::Stale {
+            self.hear_copies(place, message, now);
         }
     }
 

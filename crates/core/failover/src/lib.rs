@@ -14,11 +14,13 @@
 //! | `group` | which hosts stand by for which |
 //! | [`lease`] | who holds a shard's lease: all that safety rests on |
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
+//! | `forward` | a way round a cut between two hosts, through the standbys |
 //! | `peer`, `wire` | the datagrams between two hosts, and whether the other host is alive |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
 //!
 //! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
 
+mod forward;
 mod group;
 mod host;
 pub mod lease;
@@ -32,4 +34,4 @@ pub use host::{Action, Config, Failover};
 pub use lease::Lease;
 pub use replication::RecordKey;
 pub use status::{Role, ShardStatus, Status};
-pub use wire::sender_of;
+pub use wire::{Forward, sender_of};

@@ -2,7 +2,7 @@
 
 use crate::lease::{Claim, Grant, Process};
 use crate::replication::Outbox;
-use crate::wire::{Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
+use crate::wire::{Body, Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
 use feederwide_link::LinkKeys;
 use feederwide_model::{HEADER_BYTES, HostId, Instant};
 use std::time::Duration;
@@ -36,8 +36,8 @@ pub(crate) struct Peer {
     pub state: HostState,
     /// When its newest message that was meant for another process of this host came.
     pub heard_other_copy_at: Option<Instant>,
-    inbound: Direction,
-    outbound: Direction,
+    pub inbound: Direction,
+    pub outbound: Direction,
     /// The newest stamp from its present process.
     stamp: Option<Stamp>,
     heard_at: Option<Instant>,
@@ -114,9 +114,8 @@ impl Peer {
         self.up_since.filter(|_| self.is_heard(now))
     }
 
-    /// Takes a datagram for the process with `own_nonce`. Returns its message if it is authentic.
-    pub fn receive(&mut self, datagram: &[u8], own_nonce: u64, now: Instant) -> Option<(Message, Arrival)> {
-        let message = self.inbound.open(datagram)?;
+    /// Takes an authentic message, at the process with `own_nonce`.
+    pub fn receive(&mut self, message: &Message, own_nonce: u64, now: Instant) -> Arrival {
         let is_fresh = message.echo.is_some_and(|echo| echo.nonce == own_nonce && now < echo.at + FRESH_FOR);
         let is_same_process = self.stamp.is_some_and(|known| known.nonce == message.stamp.nonce);
         // A replay from a former process must not displace a live one.
@@ -137,12 +136,11 @@ impl Peer {
                 (self.heard_at, self.acks) = (None, Vec::new());
             }
         }
-        let arrival = match (is_fresh, is_newest) {
+        match (is_fresh, is_newest) {
             (false, _) => Arrival::Stale,
             (true, false) => Arrival::Overtaken,
             (true, true) => self.note_newest(message.state, now),
-        };
-        Some((message, arrival))
+        }
     }
 
     fn note_newest(&mut self, state: HostState, now: Instant) -> Arrival {
@@ -189,7 +187,8 @@ impl Peer {
         }
         (message.batch, message.fragments) = self.outbox.next_batch(room, now);
         self.due = if self.outbox.has_unsent() { now } else { now + self.heartbeat(now) };
-        (self.outbound.seal(&message), !message.fragments.is_empty())
+        let has_records = !message.fragments.is_empty();
+        (self.outbound.seal(&Body::Message(message)), has_records)
     }
 
     fn heartbeat(&self, now: Instant) -> Duration {

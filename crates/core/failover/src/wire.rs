@@ -34,6 +34,22 @@ pub(crate) struct HostState {
     pub revision: u32,
 }
 
+/// What a datagram holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Message(Message),
+    Forward(Forward),
+}
+
+/// A link's datagram, which a standby is to pass on. The link's own tag protects it from end to end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forward {
+    /// The host that it is for; `None` for every host that may run its addressee.
+    pub host: Option<HostId>,
+    /// The datagram.
+    pub datagram: Vec<u8>,
+}
+
 /// All that one host has to tell another. Shards are named by their homes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Message {
@@ -68,19 +84,19 @@ impl Direction {
 
     /// The bytes of a datagram that are not its message.
     pub fn overhead(&self) -> usize {
-        self.header.len() + TAG_BYTES
+        self.header.len() + 1 + TAG_BYTES
     }
 
-    pub fn seal(&self, message: &Message) -> Vec<u8> {
+    pub fn seal(&self, body: &Body) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(128);
         datagram.extend(&self.header);
-        let mut datagram = encode(message, datagram);
+        let mut datagram = encode(body, datagram);
         datagram.extend(tag(self.keys.current, &datagram).to_le_bytes());
         datagram
     }
 
-    /// The message, if the datagram is authentic. Tags are compared as one word, so in constant time.
-    pub fn open(&self, datagram: &[u8]) -> Option<Message> {
+    /// The body, if the datagram is authentic. Tags are compared as one word, so in constant time.
+    pub fn open(&self, datagram: &[u8]) -> Option<Body> {
         let (signed, claimed) = datagram.split_last_chunk::<TAG_BYTES>()?;
         let mut keys = std::iter::once(self.keys.current).chain(self.keys.also_accepted);
         let body = signed.strip_prefix(&self.header[..])?;

@@ -38,7 +38,9 @@ impl Fleet {
         while self.now < end {
             self.now = self.now + STEP;
             while let Some((_, to, datagram)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
-                self.hosts[to.0 as usize].iter_mut().for_each(|host| host.on_datagram(&datagram, self.now));
+                self.hosts[to.0 as usize]
+                    .iter_mut()
+                    .for_each(|host| _ = host.on_datagram(&datagram, self.now));
             }
             // Hosts are sometimes a step late, so that their heartbeats drift apart.
             for host in self.hosts.iter_mut().flatten().filter(|_| self.rng.random_bool(0.8)) {

@@ -70,6 +70,7 @@ impl<T: Tap> Host<T> {
         }
 
         self.settings = settings;
+        self.forwards.clear();
         self.regroup(&failover.groups, out);
         if failover.host == self.number {
             self.failover.reconfigure(failover, now.instant);

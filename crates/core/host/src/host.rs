@@ -33,11 +33,11 @@ pub struct Host<T = ()> {
     /// When the leases and shards are next to be looked after.
     pub(crate) review_due: Instant,
     pub(crate) handback_check_due: Instant,
-    /// Until when it leaves its shards to others, because it could not reach a neighbour.
-    pub(crate) unfit_until: Instant,
     /// Whether a shard may be running while one of its controllers is not.
     pub(crate) has_boots_pending: bool,
     pub(crate) has_seen_second_copy: bool,
+    /// Other hosts' datagrams, which leave with the next review.
+    pub(crate) forwards: Vec<Output>,
     pub(crate) entropy: Entropy,
     /// Room for a controller's actions, kept to save allocations.
     pub(crate) actions: Vec<Action>,
@@ -79,9 +79,9 @@ impl<T: Tap> Host<T> {
             saving: Vec::new(),
             review_due: now.instant,
             handback_check_due: now.instant,
-            unfit_until: now.instant,
             has_boots_pending: false,
             has_seen_second_copy: false,
+            forwards: Vec::new(),
             entropy,
             actions: Vec::new(),
         };
@@ -92,7 +92,8 @@ impl<T: Tap> Host<T> {
     /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
     pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
         if sender_of(datagram).is_some() {
-            self.failover.on_datagram(datagram, now);
+            let forward = self.failover.on_datagram(datagram, now);
+            self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
             self.review_due = now;
             return Ok(());
         }
@@ -194,6 +195,10 @@ impl<T: Tap> Host<T> {
     pub fn next_timer(&self) -> Option<Instant> {
         let review_due = Some(self.review_due).filter(|&due| due < NEVER);
         self.schedule.next_timer().into_iter().chain(review_due).min()
+    }
+
+    pub(crate) fn is_in_shard(&self, bus: BusId, shard: usize) -> bool {
+        self.place_of(bus).is_some_and(|place| self.buses[place].shard == shard)
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {

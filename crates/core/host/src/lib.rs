@@ -11,6 +11,7 @@
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
 //! | `bus` | one bus's records, controller and supervisor |
+//! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `disk` | which writes are durable, and whether the disk works |
 //! | `held` | forecasts for a controller that starts later |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
@@ -18,6 +19,7 @@
 mod bus;
 mod config;
 mod disk;
+mod forward;
 mod held;
 mod host;
 mod interface;

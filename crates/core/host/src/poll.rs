@@ -5,6 +5,7 @@ use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Asker, Host, Now, Output, Tap};
 use feederwide_controller::{Action, Address, Slot};
+use feederwide_failover::Forward;
 use feederwide_model::{Instant, Train};
 use feederwide_supervisor::Output as Supervised;
 
@@ -51,6 +52,15 @@ impl<T: Tap> Host<T> {
             Action::Transmit { port, host, datagram, copies, gap } => {
                 let address = Address { to: bus.config.site.neighbours[port], from };
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
+                if bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
+                    self.send_round(
+                        place,
+                        address.to,
+                        Forward { host, datagram: datagram.clone() },
+                        now,
+                        out,
+                    );
+                }
                 out.push(Output::ToBus { address, host, datagram, train });
             }
             Action::Save { ticket, slot, record } => {
@@ -86,8 +96,7 @@ impl<T: Tap> Host<T> {
         if self.shards[*shard].guard != Guard::Standbys {
             return;
         }
-        let is_inside = |&other| self.place_of(other).is_some_and(|place| self.buses[place].shard == *shard);
-        let is_border = !config.site.neighbours.iter().all(is_inside);
+        let is_border = !config.site.neighbours.iter().all(|&other| self.is_in_shard(other, *shard));
         let copy = running.controller.standby_copy(slot, record);
         self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_border, now);
         if is_border {

@@ -15,6 +15,7 @@ const HANDBACK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
+        out.append(&mut self.forwards);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
         self.review_due = self.failover.poll(now.instant, &mut actions);
@@ -64,11 +65,7 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        if self.buses.iter().filter_map(|bus| bus.running.as_ref()).any(|own| own.controller.is_cut_off(now))
-        {
-            self.unfit_until = now + Duration::from_secs(1000);
-        }
-        self.failover.set_has_working_disk(self.disk.works() && self.unfit_until <= now);
+        self.failover.set_has_working_disk(self.disk.works());
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial()) {
             bus.write_held(&mut self.disk, now, out);
         }

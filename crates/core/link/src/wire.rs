@@ -6,7 +6,8 @@ use crate::timing::{Report, Stamp};
 use feederwide_model::{BusId, Epoch, HostId};
 use serde::{Deserialize, Serialize};
 
-/// The longest value a lane can carry. With every header at its longest, a datagram stays under 1,200 bytes.
+/// The longest value a lane can carry. With every header at its longest, a datagram stays under 1,200 bytes,
+/// with room for a standby's envelope round it.
 pub const MAX_VALUE_BYTES: usize = 1024;
 
 /// The version of the format that this build speaks.
@@ -244,6 +245,6 @@ mod tests {
             ..data(&[])
         };
         let address = Address { to: BusId(u64::MAX), from: BusId(u64::MAX) };
-        assert!(longest.encode(address).len() + size_of::<Tag>() <= 1200);
+        assert!(longest.encode(address).len() + size_of::<Tag>() <= 1200 - 32);
     }
 }

@@ -235,13 +235,6 @@ impl Controller {
         self.links[port].is_suspect(now)
     }
 
-    /// Whether a neighbour has been silent for longer than its takeover would have taken.
-    pub fn is_cut_off(&self, now: Instant) -> bool {
-        let is_silent =
-            |link: &Link| now - link.heard_at().unwrap_or(self.booted_at) > Duration::from_secs(10);
-        self.links.iter().any(|link| link.is_suspect(now) && is_silent(link))
-    }
-
     /// Replaces one link's keys, without interrupting it.
     pub fn set_keys(&mut self, port: Port, keys: LinkKeys) {
         self.links[port].set_keys(keys);
