@@ -60,11 +60,13 @@ impl Circumstances {
     pub fn allowances(&self, record: &Path) -> Result<Allowances> {
         let recorded = Allowances::read(record)?;
         Ok(Allowances {
+            undatable: recorded.undatable,
             faults: self.faults || recorded.faults,
             min_delay_s: self.min_delay_ms.map_or(recorded.min_delay_s, |ms| ms / 1000.0),
             clock_error_s: self.clock_error_s.unwrap_or(recorded.clock_error_s),
             period_s: self.period_s.unwrap_or(recorded.period_s),
             withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),
+            stopped_clocks: recorded.stopped_clocks,
         })
     }
 }

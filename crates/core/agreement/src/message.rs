@@ -1,7 +1,7 @@
 //! All that one bus has to say to a neighbour.
 
-use crate::{Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
-use feederwide_model::Session;
+use crate::{Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
+use feederwide_model::{Fingerprint, SessionId as Session};
 use serde::{Deserialize, Serialize};
 
 /// The state of one direction of a link. Its size is bounded, and it supersedes every earlier one.
@@ -21,10 +21,15 @@ pub struct Message<S, O> {
     pub session: Session,
     /// Whether the sender knows when it began. Learning that is news, since a restarted receiver may need it.
     pub dated: bool,
+    /// Which trees it speaks of. They seldom change, so the link's encoding is left to send them only when they do.
+    #[serde(skip)]
+    pub versions: Versions,
     /// How sessions ended.
     pub outcomes: Outcomes<O>,
     /// Outward: which of the receiver's votes is part of the commit in `outcomes`.
     pub chosen: Option<VoteRef>,
+    /// Near the centre: its decision, until that is a commit.
+    pub verdict: Option<Verdict>,
     /// The sender's devices follow no session older than this, and never will again.
     pub released: Session,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
@@ -32,6 +37,42 @@ pub struct Message<S, O> {
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
     pub offered_vote: Option<OfferedVote<S>>,
 }
+
+/// The fingerprints in a [`Message`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Versions {
+    /// With a `subtree`: of the sender's side of the link.
+    pub side: Fingerprint,
+    /// Of the tree that the offered vote is for, and whose failures and closed sessions the outcomes tell of.
+    pub session: Option<Fingerprint>,
+    /// Of the tree that made the commit in the outcomes.
+    pub commit: Option<Fingerprint>,
+}
+
+/// What a bus says of a decision that is not a commit yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Outward: the centre has decided this.
+    Proposed(Proposal),
+    /// Inward: no bus on the sender's side has taken this decision, or ever will.
+    Refused(Commit),
+}
+
+/// The centre's decision, on its way to another machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The commit that it would be.
+    pub commit: Commit,
+    /// The tree that it is for.
+    pub tree: Fingerprint,
+    /// Which of the receiver's votes is part of it.
+    pub chosen: Option<VoteRef>,
+    /// The centre's machine, unless the tree has no other.
+    pub machine: Option<MachineId>,
+}
+
+/// Names a machine. All its buses use the same clocks.
+pub type MachineId = [u8; 4];
 
 /// A durable vote, as the next bus inward sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,8 +92,10 @@ impl<S, O> Default for Message<S, O> {
             restarted_since: Session(0),
             session: Session(0),
             dated: false,
+            versions: Versions::default(),
             outcomes: Outcomes::default(),
             chosen: None,
+            verdict: None,
             released: Session(0),
             blocker: None,
             offered_vote: None,

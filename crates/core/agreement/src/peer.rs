@@ -1,8 +1,10 @@
 //! What a bus remembers of one neighbour.
 
 use crate::timing::{PathDelay, Start};
-use crate::{Link, Message, OfferedVote, Reason, RecoveryReply, Subtree};
-use feederwide_model::{BusId, Session};
+use crate::{
+    Commit, Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Subtree, Verdict, Versions, VoteRef,
+};
+use feederwide_model::{BusId, SessionId as Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +16,10 @@ pub(crate) struct Peer<S, O> {
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: Session,
     pub subtree: Option<Subtree>,
+    /// Its `side` is the one that came with the `subtree`.
+    pub versions: Versions,
+    /// Its outcomes and the vote that they choose, as long as some belong to another tree than this bus's.
+    pub foreign: Option<(Outcomes<O>, Option<VoteRef>)>,
     /// Its answer, kept only while this bus is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// The earliest boot in its subtree, kept only while this bus is catching up.
@@ -28,6 +34,10 @@ pub(crate) struct Peer<S, O> {
     pub blocker: Option<Reason<O>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<S>>,
+    /// What its current incarnation says of a decision.
+    pub verdict: Option<Verdict>,
+    /// The last decision that it proposed and this bus refused.
+    pub refused: Option<Commit>,
     /// When this bus's current session began, by its account.
     pub start: Option<Start>,
     pub path_delay: PathDelay,
@@ -43,6 +53,8 @@ impl<S, O: Copy> Peer<S, O> {
             caught_up: false,
             restarted_in: Session(0),
             subtree: None,
+            versions: Versions::default(),
+            foreign: None,
             recovery_reply: None,
             oldest_boot: None,
             restarted_since: Session(0),
@@ -51,6 +63,8 @@ impl<S, O: Copy> Peer<S, O> {
             released: Session(0),
             blocker: None,
             offered_vote: None,
+            verdict: None,
+            refused: None,
             start: None,
             path_delay: PathDelay::default(),
             told: Message::default(),

@@ -15,7 +15,7 @@
 
 use crate::Outcomes;
 use crate::timing::Start;
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Instant, SessionId as Session};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -77,9 +77,19 @@ impl Watermark {
         self.unknown_up_to.get_or_insert(Session(session.0.saturating_sub(1)));
     }
 
+    /// Whether a former incarnation's vote in `session` may count.
+    pub fn may_have_voted_in(self, session: Session) -> bool {
+        session <= self.voted
+    }
+
     /// Whether `session` is newer than the last restart of the whole tree.
     pub fn covers(self, session: Session) -> bool {
         self.unknown_up_to.is_some_and(|unknown_up_to| session > unknown_up_to)
+    }
+
+    /// Whether no former incarnation can have heard of a decision in `session`.
+    pub fn recalls(self, session: Session) -> bool {
+        self.covers(session) && session > self.voted
     }
 
     /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
@@ -120,32 +130,14 @@ pub(crate) struct Past {
     pub answers: RecoveryReply,
     /// The newest session of which every bus says that it began before its boot.
     pub tree_restarted_since: Session,
-    /// `None` unless a second copy of this bus is known of.
-    pub sole: Option<Sole>,
-}
-
-/// How far a bus that runs twice is sure that no higher copy has voted. One that is yet to catch up will hear all that
-/// the neighbours know. Only neighbours on other hosts can tell: those on the same host belong to the same copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Sole {
-    /// None had caught up by this time.
-    pub until: Instant,
-    /// A neighbour that still accepted this copy knew that the sessions up to this one were over.
-    pub up_to: Session,
-}
-
-impl Sole {
-    /// What two neighbours' words come to.
-    pub fn merge(self, other: Self) -> Self {
-        Self { until: self.until.max(other.until), up_to: self.up_to.max(other.up_to) }
-    }
+    /// If a second copy of this bus may be running: the time until which none has.
+    pub sole: Option<Instant>,
 }
 
 impl Past {
-    /// Whether no second copy of this bus can have voted, unknown to this one, in `session` before its `deadline`.
-    pub fn was_sole_in(self, session: Session, deadline: Instant) -> bool {
-        self.sole
-            .is_none_or(|sole| self.watermark.is_some() && (session <= sole.up_to || deadline <= sole.until))
+    /// Whether no second copy of this bus can have voted, unknown to this one, before this `deadline`.
+    pub fn was_sole_until(self, deadline: Instant) -> bool {
+        self.sole.is_none_or(|until| self.watermark.is_some() && deadline <= until)
     }
 
     /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.

@@ -14,21 +14,20 @@
 //!
 //! `iteration` runs the solver over the links, `voting` does the same for the agreement, `pace` says how
 //! urgent each link is, and `time_scale` how fast the solver's time passes. `tree_wide` compares what all buses must
-//! have in common, and `session_limit` says which session numbers are plausible. `formulation` chooses the solver
+//! have in common. `formulation` chooses the solver
 //! and the certificate for a balanced or an unbalanced feeder. `scenarios` prepares warm starts between sessions.
 
 mod action;
 mod controller;
 mod devices;
 mod forecast;
+mod forecasts;
 mod formulation;
 mod iterate_message;
 mod iteration;
 mod pace;
 mod pending_io;
-mod provisional;
 mod scenarios;
-mod session_limit;
 mod staleness;
 mod status;
 mod store;
@@ -44,10 +43,9 @@ pub use feederwide_link::{
 };
 pub use feederwide_solver::Method;
 pub use forecast::{ForecastError, LONGEST_LEAD};
+pub use forecasts::{ForecastKind, ForecastRecord, Forecasts};
 pub use formulation::{Estimate, Message, Solver};
-pub use provisional::ProvisionalForecasts;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, HoldUp, Phase, Status};
 pub use store::{ITERATE_SLOT, RECORD_VERSION};
 pub use tree_wide::ClockId;
-pub use voting::Fingerprint;

@@ -2,7 +2,6 @@
 
 use crate::Ticket;
 use feederwide_agreement::Receipt;
-use feederwide_model::Session;
 use std::mem::discriminant;
 
 /// There is at most one save of each kind outstanding. Orders pile up only if the devices stay silent for many
@@ -12,9 +11,7 @@ const MOST_ORDERS: usize = 8;
 /// What a ticket stands for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum IoRequest {
-    Checkpoint(Session),
-    Provisional,
-    Rewrite,
+    Checkpoint,
     Record(Receipt),
     Order(Receipt),
 }
@@ -36,8 +33,7 @@ impl PendingIo {
         }
         let is_same_kind = |(_, open): &(Ticket, IoRequest)| discriminant(open) == discriminant(&io_request);
         assert!(
-            matches!(io_request, IoRequest::Order(_) | IoRequest::Rewrite)
-                || !self.open.iter().any(is_same_kind),
+            matches!(io_request, IoRequest::Order(_)) || !self.open.iter().any(is_same_kind),
             "one checkpoint and one record of the agreement are outstanding at most"
         );
         self.issued += 1;
@@ -53,9 +49,5 @@ impl PendingIo {
 
     pub fn is_open(&self, io_request: IoRequest) -> bool {
         self.open.iter().any(|(_, open)| *open == io_request)
-    }
-
-    pub fn is_checkpoint_open(&self) -> bool {
-        self.open.iter().any(|(_, io_request)| matches!(io_request, IoRequest::Checkpoint(_)))
     }
 }

@@ -1,10 +1,11 @@
 //! One bus that a host can run: its records, and its controller and supervisor while they run.
 
 use crate::disk::Disk;
-use crate::held::{HELD_SLOT, Held};
-use crate::{BusConfig, ForecastKind, Now, Output, Record, Settings, Tap};
-use feederwide_controller::{Controller, DeviceCondition, Fingerprint, ForecastError, Slot, Ticket};
-use feederwide_model::{Epoch, Forecast, HostId, Instant};
+use crate::{BusConfig, Now, Output, Record, Settings, Tap};
+use feederwide_controller::{
+    Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot, Ticket,
+};
+use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,7 +17,8 @@ pub(crate) struct Bus {
     pub records: BTreeMap<Slot, Record>,
     /// The number of the last write of one of the controller's records.
     pub last_write: u64,
-    pub held: Held,
+    /// For a controller that starts later.
+    pub held: Forecasts,
     pub running: Option<Running>,
     /// A bus without devices has none, and nor has a host that only advises.
     pub supervising: Option<Supervising>,
@@ -41,7 +43,8 @@ pub(crate) struct Supervising {
 
 impl Bus {
     pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
-        let held = records.remove(&HELD_SLOT).and_then(|record| Held::open(config.site.bus, &record));
+        let held =
+            records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(config.site.bus, &record));
         Self {
             config,
             records,
@@ -69,7 +72,7 @@ impl Bus {
 
     pub fn write_held(&self, disk: &mut Disk, now: Instant, out: &mut Vec<Output>) {
         let bus = self.config.site.bus;
-        disk.write(bus, HELD_SLOT, self.held.seal(bus), now, out);
+        disk.write(bus, Forecasts::SLOT, self.held.seal(bus).into(), now, out);
     }
 
     /// Drops its controller and its supervisor, which leaves the devices as they are.
@@ -97,7 +100,6 @@ impl Bus {
             link_rate_bit_s: settings.link_rate_bit_s,
             epoch,
             host,
-            session_limit: settings.session_limit,
         };
         let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let mut controller =
@@ -110,32 +112,24 @@ impl Bus {
             supervisor.probe();
         }
         self.running = Some(Running { controller, epoch, is_caught_up: false, saves: VecDeque::new() });
-        for (forecast, kind) in self.held.all() {
+        for record in self.held.clone().iter() {
             // The controller refuses one that is outdated, and nobody is waiting for that answer.
-            let _ = self.give((forecast, kind, &[]), settings, now, tap);
+            let _ = self.give(record.clone(), settings, now, tap);
         }
     }
 
     /// Gives a forecast to the controller, if that is running.
     pub fn give(
         &mut self,
-        (forecast, kind, trees): (Forecast, ForecastKind, &[Fingerprint]),
+        record: ForecastRecord,
         settings: &Settings,
         now: Now,
         tap: &mut impl Tap,
     ) -> Result<(), ForecastError> {
         let Some(Running { controller, .. }) = &mut self.running else { return Ok(()) };
-        let session = forecast.session;
-        tap.giving_forecast(&self.config.site, session, kind);
+        tap.giving_forecast(&self.config.site, &record);
         controller.set_wall_clock(now.instant, settings.clock, now.wall);
-        match kind {
-            ForecastKind::Real(issued) => controller.on_forecast(now.instant, forecast, issued)?,
-            ForecastKind::Provisional => controller.on_provisional_forecast(now.instant, forecast)?,
-        }
-        if !trees.is_empty() {
-            controller.expect_trees(session, trees.to_vec());
-        }
-        Ok(())
+        controller.on_forecast(now.instant, record)
     }
 }
 

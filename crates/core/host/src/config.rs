@@ -6,7 +6,7 @@ use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{ClockId, LinkKeys, Method};
 use feederwide_failover::{Failover, Group};
-use feederwide_model::{BusId, DeviceTiming, HostId, Session, Site};
+use feederwide_model::{BusId, DeviceTiming, HostId, Site};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// All that a host is told when it is provisioned.
@@ -29,8 +29,6 @@ pub struct Settings {
     pub safe_but_unproved: bool,
     /// What each link can carry in each direction, if that is limited.
     pub link_rate_bit_s: Option<u64>,
-    /// If given, sessions above this are refused and forgotten.
-    pub session_limit: Option<Session>,
     /// The name of the host's wall clock.
     pub clock: ClockId,
     /// The timings of the devices, unless the host only advises.
@@ -59,13 +57,10 @@ impl<T: Tap> Host<T> {
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
         for config in buses {
-            let mut bus = match former.remove(&config.site.bus) {
+            let bus = match former.remove(&config.site.bus) {
                 Some(bus) => bus.reconfigured(config, settings == self.settings),
                 None => Bus::new(config, BTreeMap::new()),
             };
-            if settings.session_limit.is_some_and(|limit| bus.held.forget_above(limit)) {
-                bus.write_held(&mut self.disk, now.instant, out);
-            }
             self.buses.push(bus);
         }
 

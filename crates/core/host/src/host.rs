@@ -4,12 +4,12 @@ use crate::bus::{Bus, Running};
 use crate::disk::Disk;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{NEVER, Shard, clock_epoch};
-use crate::{Asker, BusConfig, Config, ForecastKind, Now, Output, Record, Refusal, Settings, Tap};
+use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
-    Action, Address, Fingerprint, ForecastError, Slot, WIRE_VERSION, addressee, version_of,
+    Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
 };
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::{BusId, Forecast, HostId, Instant};
+use feederwide_model::{BusId, HostId, Instant};
 use feederwide_supervisor::Answer;
 use std::collections::BTreeMap;
 
@@ -119,7 +119,7 @@ impl<T: Tap> Host<T> {
         &mut self,
         now: Now,
         bus: BusId,
-        (forecast, kind, trees): (Forecast, ForecastKind, &[Fingerprint]),
+        record: ForecastRecord,
         out: &mut Vec<Output>,
     ) -> Result<(), ForecastError> {
         let place =
@@ -128,13 +128,13 @@ impl<T: Tap> Host<T> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
         if shard.may_act(now.instant) {
-            bus.give((forecast.clone(), kind, trees), &self.settings, now, &mut self.tap)?;
+            bus.give(record.clone(), &self.settings, now, &mut self.tap)?;
         }
-        if bus.held.take(forecast, kind, now.wall) {
-            bus.write_held(&mut self.disk, now.instant, out);
-        }
-        if let ForecastKind::Real(_) = kind {
+        if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
+        }
+        if bus.held.keep(record, now.wall) {
+            bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;

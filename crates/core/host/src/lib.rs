@@ -10,17 +10,15 @@
 //! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
-//! | `bus` | one bus's records, controller and supervisor |
+//! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `disk` | which writes are durable, and whether the disk works |
-//! | `held` | forecasts for a controller that starts later |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
 mod bus;
 mod config;
 mod disk;
 mod forward;
-mod held;
 mod host;
 mod interface;
 mod poll;
@@ -31,5 +29,5 @@ mod status;
 
 pub use config::{BusConfig, Config, Settings};
 pub use host::Host;
-pub use interface::{Asker, ForecastKind, Now, Output, Record, Refusal, Tap};
+pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use status::{BusStatus, Status};

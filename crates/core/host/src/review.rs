@@ -1,11 +1,10 @@
 //! Looking after the leases, and starting and stopping shards to match.
 
 use crate::bus::Incarnation;
-use crate::held::HELD_SLOT;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::Slot;
+use feederwide_controller::{Forecasts, Slot};
 use feederwide_failover::Action;
 use feederwide_model::{Epoch, Instant, Train};
 use std::time::Duration;
@@ -31,7 +30,9 @@ impl<T: Tap> Host<T> {
                 Action::Store { shard, key: (bus, slot), record } => {
                     // A host may send only the controllers' records of the shard that it runs.
                     let bus = self.place_of(bus).map(|place| &mut self.buses[place]);
-                    if let Some(bus) = bus.filter(|bus| bus.config.home == shard && Slot(slot) != HELD_SLOT) {
+                    if let Some(bus) =
+                        bus.filter(|bus| bus.config.home == shard && Slot(slot) != Forecasts::SLOT)
+                    {
                         bus.write(Slot(slot), record.into(), &mut self.disk, now.instant, out);
                     }
                 }

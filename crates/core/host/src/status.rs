@@ -3,7 +3,7 @@
 use crate::bus::Bus;
 use crate::shard::{Guard, Shard};
 use crate::{Host, Tap};
-use feederwide_controller::Phase;
+use feederwide_controller::{ForecastKind, Phase};
 use feederwide_model::{BusId, Epoch, Instant, Session, Site};
 use feederwide_supervisor::DeviceStatus;
 
@@ -69,7 +69,9 @@ impl<T: Tap> Host<T> {
             epoch: epochs.max().unwrap_or_default(),
             has_seen_second_copy: self.has_seen_second_copy,
             has_working_disk: self.disk.works(),
-            held_sessions: idle.map(|bus| bus.held.sessions()).collect(),
+            held_sessions: idle
+                .map(|bus| (bus.held.newest(ForecastKind::Real), bus.held.newest(ForecastKind::Provisional)))
+                .collect(),
             failover,
         }
     }

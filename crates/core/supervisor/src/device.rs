@@ -15,8 +15,8 @@ use std::time::Duration;
 const WATCH_SHARE: f64 = 0.125;
 const CLOSEST_WATCH: Duration = Duration::from_secs(1);
 
-/// A write that has waited this long for the lease is reported. It is more than the slowest round trip.
-const LEASE_WAIT: Duration = Duration::from_secs(5);
+/// A write that has waited this long for the lease is reported. A host that starts needs a grant's length and two round trips.
+const LEASE_WAIT: Duration = Duration::from_secs(14);
 
 /// A renewal must be sent within this time of the reading that it rests on.
 const READING_LASTS: Duration = Duration::from_secs(10);

@@ -2,6 +2,7 @@
 
 mod intake;
 mod missing_forecast;
+mod numbering;
 mod saved;
 
 use crate::formulation::{Message, Solver};
@@ -9,14 +10,15 @@ use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
-use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
-use crate::{Action, DeviceCondition, LinkKeys, Method, Phase, ProvisionalForecasts, Slot, Status, Ticket};
-use feederwide_agreement::Sole;
+use crate::{
+    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
+};
+use feederwide_agreement::Arrival;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, Site};
+use feederwide_model::{Epoch, HostId, Instant, Port, Session, SessionId, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -43,8 +45,6 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
-    /// If given, sessions up to this are believed however far they jump, and all above it are refused and forgotten.
-    pub session_limit: Option<Session>,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -58,22 +58,19 @@ pub struct Controller {
     iteration: Iteration,
     voting: Voting,
     tree_wide: TreeWide,
-    session_limit: SessionLimit,
+    /// The highest session number that this incarnation has come across, even if it was refused.
+    highest_number: Session,
     /// The session of the newest forecast that is not a provisional one.
-    newest_real: Session,
-    provisional: ProvisionalForecasts,
-    is_provisional_unsaved: bool,
+    newest_real: SessionId,
+    forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
-    waiting_since: Option<(Session, Instant)>,
+    waiting_since: Option<(SessionId, Instant)>,
     booted_at: Instant,
     undated: VecDeque<Undated>,
-    /// Saves that the boot found necessary.
-    rewrites: Vec<(Slot, Vec<u8>)>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
     checkpoint_due: Option<Instant>,
-    saved_session: Session,
     corrupt_records: u32,
     solves: u64,
 }
@@ -81,8 +78,7 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, session_limit } =
-            config;
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host } = config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -91,10 +87,10 @@ impl Controller {
             })
             .collect();
 
-        let records = Records::new(&site);
-        let Saved { checkpoint, provisional, agreement: votes, corrupt_records, rewrites } =
-            Saved::read(saved, (&site, &records), session_limit);
-        let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
+        let records = Records::of_bus(site.bus);
+        let Saved { checkpoint, agreement: votes, corrupt_records } = Saved::read(saved, &site, &records);
+        let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
+        let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method, safe_but_unproved }, links.len(), now);
         header.into_iter().for_each(|header| tree_wide.set_header(header, now));
@@ -102,9 +98,9 @@ impl Controller {
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
-        let mut voting = Voting::boot(&site, votes, Some(newest_real), first_vote, now);
+        let mut voting = Voting::boot(&site, votes, Some(newest_real), trees.clone(), first_vote, now);
         if iteration.session() > newest_real {
-            voting.agreement.on_provisional_forecast(now, iteration.session());
+            let _ = voting.agreement.on_forecast(now, iteration.session(), &trees, Arrival::Provisional);
         }
         let pending_io = PendingIo::default();
         Self {
@@ -113,18 +109,15 @@ impl Controller {
             iteration,
             voting,
             tree_wide,
-            session_limit: SessionLimit { fixed: session_limit },
+            highest_number: Session(0),
             newest_real,
-            provisional,
-            is_provisional_unsaved: false,
+            forecasts: Forecasts::default(),
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
-            rewrites,
             pending_io,
             records,
             checkpoint_due: None,
-            saved_session: newest_real,
             corrupt_records,
             solves: 0,
         }
@@ -168,7 +161,7 @@ impl Controller {
     /// For a host that knows of a second copy: until when its lease shows that it was the only one. From the first call
     /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
     pub fn set_sole_until(&mut self, until: Instant) {
-        self.voting.agreement.set_sole(Sole { until, ..Sole::default() });
+        self.voting.agreement.set_sole(until);
     }
 
     /// Whether every neighbour has accepted this incarnation and answered it.
@@ -189,7 +182,7 @@ impl Controller {
     /// Takes news of the device at this position in [`Site::devices`].
     ///
     /// A host that can tell calls this after the boot, whenever a condition changes, and in answer to
-    /// [`Action::ProbeDevices`]. Where it never does, the devices are taken to follow any setpoint.
+    /// [`Action::ProbeDevices`]. Where it never does, the bus only advises, and so must every other with devices.
     pub fn on_device_condition(&mut self, now: Instant, device: usize, condition: DeviceCondition) {
         let could_vote = self.iteration.solved_problem().is_some();
         if self.iteration.set_device_condition(&self.site, device, condition) {
@@ -204,15 +197,8 @@ impl Controller {
             Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
                 self.voting.agreement.on_done(receipt)
             }
-            Some(IoRequest::Checkpoint(session)) => self.saved_session = session,
-            Some(IoRequest::Provisional | IoRequest::Rewrite) | None => {}
+            Some(IoRequest::Checkpoint) | None => {}
         }
-    }
-
-    /// The session of the newest forecast that is durable. Behind a slow disk its save may not even have been asked
-    /// for yet, so a host must wait for this before it tells a client that a forecast is safe.
-    pub fn saved_session(&self) -> Session {
-        self.saved_session
     }
 
     /// What a standby needs of a record that this controller has saved. It can boot from such copies as from a disk.
@@ -245,9 +231,8 @@ impl Controller {
         if self.rival().is_some() {
             return None;
         }
-        self.rewrite(out);
-        self.save_provisional(out);
         // First, so that no iterate of the former session is sent in the same poll.
+        self.take_up_if_renumbered(now);
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         let wakes = [
@@ -260,7 +245,6 @@ impl Controller {
             self.prepare_if_idle(now),
             self.transmit(now, out),
         ];
-        assert!(self.saved_session <= self.iteration.session(), "only a forecast that was taken is saved");
         assert!(
             self.iteration.session() <= self.voting.agreement.session(),
             "the agreement sees every forecast"
@@ -272,6 +256,7 @@ impl Controller {
         let (stepped, wake) = self.iteration.advance(&mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
+            self.voting.agreement.set_objection(self.objection());
             self.voting.agreement.on_setpoints_changed();
             self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
         }
@@ -279,6 +264,7 @@ impl Controller {
     }
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        self.voting.agreement.set_machine(self.tree_wide.clock().machine());
         let basis = Basis {
             digest: self.tree_wide.digest(),
             safe_but_unproved: self.tree_wide.settings().safe_but_unproved,
@@ -295,30 +281,31 @@ impl Controller {
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
         let (urgency, diameter) = (self.voting.urgency(), self.voting.agreement.diameter());
         self.iteration.advance_scenarios(
-            (&self.site, &self.provisional),
+            (&self.site, &self.forecasts),
             &mut self.links,
             (urgency, diameter),
             now,
         )
     }
 
-    fn rewrite(&mut self, out: &mut Vec<Action>) {
-        for (slot, record) in self.rewrites.drain(..) {
-            out.push(Action::Save { ticket: self.pending_io.issue(IoRequest::Rewrite), slot, record });
-        }
-    }
-
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_checkpoint_open())?;
+        let due = self.checkpoint_due.filter(|_| !self.pending_io.is_open(IoRequest::Checkpoint))?;
         if due > now {
             return Some(due);
         }
         self.checkpoint_due = None;
         let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
-        let record =
-            self.records.seal(ITERATE_SLOT, &SavedIterate { header, newest_real: self.newest_real, iterate });
-        let ticket = self.pending_io.issue(IoRequest::Checkpoint(self.newest_real));
+        let record = self.records.seal(
+            ITERATE_SLOT,
+            &SavedIterate {
+                header,
+                newest_real: self.newest_real,
+                trees: self.voting.agreement.trees().to_vec(),
+                iterate,
+            },
+        );
+        let ticket = self.pending_io.issue(IoRequest::Checkpoint);
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
         None
     }
@@ -342,13 +329,13 @@ impl Controller {
         };
         Status {
             bus: self.site.bus,
-            session: agreed.session,
-            forecast: self.newest_real,
-            provisional_forecast: self.provisional.newest(),
+            session: agreed.session.number(),
+            forecast: self.newest_real.number(),
+            provisional_forecast: self.forecasts.newest(ForecastKind::Provisional),
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
-            tree: self.voting.tree(),
+            tree: self.voting.agreement.view(),
             lead_s: agreed.lead.as_secs_f64(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
             applied: self.voting.applied(now),
@@ -373,16 +360,16 @@ impl Controller {
 
     /// The iterate and the session that it is for. With the next two, this lets a test bench check restarts.
     pub fn iterate(&self) -> (Session, &Solver) {
-        (self.iteration.session(), self.iteration.solver())
+        (self.iteration.session().number(), self.iteration.solver())
     }
 
     /// The last iterate that this incarnation took from the neighbour on `port`, with its session.
     pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.heard(port)
+        self.iteration.heard(port).map(|(session, message)| (session.number(), message))
     }
 
     /// The last iterate that this incarnation gave to the link on `port`, with its session.
     pub fn said(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.said(port)
+        self.iteration.said(port).map(|(session, message)| (session.number(), message))
     }
 }

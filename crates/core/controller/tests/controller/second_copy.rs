@@ -1,8 +1,7 @@
 //! Two incarnations of one bus.
 
-use crate::feeder::{BUSES, Feeder, forecast};
+use crate::feeder::{BUSES, Feeder};
 use feederwide_controller::{EventKind, Phase};
-use feederwide_model::Session;
 
 #[test]
 fn a_displaced_controller_reports_nothing() {
@@ -51,11 +50,11 @@ fn a_new_copy_does_not_call_a_session_failed_that_the_former_applied_after_its_b
     });
     feeder.run(5.0);
     for session in [2, 3] {
-        let issued = feeder.issue(Session(session));
-        for (_, copy, _) in &mut copies {
-            copy.on_forecast(feeder.now, forecast(session), issued).unwrap();
-        }
         feeder.offer(session, 0..BUSES);
+        for (bus, copy, _) in &mut copies {
+            let record = feeder.buses[*bus].forecasts().iter().next().cloned().unwrap();
+            copy.on_forecast(feeder.now, record).unwrap();
+        }
         feeder.run(5.0);
         assert!(feeder.is_applying(session));
     }

@@ -82,10 +82,7 @@ impl Engine {
         engine.turn();
         let records: u32 = engine.bus_statuses(None).iter().map(|bus| bus.corrupt_records).sum();
         if records > 0 {
-            tracing::warn!(
-                records,
-                "saved records are damaged, or from before a bus was rewired; catching up"
-            );
+            tracing::warn!(records, "saved records are damaged; catching up");
         }
         Ok((engine, handle))
     }
@@ -192,15 +189,10 @@ impl Engine {
 
     fn answer(&mut self, request: Request) {
         match request {
-            Request::Forecast(forecasts, kind, trees, answer) => {
+            Request::Forecast(records, answer) => {
                 let mut refusals = Refusals::new();
-                for (bus, forecast) in forecasts {
-                    let outcome = self.host.on_forecast(
-                        clock::read(),
-                        bus,
-                        (forecast, kind, &trees),
-                        &mut self.outputs,
-                    );
+                for (bus, record) in records {
+                    let outcome = self.host.on_forecast(clock::read(), bus, record, &mut self.outputs);
                     refusals.extend(outcome.err().map(|refusal| (bus, refusal)));
                 }
                 self.carry_out_all();

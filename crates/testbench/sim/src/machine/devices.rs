@@ -8,7 +8,7 @@ use crate::log::{Entry, HostEvent};
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::Asker;
-use feederwide_model::{BusId, DeviceTiming, Forecast, HostId, Instant, Session};
+use feederwide_model::{BusId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Session};
 use feederwide_plant::{Meter, Registers};
 use feederwide_record::ChargeRow;
 use feederwide_supervisor::{Answer, Failure, Request};
@@ -23,6 +23,8 @@ pub(crate) struct Equipment {
     meter: Meter,
     /// The earliest [`Input::Revert`] in the event queue.
     alarm: Option<Instant>,
+    /// The tree that its forecasts are for.
+    pub(super) tree: Option<Fingerprint>,
     /// The machines that can run the bus, each with the bus's place there.
     pub(super) candidates: Vec<(HostId, usize)>,
 }
@@ -39,13 +41,19 @@ pub(crate) enum Visit {
 }
 
 impl Equipment {
-    pub fn new(case: &Case, bus: usize, options: DeviceOptions, candidates: Vec<(HostId, usize)>) -> Self {
+    pub fn new(
+        case: &Case,
+        bus: usize,
+        options: DeviceOptions,
+        tree: Option<Fingerprint>,
+        candidates: Vec<(HostId, usize)>,
+    ) -> Self {
         let devices = case.sites()[bus]
             .devices
             .iter()
             .map(|device| Registers::new(device, options.resolution))
             .collect();
-        Self { devices, meter: Meter::new(case, bus), alarm: None, candidates }
+        Self { devices, meter: Meter::new(case, bus), alarm: None, tree, candidates }
     }
 
     /// Reads the batteries, and narrows their ranges as a node does with the readings in a forecast.

@@ -21,11 +21,11 @@ use clock::{Clock, unix_time};
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{ITERATE_SLOT, ProvisionalForecasts};
+use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, ITERATE_SLOT};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
-use feederwide_host::{Config, ForecastKind, Host, Now};
-use feederwide_model::{BusId, Epoch, Forecast, HostId, Instant, Session};
+use feederwide_host::{Config, Host, Now};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -94,8 +94,7 @@ pub(crate) struct Bus {
     saved_iterates: Option<SavedIterates>,
     disk: Disk,
     /// The newest forecasts, which the client offers again after a restart.
-    forecast: Option<Box<(Forecast, ForecastKind)>>,
-    provisional: ProvisionalForecasts,
+    forecasts: Forecasts,
     /// Why its controller is not running here, as far as this machine has put that on record.
     outage: Option<Outage>,
 }
@@ -107,8 +106,8 @@ impl Bus {
         equipment: Option<Equipment>,
         saved_iterates: Option<SavedIterates>,
     ) -> Self {
-        let (disk, forecast, provisional, outage) = Default::default();
-        Self { index, first_wire, equipment, saved_iterates, disk, forecast, provisional, outage }
+        let (disk, forecasts, outage) = Default::default();
+        Self { index, first_wire, equipment, saved_iterates, disk, forecasts, outage }
     }
 }
 
@@ -197,11 +196,7 @@ impl Machine {
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
         self.set_alarm(now + Duration::from_micros(offset), queue);
         for (place, bus) in self.buses.iter().enumerate() {
-            let provisional = bus
-                .provisional
-                .iter()
-                .map(|forecast| Box::new((forecast.clone(), ForecastKind::Provisional)));
-            for post in bus.forecast.clone().into_iter().chain(provisional) {
+            for post in bus.forecasts.iter().cloned().map(Box::new) {
                 self.origin.schedule(now, Input::Forecast(place, post), queue);
             }
         }
@@ -212,26 +207,27 @@ impl Machine {
         for (index, at) in self.faults.arm(session, now) {
             self.origin.schedule(at, Input::FaultBegins(index), queue);
         }
-        for bus in &mut self.buses {
+        for (bus, config) in self.buses.iter_mut().zip(&self.config.buses) {
             let Some(equipment) = &mut bus.equipment else { continue };
-            let forecast = equipment.narrowed(case, bus.index, session, now, queue);
-            let real = self.faults.forecast_waits(bus.index, session).into_iter();
-            let real =
-                real.map(|wait| (now + wait, forecast.clone(), ForecastKind::Real(unix_time(now, 0.0))));
+            let trees = Vec::from_iter(equipment.tree);
+            let record = |kind, forecast| {
+                ForecastRecord::new(&config.site, kind, unix_time(now, 0.0), trees.clone(), forecast)
+            };
+            let real = record(ForecastKind::Real, equipment.narrowed(case, bus.index, session, now, queue));
+            let real = self
+                .faults
+                .forecast_waits(bus.index, session)
+                .into_iter()
+                .map(|wait| (now + wait, real.clone()));
             // The first session has no period before it, so its provisional forecast comes at the last moment.
             let ahead =
                 (session == Session(1)).then_some(session).into_iter().chain([Session(session.0 + 1)]);
             let provisional = ahead.filter_map(|session| case.provisional_at(session, bus.index));
-            for (at, forecast, kind) in
-                real.chain(provisional.map(|forecast| (now, forecast, ForecastKind::Provisional)))
+            for (at, record) in
+                real.chain(provisional.map(|forecast| (now, record(ForecastKind::Provisional, forecast))))
             {
                 for &(host, place) in &equipment.candidates {
-                    self.origin.post(
-                        at,
-                        host.0,
-                        Input::Forecast(place, Box::new((forecast.clone(), kind))),
-                        queue,
-                    );
+                    self.origin.post(at, host.0, Input::Forecast(place, Box::new(record.clone())), queue);
                 }
             }
         }
@@ -255,7 +251,7 @@ impl Machine {
                 self.offer(now, input, queue);
             }
             Input::Forecast(place, ref post) => {
-                self.buses[place].remember(post);
+                self.buses[place].forecasts.keep(ForecastRecord::clone(post), unix_time(now, 0.0));
                 self.offer(now, input, queue);
             }
             Input::Visit(visit) => self.take_visit(*visit, now, queue),
@@ -312,13 +308,17 @@ impl Machine {
         let Some(process) = &mut self.process else { return };
         match input {
             Input::Datagram { bytes, .. } => _ = process.host.on_datagram(reading.instant, &bytes),
-            Input::Forecast(place, post) => {
-                let ((mut forecast, kind), bus) = (*post, self.config.buses[place].site.bus);
-                if let (Some(Bug::Forecast(tamper)), ForecastKind::Real(_)) = (self.world.bug, kind) {
-                    tamper(&mut forecast);
+            Input::Forecast(place, mut record) => {
+                if let (Some(Bug::Forecast(tamper)), ForecastKind::Real) = (self.world.bug, record.kind) {
+                    tamper(&mut record.forecast);
                 }
                 // Refusing a forecast that comes out of order is the host's job, and no error of the run.
-                let _ = process.host.on_forecast(reading, bus, (forecast, kind, &[]), &mut queue.outputs);
+                let _ = process.host.on_forecast(
+                    reading,
+                    self.config.buses[place].site.bus,
+                    *record,
+                    &mut queue.outputs,
+                );
                 self.carry_out_all(now, queue);
             }
             Input::Visit(visit) => match *visit {
@@ -363,20 +363,5 @@ impl Machine {
 
     fn log(&self, place: usize, at: Instant, what: HostEvent, queue: &mut EventQueue) {
         queue.log.push(Entry { at, bus: self.buses[place].index, what });
-    }
-}
-
-impl Bus {
-    fn remember(&mut self, post: &(Forecast, ForecastKind)) {
-        let (forecast, kind) = post;
-        match kind {
-            ForecastKind::Real(_)
-                if self.forecast.as_ref().is_some_and(|newest| newest.0.session >= forecast.session) => {}
-            ForecastKind::Real(_) => self.forecast = Some(Box::new(post.clone())),
-            ForecastKind::Provisional => {
-                self.provisional.retain(|session| session.0 + 1 >= forecast.session.0);
-                self.provisional.hold(forecast.clone());
-            }
-        }
     }
 }
