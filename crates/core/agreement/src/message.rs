@@ -69,6 +69,8 @@ pub struct Proposal {
     pub chosen: Option<VoteRef>,
     /// The centre's machine, unless the tree has no other.
     pub machine: Option<MachineId>,
+    /// Whether the receiver is in the centre's shard, and the tree reaches beyond that. It must then only pass this on.
+    pub is_for_relay: bool,
 }
 
 /// Names a machine. All its buses use the same clocks.

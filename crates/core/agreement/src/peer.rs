@@ -11,6 +11,8 @@ use feederwide_model::{BusId, SessionId as Session};
 pub(crate) struct Peer<S, O> {
     pub bus: BusId,
     pub link: Link,
+    /// Whether it is in this bus's shard, and so always runs on the same machine.
+    pub is_in_shard: bool,
     /// Whether it has caught up in its current incarnation.
     pub caught_up: bool,
     /// The newest session in which it was seen to be catching up.
@@ -50,6 +52,7 @@ impl<S, O: Copy> Peer<S, O> {
         Self {
             bus,
             link: Link::default(),
+            is_in_shard: false,
             caught_up: false,
             restarted_in: Session(0),
             subtree: None,
@@ -84,6 +87,18 @@ impl<S, O: Copy> Peer<S, O> {
         self.oldest_boot = self.oldest_boot.into_iter().chain(oldest_boot).min();
         let answers = [self.recovery_reply, newer].into_iter().flatten();
         self.recovery_reply = answers.max_by_key(|answer| answer.unknown_up_to.is_some());
+    }
+
+    /// Whether there is a bus of another shard on its side.
+    pub fn leads_to_border(&self) -> bool {
+        !self.is_in_shard || self.subtree.is_some_and(|subtree| subtree.has_border)
+    }
+
+    /// By its answer, the highest watermark among the first buses on its side that are in another shard.
+    pub fn border_watermark(&self) -> Session {
+        let watermark =
+            |reply: RecoveryReply| if self.is_in_shard { Some(reply.border) } else { reply.watermark };
+        self.recovery_reply.and_then(watermark).unwrap_or(Session(u64::MAX))
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.

@@ -31,6 +31,8 @@ pub struct RecoveryReply {
     pub unknown_up_to: Option<Session>,
     /// The sender's own watermark, if it has caught up.
     pub watermark: Option<Session>,
+    /// For a receiver in the same shard: the highest watermark among the buses just outside that.
+    pub border: Session,
 }
 
 impl RecoveryReply {
@@ -39,10 +41,9 @@ impl RecoveryReply {
         let from_survivor =
             other.clone().filter(|reply| reply.unknown_up_to.is_some()).min_by_key(|reply| reply.voted);
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, Session::max);
-        Self {
-            watermark: None,
-            ..from_survivor.unwrap_or(Self { voted: on_disks, unknown_up_to: None, watermark: None })
-        }
+        let (voted, unknown_up_to) =
+            from_survivor.map_or((on_disks, None), |reply| (reply.voted, reply.unknown_up_to));
+        Self { voted, unknown_up_to, watermark: None, border: Session(u64::MAX) }
     }
 }
 
@@ -52,6 +53,8 @@ pub(crate) struct Watermark {
     /// The newest session in which, by the answers, a former incarnation's vote may count.
     voted: Session,
     forgettable: Session,
+    /// See [`RecoveryReply::border`].
+    border: Session,
     /// The newest session that the answers cannot speak for; `None` for all.
     unknown_up_to: Option<Session>,
     oldest_boot: Start,
@@ -59,12 +62,18 @@ pub(crate) struct Watermark {
 
 impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: Session, replies: &[RecoveryReply], oldest_boot: Start) -> Self {
+    pub fn new(saved_vote: Session, replies: &[RecoveryReply], border: Session, oldest_boot: Start) -> Self {
         let RecoveryReply { voted, unknown_up_to, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let unrecalled =
             replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
-        Self { voted, forgettable: unrecalled.min(voted), unknown_up_to, oldest_boot }
+        Self {
+            voted,
+            forgettable: unrecalled.min(voted),
+            border: border.min(voted),
+            unknown_up_to,
+            oldest_boot,
+        }
     }
 
     /// Every bus of the tree has started its present incarnation at this time or later.
@@ -106,12 +115,19 @@ impl Watermark {
         self.forgettable
     }
 
+    /// The same at a centre whose decisions become commits only outside its shard. Whatever has become of the buses
+    /// inside, those just outside recall every decision that they took in a session above their own watermarks.
+    pub fn forgettable_beyond_shard(self) -> Session {
+        self.forgettable.min(self.border)
+    }
+
     /// The answer to a neighbour, from a bus whose own newest vote, or that neighbour's, was in `voted`.
     pub fn reply(self, voted: Session) -> RecoveryReply {
         RecoveryReply {
             voted: self.voted.max(voted),
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted),
+            border: self.border,
         }
     }
 }

@@ -18,6 +18,8 @@ pub struct Subtree {
     pub height: u16,
     /// Outward: by how many hops the longest path from the centre over this link falls short of the radius.
     pub slack: u16,
+    /// Whether some link on this side leaves the sender's shard.
+    pub has_border: bool,
 }
 
 /// The sides that a bus has been told about, reduced to what it needs to answer each port at once.

@@ -2,6 +2,7 @@
 
 use super::Agreement;
 use super::witness::Decision;
+use crate::peer::Peer;
 use crate::recovery::{Past, Sole, Watermark};
 use crate::timing::LAST_RESORT_MARGIN;
 use crate::votes::Change;
@@ -61,8 +62,9 @@ impl<P: Payload> Agreement<P> {
         if self.is_caught_up() || self.peers.iter().any(|peer| peer.recovery_reply.is_none()) {
             return;
         }
+        let border = self.peers.iter().map(Peer::border_watermark).max().unwrap_or_default();
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
-        let watermark = Watermark::new(self.votes.session(), &replies, self.oldest_boot(None));
+        let watermark = Watermark::new(self.votes.session(), &replies, border, self.oldest_boot(None));
         self.peers.iter_mut().for_each(|peer| peer.oldest_boot = None);
         self.watermark = Some(watermark);
         // The former incarnation may have ended between saving its last vote and putting it on record.
@@ -208,7 +210,8 @@ impl<P: Payload> Agreement<P> {
         if self.is_centre() {
             assert!(self.decision.is_none(), "the centre makes one decision at a time");
             assert!(commit.session > self.outcomes.committed(), "a session is committed once at most");
-            self.decision = Some(Decision { commit, tree: self.view, vote: commit.candidate, from: None });
+            let (vote, is_inside) = (Some(commit.candidate), self.has_border());
+            self.decision = Some(Decision { commit, tree: self.view, vote, from: None, is_inside });
             if self.peers.is_empty() {
                 self.add_commit(commit, self.view, None);
             }
@@ -245,7 +248,9 @@ impl<P: Payload> Agreement<P> {
         if !self.may_close() {
             return;
         }
-        let forgettable = self.watermark.map(Watermark::forgettable).unwrap_or_default();
+        let rule =
+            if self.has_border() { Watermark::forgettable_beyond_shard } else { Watermark::forgettable };
+        let forgettable = self.watermark.map(rule).unwrap_or_default();
         if forgettable > self.outcomes.over_up_to() {
             self.add_outcomes(&Outcomes::forgetting(forgettable), None);
         }

@@ -223,7 +223,7 @@ impl<P: Payload> Agreement<P> {
         if let Some(commit) = self.commit_record.commit.filter(|_| self.commit_record.chosen.is_none()) {
             let chosen = chosen.filter(|_| outcomes.commit == Some(commit));
             let relayed =
-                self.decision.filter(|decision| decision.commit == commit).map(|decision| decision.vote);
+                self.decision.filter(|decision| decision.commit == commit).and_then(|decision| decision.vote);
             self.commit_record.chosen =
                 self.find_chosen(commit, chosen.map(|cited| cited.id).or(relayed)).cloned();
             self.onward = self.onward.or(chosen.and_then(|cited| cited.onward));

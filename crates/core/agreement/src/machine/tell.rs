@@ -1,6 +1,7 @@
 //! Composes each neighbour's message from what the bus knows.
 
 use super::Agreement;
+use crate::peer::Peer;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
 use crate::topology::HEIGHT_MAX;
@@ -107,6 +108,10 @@ impl<P: Payload> Agreement<P> {
         self.silence().or(self.objection())
     }
 
+    fn peers_except(&self, port: Port) -> impl Iterator<Item = &Peer<P::Summary, P::Obstacle>> + Clone {
+        self.peers[..port].iter().chain(&self.peers[port + 1..])
+    }
+
     fn ports_where(&self, holds: impl Fn(Port) -> bool) -> Vec<Port> {
         (0..self.peers.len()).filter(|&port| holds(port)).collect()
     }
@@ -116,9 +121,10 @@ impl<P: Payload> Agreement<P> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
         let height = self.topology.height_from(port);
+        let has_border = self.peers_except(port).any(Peer::leads_to_border);
         Message {
             caught_up: self.is_caught_up(),
-            subtree: others_have_answered.then_some(Subtree { height, slack }),
+            subtree: others_have_answered.then_some(Subtree { height, slack, has_border }),
             recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
                 .then(|| self.recovery_reply(port)),
             restarted_since: Session(0),
@@ -161,11 +167,9 @@ impl<P: Payload> Agreement<P> {
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
         let Some(watermark) = self.watermark else {
-            let others = self.peers.iter().enumerate().filter(|&(other, _)| other != port);
-            return RecoveryReply::relayed(
-                self.votes.session(),
-                others.filter_map(|(_, peer)| peer.recovery_reply),
-            );
+            let replies = self.peers_except(port).filter_map(|peer| peer.recovery_reply);
+            let border = self.peers_except(port).map(Peer::border_watermark).max().unwrap_or_default();
+            return RecoveryReply { border, ..RecoveryReply::relayed(self.votes.session(), replies) };
         };
         watermark.reply(self.votes.session().max(self.peers[port].voted))
     }

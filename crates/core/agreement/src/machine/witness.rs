@@ -13,22 +13,29 @@
 //! One witness that takes it is enough, and the commit then reaches the others however late. So a refusal decides
 //! nothing by itself, and the outcome cannot split. Only when *every* witness has refused, for good, does the centre
 //! give the session up. A bus that may have taken the proposal in a former incarnation never refuses it.
+//!
+//! The same witnesses let a session outlive the centre's machine. The buses of the centre's *shard* die with it, so they
+//! never take a proposal, whatever their clocks and however often they have restarted. If the buses just outside have
+//! all stayed up and know of no commit, there is none, and the centre's next incarnation may decide again.
 
 use super::Agreement;
+use crate::peer::Peer;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Verdict, VoteId,
 };
-use feederwide_model::{Fingerprint, Instant, Port};
+use feederwide_model::{BusId, Fingerprint, Instant, Port};
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Decision {
     pub commit: Commit,
     pub tree: Fingerprint,
-    /// This bus's vote in it.
-    pub vote: VoteId,
+    /// This bus's vote in it, if it has been told which.
+    pub vote: Option<VoteId>,
     /// The port that it came over; `None` at the centre.
     pub from: Option<Port>,
+    /// Whether this bus is in the centre's shard, and the tree reaches beyond that.
+    pub is_inside: bool,
 }
 
 impl<P: Payload> Agreement<P> {
@@ -38,10 +45,21 @@ impl<P: Payload> Agreement<P> {
         self.machine = machine;
     }
 
+    /// Names the neighbours that are in this bus's shard, before the first poll. They must have been so for its former
+    /// incarnations too, in any session that is still open.
+    pub fn set_shard(&mut self, neighbours: &[BusId]) {
+        self.peers.iter_mut().for_each(|peer| peer.is_in_shard = neighbours.contains(&peer.bus));
+    }
+
+    /// Whether the tree reaches beyond this bus's shard.
+    pub(super) fn has_border(&self) -> bool {
+        self.peers.iter().any(Peer::leads_to_border)
+    }
+
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
         for port in 0..self.peers.len() {
-            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine })) =
+            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine, is_for_relay })) =
                 self.peers[port].verdict
             else {
                 continue;
@@ -53,9 +71,10 @@ impl<P: Payload> Agreement<P> {
             let shares_clock = machine.is_some() && machine == self.machine;
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
-            if let Some(vote) = vote.filter(|_| recalls && shares_clock) {
+            if is_for_relay || (vote.is_some() && recalls && shares_clock) {
                 if commit.session > self.outcomes.forgotten {
-                    self.decision.get_or_insert(Decision { commit, tree, vote, from: Some(port) });
+                    let (from, is_inside) = (Some(port), is_for_relay);
+                    self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
                 }
             } else if recalls && !self.open_sessions.is_in_time(commit.session, now) {
                 self.peers[port].refused = Some(commit);
@@ -99,15 +118,16 @@ impl<P: Payload> Agreement<P> {
 
     /// What to tell the neighbour on `port` of a decision that is not a commit yet.
     pub(super) fn verdict(&self, port: Port) -> Option<Verdict> {
-        let Some(Decision { commit, tree, vote, .. }) =
+        let Some(Decision { commit, tree, vote, is_inside, .. }) =
             self.open_decision().filter(|open| open.from != Some(port))
         else {
             let refused =
                 self.peers[port].refused.filter(|commit| commit.session > self.outcomes.over_up_to());
             return refused.map(Verdict::Refused);
         };
-        let chosen = self.votes.find(commit.session, vote).and_then(|own| self.cited(own, port));
-        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine }))
+        let chosen = vote.and_then(|id| self.cited(self.votes.find(commit.session, id)?, port));
+        let is_for_relay = is_inside && self.peers[port].is_in_shard;
+        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine, is_for_relay }))
     }
 
     /// Whether a decision that came over `port` may yet be taken. A new incarnation there could not be told for sure.

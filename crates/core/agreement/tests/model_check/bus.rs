@@ -1,7 +1,7 @@
 //! One bus as the checker sees it: the shipped protocol, with a disk, devices and a toy solver around it.
 
 use crate::history::{History, Promise};
-use crate::scenario::{Bug, Disk, Network, Scenario};
+use crate::scenario::{Bug, Disk, Network, Scenario, buses_in};
 use feederwide_agreement::{
     Agreement, Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Receipt, Record, Request,
     Sole, VoteRate,
@@ -349,6 +349,9 @@ fn boot(
     let mut agreement = Agreement::boot(boot, now);
     if let Some(session) = store.provisional {
         let _ = agreement.on_forecast(now, session, &trees, Arrival::Provisional);
+    }
+    if scenario.shard & 1 << index != 0 {
+        agreement.set_shard(&Vec::from_iter(buses_in(scenario.shard).map(|bus| BusId(bus as u64))));
     }
     agreement.set_machine(
         (scenario.is_on_machine(index) && scenario.bug != Some(Bug::SharedClock)).then_some([1; 4]),

@@ -94,6 +94,15 @@ keeps_every_promise! {
     a_pause_and_a_lost_disk: CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1, lossy_disks: true };
     a_relay_and_a_lost_disk: CHAIN_OF_4 { machine: 0b0111, restarts: 1, lossy_disks: true };
     a_relay_in_overlapping_sessions: CHAIN_OF_3 { machine: 0b011, sessions: 2 };
+    a_lost_shard_round_the_centre: CHAIN_OF_5 { shard: 0b01110, restarts: 1, lossy_disks: true, takeovers: true };
+    a_lost_shard_with_a_dead_end: CHAIN_OF_4 { shard: 0b0111, history: 1, restarts: 1, lossy_disks: true };
+    a_lost_shard_at_the_deadline: CHAIN_OF_3 { shard: 0b011, restarts: 1, lossy_disks: true, deadline: true, slow_disks: true };
+    a_lost_shard_and_another_restart: CHAIN_OF_3 { shard: 0b011, restarts: 2, lossy_disks: true };
+    a_lost_shard_in_two_sessions: CHAIN_OF_3 { shard: 0b011, sessions: 2, restarts: 1, lossy_disks: true };
+    a_lost_shard_and_a_pause: CHAIN_OF_3 { shard: 0b011, machine: 0b011, pause: true, restarts: 1, lossy_disks: true };
+    a_lost_shard_beside_the_centre: CHAIN_OF_4 { shard: 0b1100, restarts: 1, lossy_disks: true };
+    a_tree_in_one_shard: CHAIN_OF_3 { shard: 0b111, restarts: 1, lossy_disks: true };
+    a_shard_whose_centre_moves: MOVED_CENTRE { shard: 0b011, changed_in: 1, restarts: 1 };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
     change_of_devices_in_a_session: REFITTED_CHAIN { history: 1, deadline: true };
     change_of_devices_after_its_forecast: REFITTED_CHAIN { history: 1, changed_in: 2, deadline: true };
@@ -144,6 +153,12 @@ keeps_every_promise! {
     #[ignore = "deep"]
     deep_a_pause_and_two_lost_disks: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 2, lossy_disks: true };
     #[ignore = "deep"]
+    deep_a_lost_shard_with_a_relay_and_another_restart: CHAIN_OF_4 { shard: 0b0111, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
+    deep_a_lost_shard_and_another_restart_at_the_deadline: CHAIN_OF_3 {
+        shard: 0b011, restarts: 2, lossy_disks: true, deadline: true
+    };
+    #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]
     deep_a_second_copy_at_the_deadline: CHAIN_OF_3 { restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
@@ -170,6 +185,10 @@ finds_the_bug! {
     finds_untagged_failures: UntaggedFailures breaks FailedForGood on MOVED_COORDINATOR { history: 1, deadline: true };
     finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
     finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
+    finds_a_witness_in_the_centres_shard: WitnessInShard breaks DecidedOnce on CHAIN_OF_3 {
+        shard: 0b011, restarts: 1, lossy_disks: true
+    };
+    finds_a_forgetful_witness: ForgetfulWitness breaks DecidedOnce on CHAIN_OF_4 { shard: 0b0111, restarts: 2, lossy_disks: true };
     finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

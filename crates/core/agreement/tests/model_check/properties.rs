@@ -98,9 +98,11 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
 
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     let statuses: Vec<_> = world.buses.iter().map(|bus| bus.agreement.status(world.now())).collect();
-    // Only the restart of the centre *and* of a neighbour may leave a session's outcome unknown.
+    // Only the restart of the centre *and* of a neighbour, one of them outside the shard, may leave an outcome unknown.
     let restarted = world.buses.iter().filter(|bus| bus.has_restarted()).count();
-    let is_forgotten = |reason| restarted > 1 && reason == Some(Reason::Forgotten);
+    let is_beyond_shard = world.history.restarted & !scenario.shard != 0
+        || buses_in(scenario.shard).count() == world.buses.len();
+    let is_forgotten = |reason| restarted > 1 && is_beyond_shard && reason == Some(Reason::Forgotten);
     let newest_commit = world.history.stories().filter(|(_, story)| story.committed.is_some()).last();
     // A commit cannot spread once every bus may have lost it.
     let is_remembered = |_: &_| !scenario.lossy_disks || restarted < world.buses.len();

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub machine: u8,
     /// Whether that machine may be paused while the clock passes the deadline. Its own clock then stands still.
     pub pause: bool,
+    /// The buses of one shard, as a bit mask. If there are any, one of the restarts may be of them all at once.
+    pub shard: u8,
     pub bug: Option<Bug>,
 }
 
@@ -131,6 +133,7 @@ impl Scenario {
             provisional: false,
             machine: 0,
             pause: false,
+            shard: 0,
             bug: None,
         }
     }
@@ -216,4 +219,8 @@ pub enum Bug {
     SharedClock,
     /// A bus's refusal of a decision outlives its restart.
     StaleRefusal,
+    /// A bus in the centre's shard takes a proposal.
+    WitnessInShard,
+    /// A bus just outside it hides that it has restarted.
+    ForgetfulWitness,
 }

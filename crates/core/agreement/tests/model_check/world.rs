@@ -2,8 +2,8 @@
 
 use crate::bus::{Bus, Plan};
 use crate::history::History;
-use crate::scenario::{Bug, Disk, Scenario};
-use feederwide_agreement::{Message, Sole, Timing};
+use crate::scenario::{Bug, Disk, Scenario, buses_in};
+use feederwide_agreement::{Message, Sole, Timing, Verdict};
 use feederwide_model::{Instant, SessionId as Session};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
@@ -38,6 +38,8 @@ pub enum Step {
     Provisional(usize),
     Move(usize),
     Restart(usize, Disk),
+    /// All the buses of the shard restart.
+    RestartShard(Disk),
     /// The bus restarts with its changed site.
     Install(usize),
     /// A former incarnation that is still running gets a forecast.
@@ -203,6 +205,17 @@ impl World {
                     .map(|to| Step::Duplicate { from: index, to }),
             );
         }
+        if self.restarts_left > 0 && scenario.shard != 0 {
+            let has = |disk: &Disk| {
+                buses_in(scenario.shard).all(|bus| self.buses[bus].disks(scenario).contains(disk))
+            };
+            steps.extend(
+                [Disk::Current, Disk::Backup(0), Disk::Copy(None)]
+                    .into_iter()
+                    .filter(has)
+                    .map(Step::RestartShard),
+            );
+        }
         if let Some(former) = &self.former {
             let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
             let unsent =
@@ -252,6 +265,11 @@ impl World {
             Step::Restart(bus, disk) => {
                 self.restarts_left -= 1;
                 self.restart(scenario, bus, disk, |_| {});
+            }
+            Step::RestartShard(disk) => {
+                buses_in(scenario.shard).for_each(|bus| self.restart(scenario, bus, disk, |_| {}));
+                self.restarts_left -= 1;
+                (0..scenario.buses()).for_each(|bus| self.mark_dirty(scenario, bus, |_| {}));
             }
             Step::Install(bus) => self.restart(scenario, bus, Disk::Current, |bus| bus.install(scenario)),
             Step::Pause => {
@@ -387,6 +405,12 @@ impl World {
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
             (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
+            (Some(Bug::ForgetfulWitness), Some(recovery_reply)) => recovery_reply.border = Session(0),
+            (Some(Bug::WitnessInShard), _) => {
+                if let Some(Verdict::Proposed(proposal)) = &mut message.verdict {
+                    proposal.is_for_relay = false;
+                }
+            }
             (Some(Bug::NoAges), _) => timing = Timing::default(),
             (Some(Bug::UntaggedVotes), _) => {
                 message.session = message.session.max(self.buses[to].agreement.session());
@@ -425,7 +449,9 @@ impl World {
             ..History::clone(&self.history)
         });
         // A tree that has lost every disk must be told that an overtaken session is old. It looks newly installed.
-        let may_forget_all = scenario.lossy_disks && usize::from(scenario.restarts) >= scenario.buses();
+        let most_restarted =
+            usize::from(scenario.restarts) + buses_in(scenario.shard).count().saturating_sub(1);
+        let may_forget_all = scenario.lossy_disks && most_restarted >= scenario.buses();
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
         // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
         let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(Session).collect();
