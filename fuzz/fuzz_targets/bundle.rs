@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<TextEdit>)| {
         for site in part.sites {
             let keys = site.neighbours.iter().map(|neighbour| keys.0[&site.bus][neighbour]).collect();
             let config =
-                Config { site, method: config.solver, safe_but_unproved: config.safe_but_unproved, keys, link_rate_bit_s: config.links.rate_bit_s, epoch: Default::default(), host: Default::default() };
+                Config { site, method: config.solver, safe_but_unproved: config.safe_but_unproved, keys, link_rate_bit_s: config.links.rate_bit_s, epoch: Default::default(), host: Default::default(), same_shard: Vec::new() };
             let now = Instant::default();
             let mut controller = Controller::boot(config, Vec::new(), [1; 16], now);
             let _ = controller.on_forecast(now, forecast(1), Default::default());

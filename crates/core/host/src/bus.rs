@@ -5,7 +5,7 @@ use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot, Ticket,
 };
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{BusId, Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -91,7 +91,7 @@ impl Bus {
 
     /// Starts a controller from the records, and gives it the held forecasts.
     pub fn boot(&mut self, settings: &Settings, incarnation: Incarnation, now: Now, tap: &mut impl Tap) {
-        let Incarnation { host, epoch, entropy } = incarnation;
+        let Incarnation { host, epoch, entropy, same_shard } = incarnation;
         let config = feederwide_controller::Config {
             site: self.config.site.clone(),
             method: settings.method,
@@ -100,6 +100,7 @@ impl Bus {
             link_rate_bit_s: settings.link_rate_bit_s,
             epoch,
             host,
+            same_shard,
         };
         let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let mut controller =
@@ -138,4 +139,6 @@ pub(crate) struct Incarnation {
     pub host: HostId,
     pub epoch: Epoch,
     pub entropy: [u8; 16],
+    /// Its neighbours in the same shard.
+    pub same_shard: Vec<BusId>,
 }

@@ -112,7 +112,10 @@ impl<T: Tap> Host<T> {
             self.has_boots_pending = true;
             return;
         }
-        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw() };
+        let (shard, mut same_shard) = (bus.shard, bus.config.site.neighbours.clone());
+        same_shard.retain(|&other| self.is_in_shard(other, shard));
+        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw(), same_shard };
+        let bus = &mut self.buses[place];
         bus.boot(&self.settings, incarnation, now, &mut self.tap);
         self.schedule.mark(Task::Controller(place));
         for (slot, record) in bus.records.clone() {

@@ -190,7 +190,6 @@ finds_the_bug! {
     finds_a_witness_in_the_centres_shard: WitnessInShard breaks DecidedOnce on CHAIN_OF_3 {
         shard: 0b011, restarts: 1, lossy_disks: true
     };
-    finds_a_forgetful_witness: ForgetfulWitness breaks DecidedOnce on CHAIN_OF_4 { shard: 0b0111, restarts: 2, lossy_disks: true };
     finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

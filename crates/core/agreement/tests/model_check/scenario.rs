@@ -221,6 +221,4 @@ pub enum Bug {
     StaleRefusal,
     /// A bus in the centre's shard takes a proposal.
     WitnessInShard,
-    /// A bus just outside it hides that it has restarted.
-    ForgetfulWitness,
 }

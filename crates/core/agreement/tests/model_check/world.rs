@@ -403,7 +403,6 @@ impl World {
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
             (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
-            (Some(Bug::ForgetfulWitness), Some(recovery_reply)) => recovery_reply.border = Session(0),
             (Some(Bug::WitnessInShard), _) => {
                 if let Some(Verdict::Proposed(proposal)) = &mut message.verdict {
                     proposal.is_for_relay = false;

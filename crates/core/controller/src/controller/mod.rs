@@ -18,7 +18,7 @@ use crate::{
 };
 use feederwide_agreement::Arrival;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, SessionId, Site};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Port, Session, SessionId, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -45,6 +45,8 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
+    /// The neighbours that were provisioned on the same host as this bus, and so always run beside it.
+    pub same_shard: Vec<BusId>,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -78,7 +80,8 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host } = config;
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, same_shard } =
+            config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -99,6 +102,7 @@ impl Controller {
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
         let mut voting = Voting::boot(&site, votes, Some(newest_real), trees.clone(), first_vote, now);
+        voting.agreement.set_shard(&same_shard);
         if iteration.session() > newest_real {
             let _ = voting.agreement.on_forecast(now, iteration.session(), &trees, Arrival::Provisional);
         }
@@ -167,6 +171,11 @@ impl Controller {
     /// Whether every neighbour has accepted this incarnation and answered it.
     pub fn is_caught_up(&self) -> bool {
         self.voting.agreement.is_caught_up()
+    }
+
+    /// Whether this bus decides for its tree.
+    pub fn is_centre(&self) -> bool {
+        self.is_caught_up() && self.voting.agreement.inward().is_none()
     }
 
     /// A save is durable.

@@ -90,6 +90,7 @@ fn config(bus: usize) -> Config {
         link_rate_bit_s: None,
         epoch: Epoch(0),
         host: HostId(0),
+        same_shard: Vec::new(),
     }
 }
 

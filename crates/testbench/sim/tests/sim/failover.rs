@@ -74,6 +74,54 @@ fn a_machine_that_dies_just_after_voting_leaves_its_votes_with_its_standby() {
     assert_ne!(verdicts(&summary.sessions), [Applied; 2]);
 }
 
+/// The first standby gets no copy at all from the home, so it has only what the other standbys pass on.
+#[test]
+fn votes_whose_copies_missed_one_standby_come_from_the_others() {
+    let script = "[[fault]]\nsession = 2\nwho = { machine = 7 }\ndo = { kind = 'cut_path', machine = 9 }\n\
+                  [[fault]]\nsession = 2\non = 'release'\nwho = { machine = 7 }\ndo = { kind = 'kill' }";
+    let (_, summary) = run(&sunny(100, 20, 2), &with_standbys(script), Record::default()).unwrap();
+    assert_eq!((verdicts(&summary.sessions), takeovers(&summary)), (vec![Applied; 2], vec![(7, 9)]));
+}
+
+#[test]
+fn a_home_and_two_of_its_standbys_may_die_together() {
+    assert_eq!(
+        verdicts(&checked(&sunny(100, 20, 3), &with_standbys(&kill_for_good([7, 9, 3])))),
+        [Applied; 3]
+    );
+}
+
+#[test]
+fn a_cut_between_two_live_machines_costs_no_session_and_no_takeover() {
+    let case = sunny(100, 20, 7);
+    for (machines, direction) in
+        [3, MACHINES].into_iter().flat_map(|count| ["both", "in", "out"].map(|way| (count, way)))
+    {
+        let fault = format!(
+            "session = 2\nafter_s = 0.5\nwho = {{ machine = 1 }}\ndo = {{ kind = 'cut_path', direction = '{direction}' }}"
+        );
+        let options = Options { machines: Some(machines), ..with_standbys(&format!("[[fault]]\n{fault}")) };
+        let (_, summary) = run(&case, &options, Record::default()).unwrap();
+        assert_eq!(verdicts(&summary.sessions), [Applied; 7], "{machines} machines, {direction}");
+        assert_eq!(takeovers(&summary), [], "{machines} machines, {direction}");
+    }
+}
+
+/// It dies while the votes come in, as it decides, as the decision leaves it, and when that has come back.
+#[test]
+fn a_session_outlives_the_centres_machine() {
+    let case = sunny(100, 20, 2);
+    let after_deciding =
+        [0.0, 0.01, 0.1, 0.2, 0.4].map(|after_s| format!("on = 'converged'\nafter_s = {after_s}"));
+    for when in after_deciding.iter().map(String::as_str).chain(["after_s = 1.5", "on = 'decide'"]) {
+        let script = format!(
+            "[[fault]]\nsession = 2\n{when}\nwho = 'centre'\ndo = {{ kind = 'kill', disk = 'empty' }}"
+        );
+        let options = Options { machines: Some(8), ..with_standbys(&script) };
+        assert_eq!(verdicts(&checked(&case, &options)), [Applied; 2], "{when}");
+    }
+}
+
 #[test]
 fn six_adjacent_machines_may_die_together() {
     assert_eq!(verdicts(&checked(&sunny(100, 20, 3), &with_standbys(&kill_for_good(5..11)))), [Applied; 3]);
@@ -81,7 +129,7 @@ fn six_adjacent_machines_may_die_together() {
 
 #[test]
 fn a_shard_without_a_majority_stops_and_its_tree_fails_safely() {
-    // These are the witnesses of machine 8, which is itself alive.
+    // These are four of the group of machine 8, which is itself alive.
     let trial = trial(&sunny(100, 20, 3), &with_standbys(&kill_for_good([2, 6, 12, 14]))).unwrap();
     assert!(trial.findings.iter().all(|finding| matches!(finding, feederwide_sim::Finding::NoRecovery(..))));
     assert_eq!(trial.sessions[2].outcome, Failed);
