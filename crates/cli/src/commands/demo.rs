@@ -160,11 +160,9 @@ fn in_simulator(case: &Case, size: &Size, record: &Path) -> Result<Vec<Breach>> 
     Ok(feederwide_sim::record_in_view(case, &options, record, UNWATCHED, Some(&mut viewer))?.breaches)
 }
 
-/// Chooses a host to kill, says so, and returns that fault. It spares the one that runs the centre of the tree, where
-/// sessions are decided: losing that one also costs the session in progress (see `journal/failover.md`).
+/// Says that the host of the centre, where sessions are decided, is to be killed, and returns that fault.
 fn plan_failure(case: &Case, host_of: &[usize]) -> Result<Script> {
-    let spared = host_of[case.network().trees()[0].centre];
-    let index = host_of.iter().rposition(|&host| host != spared).context("there is only one host")?;
+    let index = case.network().trees()[0].centre;
     let (bus, host) = (case.sites()[index].bus, host_of[index]);
     writeln!(
         io::stdout(),
