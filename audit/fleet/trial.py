@@ -10,7 +10,7 @@ A `FleetTrial` has the random, overlapping faults of the other trials, and then:
 
     degraded      a tenth of the devices are out of reach, and some buses get only a provisional forecast
     starved       one bus gets no forecast of either kind, and a host dies. Every other bus must report the session
-    outage        a home and both its standbys are down
+    outage        a home and all its standbys are down
 
 In a `SlowFleet` every datagram between hosts takes 2 s, the most that links are specified to take, and a host dies and returns.
 """

@@ -364,6 +364,7 @@ impl Link {
         LinkStatus {
             neighbour: self.address.to,
             up: self.is_up(now),
+            suspect: self.is_suspect(now),
             silent_s: self.heard_at().map(|heard_at| (now - heard_at).as_secs_f64()),
             delay_ms: self.one_way_delay().map(|crossing| crossing.mean_s * 1e3),
             loss_share: self.pairing.as_ref().map_or(0.0, |pairing| pairing.window.missing_share()),

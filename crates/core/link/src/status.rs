@@ -10,6 +10,8 @@ pub struct LinkStatus {
     pub neighbour: BusId,
     /// Whether the handshake is done and the neighbour has been heard lately.
     pub up: bool,
+    /// Whether either end has lately waited in vain for the other. With standbys, they then forward its datagrams.
+    pub suspect: bool,
     /// The time since anything fresh came from the neighbour.
     pub silent_s: Option<f64>,
     /// The mean time that urgent news takes to cross.

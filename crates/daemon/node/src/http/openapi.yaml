@@ -263,10 +263,11 @@ components:
         failures: { type: integer }
     Link:
       type: object
-      required: [neighbour, up, silent_s, delay_ms, loss_share, counters]
+      required: [neighbour, up, suspect, silent_s, delay_ms, loss_share, counters]
       properties:
         neighbour: { type: integer }
         up: { type: boolean }
+        suspect: { type: boolean, description: Either end has waited in vain for the other in the last 1000 s. }
         silent_s: { type: [number, "null"] }
         delay_ms: { type: [number, "null"], description: The mean time that urgent news takes to cross. }
         loss_share: { type: number, description: The share of datagrams of which no copy arrived. }
