@@ -72,7 +72,7 @@ impl<P: Payload> Agreement<P> {
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
             if is_for_relay || (vote.is_some() && recalls && shares_clock) {
-                if commit.session > self.outcomes.forgotten {
+                if self.is_caught_up() && commit.session > self.outcomes.forgotten {
                     let (from, is_inside) = (Some(port), is_for_relay);
                     self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
                 }
