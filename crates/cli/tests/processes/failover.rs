@@ -156,6 +156,18 @@ fn sessions_commit_while_processes_die_freeze_and_go_deaf() {
 }
 
 #[test]
+fn sessions_commit_round_cuts_between_live_processes() {
+    let bench = Bench::new(3);
+    let script = r#"fault = [
+        { session = 1, who = { machine = 1 }, do = { kind = "cut_path" } },
+        { session = 2, who = { machine = 6 }, do = { kind = "cut_path", direction = "in" } },
+    ]"#;
+    bench.write("faults.toml", script);
+    bench.succeed("run case --out record --processes 8 --failover --period-s 20 --faults faults.toml");
+    bench.succeed("verify case record --faults --period-s 20 --share 1");
+}
+
+#[test]
 fn a_dead_host_whose_name_no_longer_resolves_keeps_no_other_from_starting() {
     let bench = Bench::new(1);
     let hosts = bench.provision(3, "--links lan --failover");

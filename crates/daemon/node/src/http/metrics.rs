@@ -123,8 +123,6 @@ impl Page {
 
     fn links(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
         self.gauge("links_down", "Link ends whose neighbour is not heard", [node.links_down as f64]);
-        let suspect = buses.iter().flat_map(|bus| &bus.links).filter(|link| link.suspect).count();
-        self.gauge("links_suspect", "Link ends whose path may be cut", [suspect as f64]);
         let mut by_link = |name, help, value: fn(&LinkStatus) -> Option<f64>| {
             if links_of(buses).count() > LABELLED_LINKS_MAX {
                 return self.gauge(name, help, links_of(buses).filter_map(value));
