@@ -215,10 +215,10 @@ pub enum Bug {
     UntaggedFailures,
     /// So does a commit.
     UntaggedCommits,
-    /// A bus on the centre's machine counts as a witness. The protocol had this one too.
+    /// A bus on the centre's machine counts as a timekeeper. The protocol had this one too.
     SharedClock,
-    /// A bus's refusal of a decision outlives its restart.
-    StaleRefusal,
+    /// A bus that has restarted is sure that it never took the decision which it refuses.
+    SureRefusal,
     /// A bus in the centre's shard takes a proposal.
-    WitnessInShard,
+    TimekeeperInShard,
 }

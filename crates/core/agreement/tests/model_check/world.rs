@@ -404,10 +404,15 @@ impl World {
         let Datagram(mut message, mut timing, sent_at) = Datagram::clone(&datagram);
         let Some(port) = self.port(scenario, to, from) else { return };
         let own = self.buses[to].agreement.message(port).versions;
+        if let (Some(Bug::SureRefusal), Some(Verdict::Refused(refusal))) =
+            (scenario.bug, &mut message.verdict)
+        {
+            refusal.is_sure = true;
+        }
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
             (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = SessionId(0),
-            (Some(Bug::WitnessInShard), _) => {
+            (Some(Bug::TimekeeperInShard), _) => {
                 if let Some(Verdict::Proposed(proposal)) = &mut message.verdict {
                     proposal.is_for_relay = false;
                 }
@@ -479,7 +484,7 @@ impl World {
             self.send(scenario, from, to);
         }
         for (bus, other) in [(parent, child), (child, parent)] {
-            if !self.buses[other].agreement.is_caught_up() && scenario.bug != Some(Bug::StaleRefusal) {
+            if !self.buses[other].agreement.is_caught_up() {
                 let port = self.port(scenario, bus, other).expect("both ends know of the link");
                 self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }
