@@ -56,13 +56,8 @@ impl<T: Tap> Host<T> {
                 let address = Address { to: bus.config.site.neighbours[port], from };
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 if bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
-                    self.send_round(
-                        place,
-                        address.to,
-                        Forward { host, datagram: datagram.clone() },
-                        now,
-                        out,
-                    );
+                    let forward = Forward { host, datagram: datagram.clone() };
+                    self.send_round(place, address.to, forward, now, out);
                 }
                 out.push(Output::ToBus { address, host, datagram, train });
             }
