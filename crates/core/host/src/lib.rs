@@ -13,7 +13,7 @@
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
-//! | `disk` | which writes are durable, and whether the disk works |
+//! | `disk`, `records` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
 mod bus;
@@ -24,6 +24,7 @@ mod forward;
 mod host;
 mod interface;
 mod poll;
+mod records;
 mod review;
 mod schedule;
 mod shard;
