@@ -9,9 +9,6 @@ use std::time::Duration;
 /// cannot afford much more.
 const LONGEST_SYNC: Duration = Duration::from_secs(3);
 
-/// One that has kept a write waiting for this long is not merely slow.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
-
 /// An idle disk is tried this often, so that one which fails between sessions is found before the next.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -58,10 +55,6 @@ impl Disk {
 
     pub fn works(&self) -> bool {
         !self.has_stalled
-    }
-
-    pub fn is_stuck(&self, now: Instant) -> bool {
-        self.timed.is_some_and(|(_, since)| now - since > STUCK_AFTER)
     }
 
     /// Whether to write something, only to see how long that takes.

@@ -1,6 +1,6 @@
 //! Looking after the leases, and starting and stopping shards to match.
 
-use crate::bus::{Incarnation, Running};
+use crate::bus::Incarnation;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
@@ -65,13 +65,7 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        // A standby may be unable to finish a session whose centre it takes over, and a slow disk can.
-        let is_deciding = |own: &Running| {
-            !own.controller.is_settled(now) && own.controller.status(now).is_centre == Some(true)
-        };
-        let is_borne =
-            || !self.disk.is_stuck(now) && self.buses.iter().flat_map(|bus| &bus.running).any(is_deciding);
-        self.failover.set_has_working_disk(self.disk.works() || is_borne());
+        self.failover.set_has_working_disk(self.disk.works());
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }
