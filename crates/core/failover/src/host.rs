@@ -3,10 +3,11 @@
 use crate::lease::{Member, Process, Stage, Timing};
 use crate::peer::{Arrival, LeaseNews, Peer};
 use crate::replication::Inbox;
-use crate::wire::{self, HostState, Message, Stamp};
+use crate::wall_clock::WallClock;
+use crate::wire::{self, Body, Forward, HostState, Message, Stamp};
 use crate::{Group, Lease, RecordKey};
 use feederwide_link::LinkKeys;
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{Epoch, HostId, Instant, UnixTime};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -93,6 +94,7 @@ pub struct Failover {
     rate_bit_s: Option<u64>,
     revisions: BTreeMap<HostId, u32>,
     has_working_disk: bool,
+    wall_clock: WallClock,
     booted: (Instant, Epoch),
     wake: Instant,
     records_copied: u64,
@@ -141,6 +143,7 @@ impl Failover {
             rate_bit_s: None,
             revisions: BTreeMap::new(),
             has_working_disk: true,
+            wall_clock: WallClock::default(),
             booted: (now, clock_epoch),
             wake: now,
             records_copied: 0,
@@ -200,22 +203,18 @@ impl Failover {
     }
 
     /// Takes any bytes at all. What is not authentic is counted, and has no other effect.
-    pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) {
+    ///
+    /// Returns a link's datagram if another host asks this one to [forward](Self::forward) that.
+    pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) -> Option<Forward> {
         self.notice_stall(now);
         let place =
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
-        let received = place.and_then(|place| self.peers[place].receive(datagram, self.own.nonce, now));
-        let Some((place, (message, arrival))) = place.zip(received) else {
-            self.rejected += 1;
-            return;
-        };
-        if arrival == Arrival::First {
-            self.copy_all_to(place);
+        match place.and_then(|place| Some((place, self.peers[place].inbound.open(datagram)?))) {
+            Some((place, Body::Message(message))) => self.hear(place, message, now),
+            Some((_, Body::Forward(forward))) => return Some(forward),
+            None => self.rejected += 1,
         }
-        self.hear_leases(place, &message, arrival, now);
-        if arrival != Arrival::Stale {
-            self.hear_copies(place, message, now);
-        }
+        None
     }
 
     /// Copies a record that a shard's controller has asked to save.
@@ -259,6 +258,16 @@ impl Failover {
         }
     }
 
+    /// Takes a reading of this host's wall clock, and returns it as the clocks of the hosts that it hears correct it.
+    pub fn correct_wall_clock(&mut self, own: UnixTime, now: Instant) -> UnixTime {
+        self.wall_clock.correct(own, now)
+    }
+
+    /// By how many seconds that has found the clock to be ahead.
+    pub fn wall_clock_error_s(&self) -> f64 {
+        0.0 - self.wall_clock.correction_us as f64 / 1e6
+    }
+
     /// Says whether this host's saves become durable in good time. If not, it leaves its shards to hosts whose saves do.
     pub fn set_has_working_disk(&mut self, has_working_disk: bool) {
         self.has_working_disk = has_working_disk;
@@ -268,7 +277,13 @@ impl Failover {
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Instant {
         self.notice_stall(now);
         out.append(&mut self.stores);
+        // Witnesses alone are too few: a wrong clock would mislead its neighbours, and so count twice in its tree.
+        if self.shards.iter().any(|shard| shard.member.group().has_standbys()) {
+            self.wall_clock
+                .compare(self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall));
+        }
         let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
+        self.pool_copies(now);
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake =
             self.peers.iter().map(Peer::due).chain(lease_due).min().unwrap_or(Instant::from_micros(u64::MAX));
@@ -280,6 +295,17 @@ impl Failover {
         if lateness > STALL {
             self.shards.iter_mut().for_each(|shard| shard.member.on_stall(lateness));
             self.wake = now;
+        }
+    }
+
+    fn hear(&mut self, place: usize, message: Message, now: Instant) {
+        let arrival = self.peers[place].receive(&message, self.own.nonce, now);
+        if arrival == Arrival::First {
+            self.copy_all_to(place);
+        }
+        self.hear_leases(place, &message, arrival, now);
+        if arrival != Arrival::Stale {
+            self.hear_copies(place, message, now);
         }
     }
 
@@ -319,7 +345,8 @@ impl Failover {
                     [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
                 own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
             };
-            let record = self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment));
+            let record =
+                self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment, now));
             self.stores.extend(record.map(|(key, record)| Action::Store { shard, key, record }));
         }
     }
@@ -332,6 +359,25 @@ impl Failover {
             let Some(running) = &shard.running else { continue };
             for (&key, (count, record)) in &running.records {
                 peer.outbox.push(shard.home(), key, (running.epoch, *count), Arc::clone(record));
+            }
+        }
+    }
+
+    /// Passes the last copies from a holder that has fallen silent on to the other standbys.
+    fn pool_copies(&mut self, now: Instant) {
+        for Shard { member, inbox, .. } in &mut self.shards {
+            let is_gone = |peer: &Peer| member.holder(now) == Some(peer.host) && peer.up_for(now).is_none();
+            if !self.peers.iter().any(is_gone) {
+                continue;
+            }
+            for (key, version, record) in inbox.drain_recent(now) {
+                let is_standby = |peer: &&mut Peer| {
+                    member.group().rank_of(peer.host).is_some() && peer.up_for(now).is_some()
+                };
+                for peer in self.peers.iter_mut().filter(is_standby) {
+                    peer.outbox.push(member.group().home, key, version, Arc::clone(&record));
+                    peer.send_by(now);
+                }
             }
         }
     }
@@ -417,6 +463,7 @@ impl Failover {
                 has_working_disk: self.has_working_disk,
                 revision: self.revision(self.own.host),
             },
+            wall: self.wall_clock.own(now),
             claims: shared().filter_map(|shard| Some((shard.home(), shard.member.claim(now)?))).collect(),
             grants: shared()
                 .filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?)))

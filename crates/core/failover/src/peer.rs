@@ -2,9 +2,10 @@
 
 use crate::lease::{Claim, Grant, Process};
 use crate::replication::Outbox;
-use crate::wire::{Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
+use crate::wall_clock::Reading;
+use crate::wire::{Body, Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
 use feederwide_link::LinkKeys;
-use feederwide_model::{HEADER_BYTES, HostId, Instant};
+use feederwide_model::{HEADER_BYTES, HostId, Instant, UnixTime};
 use std::time::Duration;
 
 /// The time between two messages when nothing is urgent. Each renews the sender's leases.
@@ -34,10 +35,11 @@ pub(crate) struct Peer {
     pub outbox: Outbox,
     /// As of its newest message.
     pub state: HostState,
+    pub wall: Option<Reading>,
     /// When its newest message that was meant for another process of this host came.
     pub heard_other_copy_at: Option<Instant>,
-    inbound: Direction,
-    outbound: Direction,
+    pub inbound: Direction,
+    pub outbound: Direction,
     /// The newest stamp from its present process.
     stamp: Option<Stamp>,
     heard_at: Option<Instant>,
@@ -67,6 +69,7 @@ pub(crate) enum Arrival {
 /// What a host has to say about leases.
 pub(crate) struct LeaseNews {
     pub state: HostState,
+    pub wall: UnixTime,
     pub claims: Vec<(HostId, Claim)>,
     pub grants: Vec<(HostId, Grant)>,
 }
@@ -77,6 +80,7 @@ impl Peer {
             host,
             outbox: Outbox::default(),
             state: HostState::default(),
+            wall: None,
             heard_other_copy_at: None,
             inbound: Direction::new(host, own, keys),
             outbound: Direction::new(own, host, keys),
@@ -114,9 +118,8 @@ impl Peer {
         self.up_since.filter(|_| self.is_heard(now))
     }
 
-    /// Takes a datagram for the process with `own_nonce`. Returns its message if it is authentic.
-    pub fn receive(&mut self, datagram: &[u8], own_nonce: u64, now: Instant) -> Option<(Message, Arrival)> {
-        let message = self.inbound.open(datagram)?;
+    /// Takes an authentic message, at the process with `own_nonce`.
+    pub fn receive(&mut self, message: &Message, own_nonce: u64, now: Instant) -> Arrival {
         let is_fresh = message.echo.is_some_and(|echo| echo.nonce == own_nonce && now < echo.at + FRESH_FOR);
         let is_same_process = self.stamp.is_some_and(|known| known.nonce == message.stamp.nonce);
         // A replay from a former process must not displace a live one.
@@ -126,6 +129,8 @@ impl Peer {
         };
         if is_newest {
             self.stamp = Some(message.stamp);
+            self.wall =
+                message.echo.filter(|_| is_fresh).map(|echo| Reading::new(message.wall, echo.at, now));
             self.round_trip = message.echo.filter(|_| is_fresh).map_or(Duration::ZERO, |echo| now - echo.at);
             if is_same_process
                 && message.echo.is_some_and(|echo| echo.nonce != own_nonce)
@@ -137,12 +142,11 @@ impl Peer {
                 (self.heard_at, self.acks) = (None, Vec::new());
             }
         }
-        let arrival = match (is_fresh, is_newest) {
+        match (is_fresh, is_newest) {
             (false, _) => Arrival::Stale,
             (true, false) => Arrival::Overtaken,
             (true, true) => self.note_newest(message.state, now),
-        };
-        Some((message, arrival))
+        }
     }
 
     fn note_newest(&mut self, state: HostState, now: Instant) -> Arrival {
@@ -179,17 +183,27 @@ impl Peer {
 
     /// The next datagram, filled up with copies of records. Returns also whether it has any.
     pub fn compose(&mut self, stamp: Stamp, leases: LeaseNews) -> (Vec<u8>, bool) {
-        let (LeaseNews { state, claims, grants }, now) = (leases, stamp.at);
+        let (LeaseNews { state, wall, claims, grants }, now) = (leases, stamp.at);
         let (echo, acks) = (self.stamp, std::mem::take(&mut self.acks));
-        let mut message =
-            Message { stamp, echo, state, claims, grants, acks, batch: u32::MAX, fragments: Vec::new() };
+        let mut message = Message {
+            stamp,
+            echo,
+            state,
+            wall,
+            claims,
+            grants,
+            acks,
+            batch: u32::MAX,
+            fragments: Vec::new(),
+        };
         let room = MAX_DATAGRAM_BYTES.saturating_sub(self.outbound.overhead() + encoded_len(&message) + 1);
         if !self.takes_copies(now) {
             self.outbox.clear();
         }
         (message.batch, message.fragments) = self.outbox.next_batch(room, now);
         self.due = if self.outbox.has_unsent() { now } else { now + self.heartbeat(now) };
-        (self.outbound.seal(&message), !message.fragments.is_empty())
+        let has_records = !message.fragments.is_empty();
+        (self.outbound.seal(&Body::Message(message)), has_records)
     }
 
     fn heartbeat(&self, now: Instant) -> Duration {

@@ -24,6 +24,9 @@ const LEAST_WALL_ERROR_S: f64 = 5.0;
 /// The share in which hosts get old bundles too, for each kind of change.
 const OLD_BUNDLE_SHARE: f64 = 0.3;
 
+/// With standbys, the share of sessions in which a path between two machines is cut.
+const CUT_PATH_SHARE: f64 = 0.2;
+
 impl Script {
     /// Draws faults of every kind. They have all ended before the last two sessions begin.
     pub fn random(layout: &Layout, seed: u64) -> Self {
@@ -60,6 +63,9 @@ impl Script {
                         .for_each(|_| draw.old_bundle(change, Session(session), left_s));
                 }
             }
+        }
+        if layout.has_standbys {
+            (1..=faulty).for_each(|session| draw.cut_path(Session(session), faulty));
         }
         Self { faults: draw.faults }
     }
@@ -218,6 +224,31 @@ impl Draw<'_> {
             session: Some(session),
             every: None,
             on,
+            after_s,
+            spread_s: 0.0,
+            for_s,
+            who,
+            effect,
+        });
+    }
+
+    /// In some sessions, cuts the path between two machines for anything up to the rest of the `faulty` ones.
+    fn cut_path(&mut self, session: Session, faulty: u32) {
+        if !self.random.random_bool(CUT_PATH_SHARE) {
+            return;
+        }
+        let left_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty + 1 - session.0);
+        let after_s = self.log_uniform(0.2, 90.0).min(left_s / 3.0);
+        let direction = self.pick(&[Direction::Both, Direction::In, Direction::Out]);
+        let (for_s, who) = (
+            Some(self.random.random_range(0.0..left_s - after_s)),
+            Who::Machine(self.pick(self.layout.machines)),
+        );
+        let effect = Effect::CutPath { machine: None, direction };
+        self.faults.push(Fault {
+            session: Some(session),
+            every: None,
+            on: Trigger::Start,
             after_s,
             spread_s: 0.0,
             for_s,
