@@ -13,12 +13,19 @@
 //! One timekeeper that takes it is enough, and the commit then reaches the others however late. So a refusal decides
 //! nothing by itself, and the outcome cannot split. Only when *every* timekeeper has refused, for good, does the centre
 //! give the session up. It has failed, unless a timekeeper has restarted and may have forgotten that it took the proposal.
+//!
+//! The same timekeepers let a session outlive the centre's machine. The buses of the centre's *shard* die with it, so they
+//! never take a proposal, whatever their clocks and however often they have restarted. If the buses just outside have
+//! all stayed up and know of no commit, there is none, and the centre's next incarnation may decide again.
 
 use super::Agreement;
+use crate::peer::Peer;
+use crate::timing::Start;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
-use feederwide_model::{Fingerprint, Instant, Port, SessionId};
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
 
 /// A timekeeper's own idea of the session's age can be too low by this much.
@@ -29,10 +36,12 @@ const CLOCK_SLACK: Duration = Duration::from_secs(3);
 pub(super) struct Decision {
     pub commit: Commit,
     pub tree: Fingerprint,
-    /// This bus's vote in it.
-    pub vote: VoteId,
+    /// This bus's vote in it, if it has been told which.
+    pub vote: Option<VoteId>,
     /// The port that it came over; `None` at the centre.
     pub from: Option<Port>,
+    /// Whether this bus is in the centre's shard, and the tree reaches beyond that.
+    pub is_inside: bool,
 }
 
 impl<P: Payload> Agreement<P> {
@@ -42,12 +51,30 @@ impl<P: Payload> Agreement<P> {
         self.machine = machine;
     }
 
+    /// Names the neighbours that are in this bus's shard, before the first poll. They must have been so for its former
+    /// incarnations too, in any session that is still open.
+    pub fn set_shard(&mut self, neighbours: &[BusId]) {
+        self.peers.iter_mut().for_each(|peer| peer.is_in_shard = neighbours.contains(&peer.bus));
+    }
+
+    /// Whether the tree reaches beyond this bus's shard.
+    pub(super) fn has_border(&self) -> bool {
+        self.peers.iter().any(Peer::leads_to_border)
+    }
+
+    /// Gives the `age` that an undated forecast has by the host's own wall clock. A bus that has just caught up has much
+    /// of the tree's time from the centre's machine, so as a timekeeper it goes by whichever is later.
+    pub fn note_age_by_own_clock(&mut self, now: Instant, session: SessionId, age: Duration) {
+        self.start_by_own_clock =
+            self.start_by_own_clock.max(Some((session, Start::at(now).earlier_by(age))));
+    }
+
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
         // Until it has caught up, a bus knows neither the session's age nor whether the buses beyond it have the commit.
         let Some(watermark) = self.watermark else { return };
         for port in 0..self.peers.len() {
-            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine })) =
+            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine, is_for_relay })) =
                 self.peers[port].verdict
             else {
                 continue;
@@ -60,9 +87,10 @@ impl<P: Payload> Agreement<P> {
             let shares_clock = machine.is_some() && machine == self.machine;
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
-            if let Some(vote) = vote.filter(|_| shares_clock) {
+            if is_for_relay || (vote.is_some() && shares_clock) {
                 if commit.session > self.outcomes.forgotten {
-                    self.decision.get_or_insert(Decision { commit, tree, vote, from: Some(port) });
+                    let (from, is_inside) = (Some(port), is_for_relay);
+                    self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
                 }
             } else if !self.is_surely_in_time(commit.session, now) {
                 self.peers[port].refused =
@@ -77,7 +105,9 @@ impl<P: Payload> Agreement<P> {
     fn is_surely_in_time(&self, session: SessionId, now: Instant) -> bool {
         let may_be_old =
             self.open_sessions.has_missed(session) && !self.forecasts.provisional.contains(session);
-        self.open_sessions.is_in_time(session, now + CLOCK_SLACK) && !may_be_old
+        let by_own_clock = self.start_by_own_clock.filter(|&(own, _)| own == session);
+        let is_old = by_own_clock.is_some_and(|(_, start)| start.age(now) >= DEADLINE);
+        self.open_sessions.is_in_time(session, now + CLOCK_SLACK) && !may_be_old && !is_old
     }
 
     /// Lets go of a decision whose fate is known.
@@ -119,7 +149,7 @@ impl<P: Payload> Agreement<P> {
 
     /// What to tell the neighbour on `port` of a decision that is not a commit yet.
     pub(super) fn verdict(&self, port: Port) -> Option<Verdict> {
-        let Some(Decision { commit, tree, vote, .. }) =
+        let Some(Decision { commit, tree, vote, is_inside, .. }) =
             self.open_decision().filter(|open| open.from != Some(port))
         else {
             let refused = self.peers[port]
@@ -127,8 +157,9 @@ impl<P: Payload> Agreement<P> {
                 .filter(|refusal| refusal.commit.session > self.outcomes.over_up_to());
             return refused.map(Verdict::Refused);
         };
-        let chosen = self.votes.find(commit.session, vote).and_then(|own| self.cited(own, port));
-        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine }))
+        let chosen = vote.and_then(|id| self.cited(self.votes.find(commit.session, id)?, port));
+        let is_for_relay = is_inside && self.peers[port].is_in_shard;
+        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine, is_for_relay }))
     }
 
     /// Whether a decision that came over `port` may yet be taken. A new incarnation there could not be told for sure.
