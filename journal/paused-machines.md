@@ -16,7 +16,7 @@ then the pause can fall between the evidence and the act, so the other side must
 | single registers | the daemon would be thinnest, but every visit in the simulator would be about twenty round trips |
 | **a reading, or one change with its reading back** | chosen. The SunSpec models stay in the daemon, and a simulated device is 80 lines |
 
-The daemon, the simulator and `feederwide run` now share it. Without their tests, those parts went from 2,421 lines to LOC. On its first sweep the real
+The daemon, the simulator and `feederwide run` now share it. Without their tests, those parts went from 2,421 lines to 2,121. On its first sweep the real
 code showed a fault that the model had hidden by using true time: a clock that jumped 5.7 s forward confirmed a release while the device still held its setpoint (seed 2376).
 A supervisor that is late for its own timer no longer counts that time, and counts the revert timer from the first visit that failed.
 
@@ -30,8 +30,8 @@ Twelve sessions on 1,200 buses, from `feederwide generate CASE --buses 1200 --de
 | **the device is as we left it, or else such a renewal** | 2.88 s | 0.18 s |
 
 The device is the one thing that both holders touch, so it can carry the evidence. A successor already changed the timer's length to stop a former
-copy's renewals. Now it always does, also on a released device. The first option would survive two successors whose marks and values come round to the same, which the
-second does not. We judged that rarer than the write that is on its way, which neither can stop.
+copy's renewals. Now it always does, also on a released device. The first option would survive successors whose marks and values come round to the same, which the
+second does not. With two marks that happened in about 6 of 100,000 seeds with standbys, so there are now five.
 
 **We took a renewed lease for proof that there had been no successor.** With a stopped clock in its model check, the lease itself broke that. Once a successor has
 died or handed back, the members are free, and they granted the old claim again. They now grant only the highest epoch. Our first rule refused *lower* epochs, but
@@ -57,12 +57,11 @@ With paused machines in 40% of the scripts, 44 of the first 4,000 seeds failed, 
 | --- | --- |
 | a machine whose wall clock had stopped too refused the next forecast as being from the future | it takes that forecast once a neighbour has announced it, and so has told it the time |
 | to such a machine the newest session's time of issue lay in the future, so its own *old* forecast began a new era, and was committed twice | a lower number begins an era only if it was issued later, whatever the clock says |
-| a forecast waited out the pause, and the former holder called a session failed that its standby had committed | that report waits for a renewal |
+| news of a session waited out the pause, and the former holder called a session failed that its standby had committed | that report waits for a renewal |
 | a neighbour restarted, forgot the successor, and believed the former holder | the answer to a restarted neighbour waits for a renewal. Holding back the whole controller instead made reports late |
 | a restarted centre took the session's age from a neighbour whose clock had stopped | its forecast's time of issue bounds the age |
+| a timekeeper that had just caught up had most of the tree's time from the paused centre | it goes by its own wall clock too |
 | datagrams from a stopped clock look minutes late, which made a fresh boot look like a survivor | that part of the delay is not added to uptimes |
-
-RESULTS
 
 ## The checks
 Seeds 65171, and 53893 with standbys, failed because a bus whose clock had stood still for 1.5 s reported 1.5 s late. No bus that is cut off could do better, so the

@@ -2,16 +2,13 @@
 
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
-use crate::doubt::Cause;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
 };
-use feederwide_failover::lease::Timing;
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant};
 use feederwide_supervisor::Answer;
 use std::collections::BTreeMap;
@@ -114,7 +111,7 @@ impl<T: Tap> Host<T> {
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
             if has_restarted {
-                self.doubt_lease(place, Cause::Restart(port), now);
+                self.doubt_lease(place, port, now);
             }
         }
         Ok(())
@@ -140,17 +137,11 @@ impl<T: Tap> Host<T> {
         if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
         }
-        let session = record.forecast.session;
-        let is_nearly_over = now.wall - record.issued + Timing::STANDARD.lease >= DEADLINE;
-        let may_be_committed = record.kind == ForecastKind::Real && is_nearly_over;
         if bus.held.keep(record, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;
-        }
-        if may_be_committed {
-            self.doubt_lease(place, Cause::LateForecast(session), now.instant);
         }
         Ok(())
     }

@@ -34,6 +34,9 @@ impl<T: Tap> Host<T> {
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
         let timer = controller.poll(now.instant, &mut actions);
         self.tap.polled(&bus.config.site, controller, &mut actions);
+        if shard.guard == Guard::Standbys {
+            doubts.note_session(controller.session(), now.instant);
+        }
         if doubts.sift(&mut actions, shard.confirmed_at()) {
             shard.awaiting_lease.insert(place);
         }

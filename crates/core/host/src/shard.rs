@@ -152,12 +152,13 @@ impl Shard {
         self.lease.map(|(lease, _)| lease.confirmed_at()).unwrap_or_default()
     }
 
-    /// What may be done to a bus's devices. Until its controller has caught up, they only keep what they already hold.
+    /// What may be done to a bus's devices. Until its controller has caught up, it gives them no orders.
     pub fn terms(&self, is_caught_up: bool, all_heard_since: Instant) -> Terms {
         let expires = self.lease.map(|(lease, _)| lease.expires).unwrap_or_default();
         let renew_until = if self.guard == Guard::Standbys { expires } else { NEVER };
         match self.lease {
-            Some((lease, gained)) if is_caught_up => Terms {
+            // A standby marks them at once, so that a paused predecessor finds them changed even if it never catches up.
+            Some((lease, gained)) if is_caught_up || self.guard == Guard::Standbys => Terms {
                 change_until: expires,
                 renew_until,
                 confirmed_at: lease.confirmed_at(),

@@ -1,7 +1,7 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
 use crate::lapse::Lapse;
-use crate::permit::Permit;
+use crate::permit::{Permit, mark_after};
 use crate::{
     Answer, Cause, Change, Contents, DeviceState, DeviceStatus, Failure, Output, Reading, Request, Terms,
     Writes,
@@ -253,11 +253,10 @@ impl Device {
     /// writes meets a release once it has reverted.
     fn needed_change(&self, reading: &Reading) -> Option<Change> {
         let Contents { timer_s, is_in_force, .. } = reading.contents;
-        let revert_s = self.timing.revert.as_secs() as i32;
         match self.goal {
             Goal::Release if is_in_force => Some(Change::Release),
             _ if self.mark_s != Some(timer_s) => {
-                Some(Change::Mark(self.mark_s.unwrap_or(revert_s - i32::from(timer_s == revert_s))))
+                Some(Change::Mark(self.mark_s.unwrap_or(mark_after(timer_s, self.timing))))
             }
             Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(session, setpoint)),
             _ => (!is_in_force && reading.lacks_cap).then_some(Change::Cap),

@@ -13,7 +13,7 @@
 //! A pause between the evidence and the write still lets that one write through. The true holder watches for it.
 
 use crate::Contents;
-use feederwide_model::Instant;
+use feederwide_model::{DeviceTiming, Instant};
 
 /// What the lease allows. All times are on the host's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +46,14 @@ impl Terms {
         former_until: None,
         all_heard_since: PAST,
     };
+}
+
+/// The mark for a device whose timer has this length. Marks count down from the revert time and start again: 30, 29, 28,
+/// 27, 26, 30. Only after a whole round of successors can a former holder find its own.
+pub(crate) fn mark_after(found_s: i32, timing: DeviceTiming) -> i32 {
+    let revert_s = timing.revert.as_secs() as i32;
+    let least_s = revert_s + 1 - (revert_s / 6).max(2);
+    if (least_s + 1..=revert_s).contains(&found_s) { found_s - 1 } else { revert_s }
 }
 
 /// The evidence that no successor has touched one device.

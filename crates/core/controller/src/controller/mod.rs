@@ -172,6 +172,11 @@ impl Controller {
         self.voting.agreement.set_sole(until);
     }
 
+    /// The newest session that it has heard of.
+    pub fn session(&self) -> Session {
+        self.voting.agreement.session().number()
+    }
+
     /// Whether every neighbour has accepted this incarnation and answered it.
     pub fn is_caught_up(&self) -> bool {
         self.voting.agreement.is_caught_up()

@@ -20,8 +20,8 @@ struct Bus {
     owed: Vec<Port>,
     /// For each port, what it has said since, and with, the last that the neighbour took in.
     said: Vec<VecDeque<IterateDigest>>,
-    /// For each port, how many iterates its present incarnation has said.
-    said_since_boot: Vec<usize>,
+    /// For each port, how many iterates its present incarnation has said, until the neighbour has taken one.
+    said_since_boot: Vec<Option<usize>>,
 }
 
 impl<'a> Iterates<'a> {
@@ -29,7 +29,7 @@ impl<'a> Iterates<'a> {
         let bus = |index| Bus {
             is_warm: false,
             owed: Vec::new(),
-            said_since_boot: vec![0; network.links(index).len()],
+            said_since_boot: vec![Some(0); network.links(index).len()],
             said: vec![VecDeque::new(); network.links(index).len()],
         };
         Self { network, buses: (0..network.sites().len()).map(bus).collect() }
@@ -43,7 +43,7 @@ impl<'a> Iterates<'a> {
                 let own = &mut self.buses[bus];
                 own.is_warm = true;
                 own.said[port].push_back(iterate_digest);
-                own.said_since_boot[port] += 1;
+                own.said_since_boot[port] = own.said_since_boot[port].map(|count| count + 1);
                 if own.owed.iter().any(|&other| other != port) {
                     return violation(
                         iterate_digest.0,
@@ -54,11 +54,13 @@ impl<'a> Iterates<'a> {
             Observation::Heard(port, iterate_digest) => {
                 self.buses[bus].owed.retain(|&other| other != port);
                 let (peer, peer_port) = self.network.links(bus)[port];
-                let said = &mut self.buses[peer].said[peer_port];
+                let Bus { said, said_since_boot, .. } = &mut self.buses[peer];
+                let said = &mut said[peer_port];
                 let Some(position) = said.iter().position(|&one| one == iterate_digest) else {
                     return violation(iterate_digest.0, "took in an iterate that a newer one had replaced");
                 };
                 said.drain(..position);
+                said_since_boot[peer_port].take_if(|count| said.len() <= *count);
             }
             Observation::Wrong(session, ref what) => return violation(session, what),
         }
@@ -69,13 +71,13 @@ impl<'a> Iterates<'a> {
     /// from the present one.
     pub fn see_former(&mut self, bus: usize, port: Port, iterate_digest: IterateDigest) {
         let Bus { said, said_since_boot, .. } = &mut self.buses[bus];
-        if let Some(older) = said[port].len().checked_sub(said_since_boot[port]).filter(|&older| older > 0) {
+        if let Some(older) = said_since_boot[port].map(|count| said[port].len() - count) {
             said[port].insert(older, iterate_digest);
         }
     }
 
     fn boot(&mut self, bus: usize, ports: usize, resumed: bool) {
-        self.buses[bus].said_since_boot.fill(0);
+        self.buses[bus].said_since_boot.fill(Some(0));
         let mut owed = Vec::new();
         for (port, &(peer, peer_port)) in self.network.links(bus).iter().enumerate() {
             let peer = &mut self.buses[peer];
