@@ -1,7 +1,7 @@
 //! Changing a case in its files.
 
 use feederwide_grid::{Case, Change, Fields};
-use feederwide_model::{BusId, DeviceId};
+use feederwide_model::{BusId, DeviceId, Session};
 use std::fs;
 use tempfile::TempDir;
 
@@ -22,6 +22,10 @@ fn two_feeders() -> TempDir {
             "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,2,1,true,0,0,\n2,3,11,false,0.5,0.6,7\n3,3,0,False,1,1,\n",
         ),
     ];
+    folder_with(&files)
+}
+
+fn folder_with(files: &[(&str, &str)]) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     files.iter().for_each(|(name, text)| fs::write(folder.path().join(name), text).unwrap());
     folder
@@ -64,6 +68,79 @@ fn a_transfer_reverses_the_lines_on_its_way_and_can_be_undone_exactly() {
 }
 
 #[test]
+fn a_section_without_supply_leaves_the_network_and_comes_back_as_it_was() {
+    let folder = two_feeders();
+    let before = Case::read(folder.path()).unwrap();
+    let after = make(&switching(&[1], &[]), &folder);
+    assert!(after.unsupplied().iter().eq(&[2, 3].map(BusId)));
+    assert_eq!((after.sites().len(), after.network().devices().len()), (4, 0));
+    let copy = tempfile::tempdir().unwrap();
+    after.write(copy.path()).unwrap();
+    assert_eq!(Case::read(copy.path()).unwrap().sites().len(), 4);
+
+    // Back in from its far end, out again, and back in as at first.
+    assert_eq!(make(&switching(&[], &[2]), &folder).network().trees()[1].buses.len(), 4);
+    assert_eq!(make(&switching(&[2], &[]), &folder).network(), after.network());
+    let again = make(&switching(&[], &[1]), &folder);
+    assert_eq!(
+        (again.network(), again.conditions(Session(1))),
+        (before.network(), before.conditions(Session(1)))
+    );
+}
+
+/// Two feeders, 0-1-2-3 and 10-11, with a lateral 3-4 on phase 2 and a transformer 3-5. Switches 1, 4 and 5 are in the
+/// lines 1-2, 3-4 and 3-5. The ties 2, 3 and 6 lead from bus 11 to buses 3, 4 and 5.
+fn unbalanced_feeders() -> TempDir {
+    let [thin, thick] = [".02 .01 .003 .01 .02 .004 .003 .004 .02", ".01 0 0 0 .01 0 0 0 .01"];
+    let buses = format!(
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,phases,ratio,angle_deg\n\
+         0,,,,,1,1,123,,0 -120 120\n1,0,{thick},,,.9,1.1,123,,\n2,1,{thick},{thin},3,.9,1.1,123,,\n\
+         3,2,{thin},,,.9,1.1,123,,\n4,3,.04,,,.9,1.1,2,,\n5,3,.05,,,.9,1.1,1,1 0 0,\n\
+         10,,,,,1,1,123,,0 -120 120\n11,10,{thick},,,.9,1.1,123,,\n"
+    );
+    let switches = format!(
+        "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu,phases\n1,1,2,true,0,0,,\n2,3,11,false,,{thick},,123\n\
+         3,4,11,false,.1,,,2\n4,3,4,true,0,0,,\n5,3,5,true,0,0,,\n6,5,11,false,.1,,,1\n"
+    );
+    let files = [
+        ("buses.csv", buses.as_str()),
+        ("switches.csv", &switches),
+        ("devices.csv", "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n"),
+        ("sessions.csv", "session,energy_price,loss_price\n1,80,50\n"),
+        ("forecast.csv", "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw,connection\n1,4,,5,1,,,2\n"),
+    ];
+    folder_with(&files)
+}
+
+#[test]
+fn unbalanced_lines_are_switched_where_their_phases_allow() {
+    let folder = unbalanced_feeders();
+    let before = Case::read(folder.path()).unwrap();
+    let refusals = [
+        (switching(&[1], &[3]), "bus 3 has the phases `123`, but the line from bus 4 has `2`"),
+        (switching(&[5], &[6]), "bus 5 is fed through a transformer"),
+    ];
+    for (change, words) in refusals {
+        let error = change.draft(folder.path()).err().unwrap().to_string();
+        assert!(error.contains(words), "{error}");
+    }
+
+    let after = make(&switching(&[1], &[2]), &folder);
+    let branch = |case: &Case, bus| {
+        let site = &case.sites()[case.network().bus_index(BusId(bus)).unwrap()];
+        (site.neighbours[0].0, site.wiring.as_ref().unwrap().branch.as_ref().unwrap().impedance.clone())
+    };
+    assert_eq!(branch(&after, 2), (3, branch(&before, 3).1));
+    assert_eq!(branch(&after, 3), (11, before.switches()[1].phases.as_ref().unwrap().impedance.clone()));
+    let copy = tempfile::tempdir().unwrap();
+    after.write(copy.path()).unwrap();
+    assert_eq!(Case::read(copy.path()).unwrap().switches(), after.switches());
+
+    assert_eq!(make(&switching(&[4, 5], &[3]), &folder).unsupplied().len(), 1);
+    assert_eq!(make(&switching(&[2, 3], &[1, 4, 5]), &folder).network(), before.network());
+}
+
+#[test]
 fn devices_and_buses_come_and_go_with_their_rows() {
     let folder = two_feeders();
     let add = Change {
@@ -83,7 +160,6 @@ fn a_change_that_makes_no_sense_is_explained_and_leaves_no_trace() {
     let refusals = [
         (switching(&[], &[2]), "would join two sources, and must be radial: one of the switches 1, 2 must"),
         (switching(&[], &[3]), "would have a loop, and must be radial: one of the switches 1, 3 must"),
-        (switching(&[1], &[]), "no source would supply bus 2, and 2 buses in all"),
         (switching(&[2], &[]), "switch 2 is open already"),
         (switching(&[9], &[]), "there is no switch 9"),
         (Change { remove_buses: vec![BusId(2)], ..Change::default() }, "while it feeds bus 3"),

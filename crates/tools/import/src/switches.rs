@@ -34,6 +34,7 @@ pub fn keep_switches(
             ends: [a, b].map(BusId),
             is_closed,
             line,
+            phases: None,
         })
     };
     let mut switches: Vec<_> = switched.iter().filter_map(keep).collect();

@@ -18,9 +18,9 @@ pub use switches::Switch;
 pub use vary::{Margin, MarginTooWide};
 
 use crate::{Network, Problem, Tree};
-use feederwide_model::{Charge, DeviceRange, Forecast, PhaseLoad, Power, Session, Site};
+use feederwide_model::{BusId, Charge, DeviceRange, Forecast, PhaseLoad, Power, Session, Site};
 use provisional::Provisional;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A file of a case and its columns.
 type Layout<const N: usize> = (&'static str, [&'static str; N]);
@@ -98,6 +98,7 @@ pub struct Case {
     provisional: BTreeMap<Session, Provisional>,
     coordinates: Coordinates,
     switches: Vec<Switch>,
+    unsupplied: BTreeSet<BusId>,
 }
 
 impl Case {
@@ -117,6 +118,7 @@ impl Case {
             provisional: BTreeMap::new(),
             coordinates: Coordinates::new(),
             switches: Vec::new(),
+            unsupplied: BTreeSet::new(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Reading a case strictly. The first fault found is reported with its file, row and value.
 
 use super::phases::{read_connection, read_spec};
-use super::switches::{SWITCHES, read_switches};
+use super::switches::{SWITCHES, read_switches, unsupplied};
 use super::{
     BUSES, CONNECTION, Case, Conditions, DEVICES, FIRST_OPTIONAL_COLUMN, FORECAST, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, Provisional, SESSIONS,
@@ -18,36 +18,40 @@ use std::path::Path;
 type Buses = BTreeMap<BusId, (u64, BusSpec)>;
 
 impl Case {
-    /// Reads and checks the case in a folder.
+    /// Reads and checks the case in a folder. The rows of buses without supply are passed over.
     pub fn read(folder: &Path) -> Result<Self, InputError> {
-        let (network, charges) = read_network(folder)?;
+        let case = Self::read_without_sessions(folder)?;
         let prices = read_prices(&folder.join(SESSIONS.0))?;
         let path = folder.join(FORECAST.0);
-        let mut conditions = read_rows(&path, &network, &prices)?;
-        let provisional = read_provisional(&folder.join(PROVISIONAL), &network, &prices, &conditions)?;
+        let mut conditions = read_rows(&path, &case, &prices)?;
+        let provisional = read_provisional(&folder.join(PROVISIONAL), &case, &prices, &conditions)?;
         for (session, conditions) in (1..).zip(&mut conditions) {
-            complete(conditions, &network, |_| true).map_err(|device| lacks_row(&path, device, session))?;
+            complete(conditions, &case.network, |_| true)
+                .map_err(|device| lacks_row(&path, device, session))?;
         }
+        Ok(Self { conditions, provisional, ..case })
+    }
+
+    /// Reads all but the sessions and their forecasts.
+    pub fn read_without_sessions(folder: &Path) -> Result<Self, InputError> {
+        let (mut network, charges) = read_network(folder)?;
         let switches = read_switches(&folder.join(SWITCHES.0), &network)?;
-        let case = Self { provisional, switches, ..Self::new(network, conditions).with_charges(charges) };
+        let unsupplied = unsupplied(&network, &switches);
+        if !unsupplied.is_empty() {
+            let supplied = network.specs().into_iter().filter(|spec| !unsupplied.contains(&spec.bus));
+            network = Network::new(supplied.collect()).expect("a bus with supply has a parent with supply");
+        }
+        let charges = charges
+            .into_iter()
+            .filter_map(|(id, charge)| Some((network.device_index(id)?, charge)))
+            .collect();
+        let case = Self { switches, unsupplied, charges, ..Self::new(network, Vec::new()) };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
-
-    /// Reads only the network and its coordinates, which is all that a map needs.
-    pub fn read_without_sessions(folder: &Path) -> Result<Self, InputError> {
-        Ok(Self::new(Network::read(folder)?, Vec::new()).with_coordinates(super::coordinates::read(folder)?))
-    }
 }
 
-impl Network {
-    /// Reads and checks only the buses and devices of the case in a folder.
-    pub fn read(folder: &Path) -> Result<Self, InputError> {
-        read_network(folder).map(|(network, _)| network)
-    }
-}
-
-/// The network, and the charges by device index.
-fn read_network(folder: &Path) -> Result<(Network, BTreeMap<usize, Charge>), InputError> {
+/// All the buses, with supply or without, and the charges of their batteries.
+pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Charge)>), InputError> {
     let path = folder.join(BUSES.0);
     let mut buses = read_buses(&path)?;
     let charges = read_devices(&folder.join(DEVICES.0), &mut buses)?;
@@ -62,8 +66,6 @@ fn read_network(folder: &Path) -> Result<(Network, BTreeMap<usize, Charge>), Inp
                 }
             },
         )?;
-    let charges =
-        charges.into_iter().filter_map(|(id, charge)| Some((network.device_index(id)?, charge))).collect();
     Ok((network, charges))
 }
 
@@ -104,21 +106,22 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
 
 fn read_feed(
     parent: Cell,
-    line @ [r, x, i_max]: [Cell; 3],
+    line: [Cell; 3],
     phases: Option<&PhaseSpec>,
 ) -> Result<Option<(BusId, Line)>, InputError> {
     if parent.is_empty() {
         return expect_blank(&line, "a bus without a parent").map(|()| None);
     }
-    let line = match phases {
-        Some(phases) => phases.mean_line(i_max.optional(Cell::positive)?),
-        None => Line {
-            r_pu: r.non_negative()?,
-            x_pu: x.non_negative()?,
-            i_max_pu: i_max.optional(Cell::positive)?,
-        },
-    };
+    let line = read_line(line, phases)?;
     Ok(Some((BusId(parent.integer()?), line)))
+}
+
+pub(super) fn read_line([r, x, i_max]: [Cell; 3], phases: Option<&PhaseSpec>) -> Result<Line, InputError> {
+    let i_max_pu = i_max.optional(Cell::positive)?;
+    match phases {
+        Some(phases) => Ok(phases.mean_line(i_max_pu)),
+        None => Ok(Line { r_pu: r.non_negative()?, x_pu: x.non_negative()?, i_max_pu }),
+    }
 }
 
 /// Adds the devices to their buses, and returns the charges of those that have one.
@@ -192,7 +195,8 @@ fn read_prices(path: &Path) -> Result<Vec<(f64, f64)>, InputError> {
 const UNREAD: f64 = f64::NAN;
 
 /// The rows of a file like `forecast.csv`, by session. What has no row is left [`UNREAD`].
-fn read_rows(path: &Path, network: &Network, prices: &[(f64, f64)]) -> Result<Vec<Conditions>, InputError> {
+fn read_rows(path: &Path, case: &Case, prices: &[(f64, f64)]) -> Result<Vec<Conditions>, InputError> {
+    let network = &case.network;
     let unread = |&(energy_price, loss_price)| Conditions {
         energy_price,
         loss_price,
@@ -202,7 +206,10 @@ fn read_rows(path: &Path, network: &Network, prices: &[(f64, f64)]) -> Result<Ve
     };
     let mut sessions: Vec<Conditions> = prices.iter().map(unread).collect();
     let mut table: Table<10> = open(path, &FORECAST.1, &PHASE_LOAD_COLUMNS, &PHASE_LOAD_COLUMNS)?;
-    while let Some(row @ [session, ..]) = table.next_row()? {
+    while let Some(row @ [session, bus, ..]) = table.next_row()? {
+        if case.unsupplied.contains(&BusId(bus.integer()?)) {
+            continue;
+        }
         let position = session.integer::<usize>()?.wrapping_sub(1);
         read_forecast_row(
             row,
@@ -237,11 +244,11 @@ fn lacks_row(path: &Path, device: DeviceId, session: u32) -> InputError {
 /// In a session that has any provisional rows, a bus is covered if it has some too, or has no `real` rows either.
 fn read_provisional(
     path: &Path,
-    network: &Network,
+    case: &Case,
     prices: &[(f64, f64)],
     real: &[Conditions],
 ) -> Result<BTreeMap<Session, Provisional>, InputError> {
-    let mut sessions = BTreeMap::new();
+    let (network, mut sessions) = (&case.network, BTreeMap::new());
     if !path.exists() {
         return Ok(sessions);
     }
@@ -250,7 +257,7 @@ fn read_provisional(
         !conditions.loads[bus].p.is_nan() || ranges.iter().any(|range| !range.p_ref.is_nan())
     };
     let buses = || 0..network.sites().len();
-    for ((session, mut conditions), real) in (1..).zip(read_rows(path, network, prices)?).zip(real) {
+    for ((session, mut conditions), real) in (1..).zip(read_rows(path, case, prices)?).zip(real) {
         if buses().any(|bus| has_rows(&conditions, bus)) {
             let is_covered: Vec<_> =
                 buses().map(|bus| has_rows(&conditions, bus) || !has_rows(real, bus)).collect();
@@ -308,7 +315,7 @@ fn read_forecast_row(
 }
 
 /// Opens a file for the columns that every case has, followed by those of an unbalanced one.
-fn open<const N: usize>(
+pub(super) fn open<const N: usize>(
     path: &Path,
     common: &[&'static str],
     unbalanced: &[&'static str],
@@ -319,7 +326,7 @@ fn open<const N: usize>(
 }
 
 /// Cells that mean nothing for this kind of row must be empty or 0: anything else suggests a lost value.
-fn expect_blank(cells: &[Cell], kind_of_row: &str) -> Result<(), InputError> {
+pub(super) fn expect_blank(cells: &[Cell], kind_of_row: &str) -> Result<(), InputError> {
     match cells.iter().find(|cell| !cell.is_empty() && cell.number().ok() != Some(0.0)) {
         Some(cell) => Err(cell.error(format_args!("but must be empty for {kind_of_row}"))),
         None => Ok(()),

@@ -1,8 +1,10 @@
 //! The optional file `switches.csv`: the lines that can be taken out of service, and those that can be put in.
 
-use super::{BUSES, Case, Layout};
-use crate::Network;
-use crate::table::{Cell, InputError, Table};
+use super::phases::read_spec;
+use super::read::{expect_blank, open, read_line};
+use super::{BUSES, Case, Layout, PHASE_COLUMNS};
+use crate::table::{Cell, InputError};
+use crate::{Network, PhaseSpec};
 use feederwide_model::{BusId, Line};
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -11,7 +13,7 @@ pub(super) const SWITCHES: Layout<7> =
     ("switches.csv", ["switch", "from_bus", "to_bus", "closed", "r_pu", "x_pu", "i_max_pu"]);
 
 /// A switch in the line between two buses. That line is in service if all of its switches are closed.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Switch {
     /// Its number.
     pub id: u64,
@@ -19,8 +21,10 @@ pub struct Switch {
     pub ends: [BusId; 2],
     /// Whether it is closed.
     pub is_closed: bool,
-    /// Its line. While that is in service, `buses.csv` has the values that count.
+    /// Its line. While `buses.csv` has that line too, its values count.
     pub line: Line,
+    /// The phases and the impedance of an unbalanced line.
+    pub phases: Option<PhaseSpec>,
 }
 
 impl Switch {
@@ -36,6 +40,11 @@ impl Case {
         &self.switches
     }
 
+    /// The buses that an open switch cuts off from their source. They stay in the files, but are no part of the network.
+    pub fn unsupplied(&self) -> &BTreeSet<BusId> {
+        &self.unsupplied
+    }
+
     /// The same case with these switches, which must agree with its lines.
     pub fn with_switches(self, switches: Vec<Switch>) -> Self {
         Self { switches, ..self }
@@ -47,6 +56,19 @@ pub(super) fn is_in_service(switches: &[Switch], ends: [BusId; 2]) -> bool {
     switches.iter().filter(|switch| switch.joins(ends)).all(|switch| switch.is_closed)
 }
 
+/// The buses of `whole` that have an open switch on the way to their source.
+pub(super) fn unsupplied(whole: &Network, switches: &[Switch]) -> BTreeSet<BusId> {
+    let open = Vec::from_iter(switches.iter().filter(|switch| !switch.is_closed).cloned());
+    let mut cut_off = BTreeSet::new();
+    for site in whole.sites().iter().filter(|site| site.line.is_some()) {
+        let parent = site.neighbours[0];
+        if cut_off.contains(&parent) || !is_in_service(&open, [site.bus, parent]) {
+            cut_off.insert(site.bus);
+        }
+    }
+    cut_off
+}
+
 pub(super) fn read_switches(path: &Path, network: &Network) -> Result<Vec<Switch>, InputError> {
     let (mut switches, mut rows, mut ids) = (Vec::new(), Vec::new(), BTreeSet::new());
     if !path.exists() {
@@ -56,8 +78,12 @@ pub(super) fn read_switches(path: &Path, network: &Network) -> Result<Vec<Switch
         let bus = Some(BusId(cell.integer()?)).filter(|&bus| network.bus_index(bus).is_some());
         bus.ok_or_else(|| cell.error(format_args!("which is not in {}", BUSES.0)))
     };
-    let mut table = Table::open(path, SWITCHES.1)?;
-    while let Some([id, from, to, closed, r, x, i_max]) = table.next_row()? {
+    let mut table = open(path, &SWITCHES.1, &PHASE_COLUMNS, &PHASE_COLUMNS)?;
+    while let Some([id, from, to, closed, r, x, i_max, phases, ratio, g, b, angles, tap_side]) =
+        table.next_row()?
+    {
+        expect_blank(&[ratio, g, b, angles, tap_side], "a switch")?;
+        let phases = phases.optional(|_| read_spec([phases, r, x, ratio, g, b, angles, tap_side]))?;
         let switch = Switch {
             id: id.integer()?,
             ends: [bus(from)?, bus(to)?],
@@ -66,11 +92,8 @@ pub(super) fn read_switches(path: &Path, network: &Network) -> Result<Vec<Switch
                 .to_lowercase()
                 .parse()
                 .map_err(|_| closed.error("but must be true or false"))?,
-            line: Line {
-                r_pu: r.non_negative()?,
-                x_pu: x.non_negative()?,
-                i_max_pu: i_max.optional(Cell::positive)?,
-            },
+            line: read_line([r, x, i_max], phases.as_ref())?,
+            phases,
         };
         if !ids.insert(switch.id) {
             return Err(id.error("which is repeated"));
@@ -80,12 +103,9 @@ pub(super) fn read_switches(path: &Path, network: &Network) -> Result<Vec<Switch
     }
     for (&Switch { ends: ends @ [a, b], .. }, row) in switches.iter().zip(rows) {
         let has_line = network.bus_index(a).is_some_and(|at| network.sites()[at].neighbours.contains(&b));
-        if has_line != is_in_service(&switches, ends) {
-            let (state, lines) = if has_line { ("open", "a") } else { ("closed", "no") };
-            let problem = format!(
-                "the line from bus {a} to bus {b} is {state}, but {} has {lines} line there",
-                BUSES.0
-            );
+        if !has_line && is_in_service(&switches, ends) {
+            let problem =
+                format!("the line from bus {a} to bus {b} is closed, but {} has no line there", BUSES.0);
             return Err(InputError::in_row(path, row, problem));
         }
     }

@@ -12,7 +12,8 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 impl Case {
-    /// Writes the files into a folder, which is made if need be. Numbers keep nine significant digits.
+    /// Writes the files into a folder, which is made if need be. Numbers keep nine significant digits, and buses without
+    /// supply are left out.
     pub fn write(&self, folder: &Path) -> io::Result<()> {
         fs::create_dir_all(folder)?;
         write_file(folder, (BUSES.0, self.columns(&BUSES.1, &PHASE_COLUMNS)), |out| self.write_buses(out))?;
@@ -28,7 +29,8 @@ impl Case {
         if self.switches.is_empty() {
             remove_leftover(folder, SWITCHES.0)?;
         } else {
-            write_file(folder, SWITCHES, |out| self.write_switches(out))?;
+            let columns = self.columns(&SWITCHES.1, &PHASE_COLUMNS[..1]);
+            write_file(folder, (SWITCHES.0, columns), |out| self.write_switches(out))?;
         }
         if self.provisional.is_empty() {
             return remove_leftover(folder, PROVISIONAL);
@@ -101,10 +103,16 @@ impl Case {
     }
 
     fn write_switches(&self, out: &mut impl Write) -> io::Result<()> {
-        self.switches.iter().try_for_each(|Switch { id, ends: [from, to], is_closed, line }| {
-            let (r, x, i_max) = (number(line.r_pu), number(line.x_pu), Number(line.i_max_pu));
-            writeln!(out, "{id},{from},{to},{is_closed},{r},{x},{i_max}")
-        })
+        let has_supply = |switch: &&Switch| !switch.ends.iter().any(|end| self.unsupplied.contains(end));
+        for Switch { id, ends: [from, to], is_closed, line, phases } in
+            self.switches.iter().filter(has_supply)
+        {
+            let [phases, r, x, ..] =
+                phases.as_ref().map_or_else(|| balanced_cells(Some(*line)), phases::cells);
+            write!(out, "{id},{from},{to},{is_closed},{r},{x},{}", Number(line.i_max_pu))?;
+            self.end_row(out, Some([phases]))?;
+        }
+        Ok(())
     }
 
     fn write_sessions(&self, out: &mut impl Write) -> io::Result<()> {

@@ -5,14 +5,20 @@ mod sheet;
 
 pub use sheet::Fields;
 
+use super::read::read_network;
 use super::switches::SWITCHES;
 use super::{BUSES, CONNECTION, Case, DEVICES, FORECAST, PHASE_COLUMNS, PROVISIONAL, SESSIONS};
-use crate::InputError;
-use feederwide_model::{BusId, DeviceId, Line};
+use crate::{InputError, Network};
+use feederwide_model::{BusId, DeviceId};
+use refeed::{Described, refeed};
 use sheet::{Sheet, parse_id};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use tempfile::TempDir;
+
+/// What `buses.csv` and `switches.csv` both say of a line.
+const LINE_COLUMNS: [&str; 4] = ["r_pu", "x_pu", "i_max_pu", "phases"];
 
 /// What to do to a case. The steps are taken in the order of these fields.
 #[derive(Clone, Debug, Default)]
@@ -44,7 +50,7 @@ impl Change {
     pub fn draft(&self, folder: &Path) -> Result<Draft, InputError> {
         let refuse = |problem: String| InputError::in_file(folder, problem);
         let (old, mut files) = (Case::read(folder)?, Files::read(folder)?);
-        files.switch(&old, &self.open, &self.close).map_err(refuse)?;
+        files.switch(&old, &read_network(folder)?.0, self).map_err(refuse)?;
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
         self.add_buses.iter().try_for_each(|row| files.add_bus(row)).map_err(refuse)?;
@@ -96,8 +102,14 @@ impl Files {
             .try_for_each(|sheet| sheet.write(folder))
     }
 
-    fn switch(&mut self, case: &Case, open: &[u64], close: &[u64]) -> Result<(), String> {
-        let (network, mut switches) = (case.network(), case.switches().to_vec());
+    /// `whole` has the buses without supply too.
+    fn switch(
+        &mut self,
+        case: &Case,
+        whole: &Network,
+        Change { open, close, .. }: &Change,
+    ) -> Result<(), String> {
+        let mut switches = case.switches().to_vec();
         for (&id, is_closed) in open.iter().map(|id| (id, false)).chain(close.iter().map(|id| (id, true))) {
             let row = switches
                 .iter()
@@ -108,23 +120,44 @@ impl Files {
             }
             self.switches.set(row, "closed", is_closed);
         }
-        let site = |bus| &network.sites()[network.bus_index(bus).expect("switches are between buses")];
-        for (bus, (parent, line)) in refeed::refeed(network, &switches)? {
-            if site(bus).wiring.is_some() || site(parent).wiring.is_some() {
+        let (old_buses, regulated) = (self.buses.clone(), self.regulated_buses());
+        let row_of = |bus: BusId| old_buses.rows_with("bus", bus.0)[0];
+        for (bus, (parent, described)) in refeed(whole, &switches)? {
+            if regulated.contains(&bus) {
                 return Err(format!(
-                    "the line that feeds bus {bus} has phases, and only balanced lines can be switched"
+                    "bus {bus} is fed through a transformer or a regulator, and cannot be fed in another way"
+                ));
+            }
+            let line = match described {
+                Described::AtBus(other) => line_in(&old_buses, row_of(other)),
+                Described::AtSwitch(row) => line_in(&self.switches, row),
+            };
+            let (row, old_line) = (row_of(bus), line_in(&old_buses, row_of(bus)));
+            let [needed, offered] = [&old_line, &line].map(|line| parse_id(&line["phases"]).unwrap_or(0));
+            if needed != offered {
+                return Err(format!(
+                    "bus {bus} has the phases `{}`, but the line from bus {parent} has `{}`",
+                    old_line["phases"], line["phases"]
                 ));
             }
             // The line that it leaves may go out of service, and must come back as it was.
-            let (old_parent, old_line) = (site(bus).neighbours[0], site(bus).line.expect("it is no source"));
-            for row in (0..switches.len()).filter(|&row| switches[row].joins([bus, old_parent])) {
-                set_line(&mut self.switches, row, old_line);
+            let old_ends = [bus, BusId(parse_id(old_buses.get(row, "parent")).expect("it is no source"))];
+            for row in (0..switches.len()).filter(|&row| switches[row].joins(old_ends)) {
+                self.switches.set_all(row, &old_line);
             }
-            let row = self.buses.rows_with("bus", bus.0)[0];
             self.buses.set(row, "parent", parent);
-            set_line(&mut self.buses, row, line);
+            self.buses.set_all(row, &line);
         }
         Ok(())
+    }
+
+    /// The buses whose line has a ratio, of its own or in a forecast.
+    fn regulated_buses(&self) -> BTreeSet<BusId> {
+        let buses =
+            [(&self.buses, "ratio"), (&self.forecast, "tap_pu")].into_iter().flat_map(|(sheet, column)| {
+                sheet.rows_that_have(column).filter_map(|row| parse_id(sheet.get(row, "bus")))
+            });
+        buses.map(BusId).collect()
     }
 
     fn remove_device(&mut self, device: DeviceId) -> Result<(), String> {
@@ -174,7 +207,7 @@ impl Files {
         };
         case.sessions().for_each(|session| self.forecast.add(idle(session.0.into())));
         let covered = self.provisional.rows_with("bus", bus).into_iter();
-        let covered: std::collections::BTreeSet<_> =
+        let covered: BTreeSet<_> =
             covered.filter_map(|row| parse_id(self.provisional.get(row, "session"))).collect();
         covered.into_iter().for_each(|session| self.provisional.add(idle(session)));
         Ok(())
@@ -192,8 +225,6 @@ fn add_row(sheet: &mut Sheet, fields: &Fields, known: &[&str]) -> Result<(), Str
     Ok(())
 }
 
-fn set_line(sheet: &mut Sheet, row: usize, line: Line) {
-    sheet.set(row, "r_pu", line.r_pu);
-    sheet.set(row, "x_pu", line.x_pu);
-    sheet.set(row, "i_max_pu", line.i_max_pu.map(|limit| limit.to_string()).unwrap_or_default());
+fn line_in(sheet: &Sheet, row: usize) -> Fields {
+    LINE_COLUMNS.map(|column| (column.to_owned(), sheet.get(row, column).to_owned())).into()
 }

@@ -2,18 +2,31 @@
 
 use super::super::switches::is_in_service;
 use crate::{Network, Switch};
-use feederwide_model::{BusId, Line};
+use feederwide_model::BusId;
 use std::collections::BTreeMap;
 
+/// Where the case describes a line.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Described {
+    /// In the row of the bus that it has fed so far.
+    AtBus(BusId),
+    /// In the switch with this index.
+    AtSwitch(usize),
+}
+
 /// A bus's parent, and the line from there.
-type Feed = (BusId, Line);
+type Feed = (BusId, Described);
 
 /// The new feed of each bus whose feed changes, or why the result is not radial. `switches` have their new states.
+///
+/// A section that no source reaches keeps the feed of its uppermost bus, which is then through an open switch.
 pub(super) fn refeed(network: &Network, switches: &[Switch]) -> Result<BTreeMap<BusId, Feed>, String> {
-    let specs = network.specs();
-    let old: BTreeMap<BusId, Feed> = specs.iter().filter_map(|spec| Some((spec.bus, spec.feed?))).collect();
+    let fed = network.sites().iter().filter(|site| site.line.is_some());
+    let old =
+        BTreeMap::from_iter(fed.map(|site| (site.bus, (site.neighbours[0], Described::AtBus(site.bus)))));
     let sorted = |[a, b]: [BusId; 2]| [a.min(b), a.max(b)];
-    let of_switches = switches.iter().map(|switch| (sorted(switch.ends), switch.line));
+    let of_switches =
+        switches.iter().zip(0..).map(|(switch, at)| (sorted(switch.ends), Described::AtSwitch(at)));
     let in_use = old.iter().map(|(&bus, &(parent, line))| (sorted([bus, parent]), line));
     let mut lines: BTreeMap<_, _> = of_switches.chain(in_use).collect();
     for switch in switches.iter().filter(|switch| !switch.is_closed) {
@@ -27,8 +40,9 @@ pub(super) fn refeed(network: &Network, switches: &[Switch]) -> Result<BTreeMap<
 
     let mut pending: Vec<BusId> = network.trees().iter().map(|tree| tree.source).collect();
     let mut feeds: BTreeMap<BusId, Option<Feed>> = pending.iter().map(|&source| (source, None)).collect();
-    while let Some(bus) = pending.pop() {
-        let parent = feeds[&bus].map(|(parent, _)| parent);
+    let mut from_the_top = network.sites().iter().map(|site| site.bus);
+    while let Some(bus) = pending.pop().or_else(|| from_the_top.find(|bus| !feeds.contains_key(bus))) {
+        let parent = feeds.entry(bus).or_default().map(|(parent, _)| parent);
         for &(next, line) in
             adjacent.get(&bus).into_iter().flatten().filter(|(next, _)| Some(*next) != parent)
         {
@@ -38,10 +52,6 @@ pub(super) fn refeed(network: &Network, switches: &[Switch]) -> Result<BTreeMap<
             feeds.insert(next, Some((bus, line)));
             pending.push(next);
         }
-    }
-    if let Some(first) = specs.iter().find(|spec| !feeds.contains_key(&spec.bus)) {
-        let count = specs.len() - feeds.len();
-        return Err(format!("no source would supply bus {}, and {count} buses in all", first.bus));
     }
     let fed = feeds.into_iter().filter_map(|(bus, feed)| Some((bus, feed?)));
     Ok(fed.filter(|(bus, feed)| old.get(bus) != Some(feed)).collect())

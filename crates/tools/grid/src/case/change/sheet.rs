@@ -7,6 +7,7 @@ use std::path::Path;
 /// A row's cells by column. A column that it lacks is empty.
 pub type Fields = BTreeMap<String, String>;
 
+#[derive(Clone)]
 pub(super) struct Sheet {
     pub name: &'static str,
     header: Vec<String>,
@@ -45,6 +46,11 @@ impl Sheet {
         (0..self.rows.len()).filter(|&row| is_id(self.get(row, column), id)).collect()
     }
 
+    /// The rows that have anything in this column.
+    pub fn rows_that_have(&self, column: &str) -> impl Iterator<Item = usize> {
+        (0..self.rows.len()).filter(|&row| !self.get(row, column).is_empty())
+    }
+
     pub fn get(&self, row: usize, column: &str) -> &str {
         self.position(column).map_or("", |at| &self.rows[row][at])
     }
@@ -57,6 +63,15 @@ impl Sheet {
             self.header.len() - 1
         });
         self.rows[row][at] = value.to_string();
+    }
+
+    /// Adds no column for an empty cell.
+    pub fn set_all(&mut self, row: usize, fields: &Fields) {
+        for (column, value) in fields {
+            if self.get(row, column) != value {
+                self.set(row, column, value);
+            }
+        }
     }
 
     pub fn add(&mut self, fields: impl IntoIterator<Item = (impl AsRef<str>, impl ToString)>) {
