@@ -5,7 +5,7 @@
 //! applies no session at all, and neighbours never apply different ones.
 
 use crate::{Commit, Event, Order, Output, Payload, Receipt, Vote};
-use feederwide_model::Session;
+use feederwide_model::SessionId as Session;
 
 /// How far the devices have got. Both sessions only ever rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,7 +63,11 @@ impl Switch {
             && neighbours.all(|released| released == session)
         {
             self.ordered = session;
-            out.push(Output::Report(Event::Applied { commit, vote: vote.id }));
+            out.push(Output::Report(Event::Applied {
+                commit,
+                vote: vote.id,
+                setpoints: vote.setpoints.clone(),
+            }));
             let order = Order::Apply { session, setpoints: vote.setpoints.clone() };
             out.push(Output::Command { receipt: Receipt::Applied(session), order });
         }

@@ -26,7 +26,7 @@ impl Fleet {
         let keys = LinkKeys { current: Key([7; 32]), also_accepted: None };
         let boot = |&host: &HostId| {
             let keys = ids.iter().filter(|&&other| other != host).map(|&other| (other, keys)).collect();
-            let config = Config { host, groups: Group::plan(&ids), keys, rate_bit_s: None };
+            let config = Config { host, groups: Group::plan(&ids), keys, ..Config::default() };
             Some(Failover::boot(config, host.0.into(), Epoch(1), now))
         };
         let (hosts, rng) = (ids.iter().map(boot).collect(), ChaCha8Rng::seed_from_u64(1));
@@ -38,7 +38,9 @@ impl Fleet {
         while self.now < end {
             self.now = self.now + STEP;
             while let Some((_, to, datagram)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
-                self.hosts[to.0 as usize].iter_mut().for_each(|host| host.on_datagram(&datagram, self.now));
+                self.hosts[to.0 as usize]
+                    .iter_mut()
+                    .for_each(|host| _ = host.on_datagram(&datagram, self.now));
             }
             // Hosts are sometimes a step late, so that their heartbeats drift apart.
             for host in self.hosts.iter_mut().flatten().filter(|_| self.rng.random_bool(0.8)) {

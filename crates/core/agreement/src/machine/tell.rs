@@ -1,10 +1,12 @@
 //! Composes each neighbour's message from what the bus knows.
 
 use super::Agreement;
+use crate::peer::Peer;
 use crate::recovery::Watermark;
 use crate::timing::{PathDelay, Start};
-use crate::{Message, Outcomes, Output, Payload, Reason, RecoveryReply, Subtree, Timing, VoteRef};
-use feederwide_model::{Instant, Port, Session};
+use crate::topology::HEIGHT_MAX;
+use crate::{Message, Output, Payload, Reason, RecoveryReply, Subtree, Timing, Versions, Vote, VoteRef};
+use feederwide_model::{Instant, Port, SessionId as Session};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.
@@ -50,8 +52,10 @@ impl<P: Payload> Agreement<P> {
             message.blocker = others.filter_map(|&other| self.peers[other].silence()).min();
             if self.inward() == Some(port) && !self.outcomes.is_over(self.session) {
                 let tallest = self.topology.tallest_outer().map(|port| self.peers[port].bus);
-                message.offered_vote =
-                    self.votes.offered_vote(self.session, tallest).filter(|_| self.has_all_votes());
+                message.offered_vote = self
+                    .votes
+                    .offered_vote(self.session, tallest)
+                    .filter(|_| self.has_all_votes() && self.sees_its_version());
                 if self.report_blocker_at().is_some_and(|at| at <= now) {
                     message.blocker = self.blocker_behind();
                 }
@@ -89,9 +93,9 @@ impl<P: Payload> Agreement<P> {
     /// The most telling thing known to be wrong here or further out.
     fn blocker_behind(&self) -> Option<Reason<P::Obstacle>> {
         let bus = self.bus;
-        let unforecast = (self.solving() < self.session).then_some(Reason::NoForecast(bus));
+        let unforecast = (self.forecasts.solving() < self.session).then_some(Reason::NoForecast(bus));
         let blocked = self.obstacle.map(|obstacle| Reason::Blocked { obstacle, bus });
-        let own = [unforecast, blocked, self.objection()].into_iter().flatten();
+        let own = [unforecast, self.version_blocker(), blocked, self.objection()].into_iter().flatten();
         self.outer_peers().filter_map(|(_, peer)| peer.known_blocker()).chain(own).min()
     }
 
@@ -104,6 +108,10 @@ impl<P: Payload> Agreement<P> {
         self.silence().or(self.objection())
     }
 
+    fn peers_except(&self, port: Port) -> impl Iterator<Item = &Peer<P::Summary, P::Obstacle>> + Clone {
+        self.peers[..port].iter().chain(&self.peers[port + 1..])
+    }
+
     fn ports_where(&self, holds: impl Fn(Port) -> bool) -> Vec<Port> {
         (0..self.peers.len()).filter(|&port| holds(port)).collect()
     }
@@ -112,32 +120,46 @@ impl<P: Payload> Agreement<P> {
     fn compose(&self, port: Port, others_have_answered: bool) -> Message<P::Summary, P::Obstacle> {
         let peer = &self.peers[port];
         let slack = if self.inward() == Some(port) { 0 } else { self.slack(port) };
+        let height = self.topology.height_from(port);
+        let has_border = self.peers_except(port).any(Peer::leads_to_border);
         Message {
             caught_up: self.is_caught_up(),
-            subtree: others_have_answered.then(|| Subtree { height: self.topology.height_from(port), slack }),
-            recovery_reply: (others_have_answered && !peer.caught_up).then(|| self.recovery_reply(port)),
+            subtree: others_have_answered.then_some(Subtree { height, slack, has_border }),
+            recovery_reply: (others_have_answered && !peer.caught_up && !self.is_relaying_from(port))
+                .then(|| self.recovery_reply(port)),
             restarted_since: Session(0),
             session: self.session,
             dated: self.start.is_some(),
-            outcomes: Outcomes { commit: self.decision.or(self.outcomes.commit), ..self.outcomes },
+            versions: Versions {
+                side: if others_have_answered && height < HEIGHT_MAX {
+                    self.view.minus(peer.versions.side)
+                } else {
+                    Default::default()
+                },
+                session: self.version,
+                commit: self.commit_record.tree,
+            },
+            outcomes: self.outcomes,
             chosen: self.chosen(port),
+            verdict: self.verdict(port),
             released: self.switch.released(),
             blocker: None,
             offered_vote: None,
         }
     }
 
-    /// The neighbour's vote in the newest commit. Only one that has restarted since needs more than its number.
+    /// The neighbour's vote in the newest commit.
     fn chosen(&self, port: Port) -> Option<VoteRef> {
-        let own = match self.decision {
-            Some(decision) => self.votes.find(decision.session, decision.candidate),
-            None => self.commit_record.chosen.as_ref(),
-        };
-        let Some(own) = own else {
+        let Some(own) = &self.commit_record.chosen else {
             let id =
                 self.onward.filter(|_| self.is_caught_up() && self.topology.tallest_outer() == Some(port))?;
             return Some(VoteRef { id, onward: None });
         };
+        self.cited(own, port)
+    }
+
+    /// The neighbour's vote that `own` stands on. Only one that has restarted since needs more than its number.
+    pub(super) fn cited(&self, own: &Vote<P::Summary, P::Setpoints>, port: Port) -> Option<VoteRef> {
         let peer = &self.peers[port];
         let cited = own.vote_of(peer.bus)?;
         Some(VoteRef { onward: cited.onward.filter(|_| peer.restarted_in >= own.session), ..cited })
@@ -145,11 +167,9 @@ impl<P: Payload> Agreement<P> {
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
         let Some(watermark) = self.watermark else {
-            let others = self.peers.iter().enumerate().filter(|&(other, _)| other != port);
-            return RecoveryReply::relayed(
-                self.votes.session(),
-                others.filter_map(|(_, peer)| peer.recovery_reply),
-            );
+            let replies = self.peers_except(port).filter_map(|peer| peer.recovery_reply);
+            let border = self.peers_except(port).map(Peer::border_watermark).max().unwrap_or_default();
+            return RecoveryReply { border, ..RecoveryReply::relayed(self.votes.session(), replies) };
         };
         watermark.reply(self.votes.session().max(self.peers[port].voted))
     }

@@ -2,6 +2,7 @@
 
 mod intake;
 mod missing_forecast;
+mod numbering;
 mod saved;
 
 use crate::formulation::{Message, Solver};
@@ -9,16 +10,15 @@ use crate::iterate_message::IterateMessage;
 use crate::iteration::{ITERATE_LANE, Iteration};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
-use crate::session_limit::SessionLimit;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
     Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
 };
-use feederwide_agreement::Sole;
-use feederwide_link::{Address, Identity, Link, Neighbour, Received, Rival, Transmission};
-use feederwide_model::{Epoch, Fingerprint, HostId, Instant, Port, Session, Site};
+use feederwide_agreement::Arrival;
+use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Port, Session, SessionId, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -45,8 +45,8 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
-    /// If given, sessions up to this are believed however far they jump, and all above it are refused and forgotten.
-    pub session_limit: Option<Session>,
+    /// The neighbours that were provisioned on the same host as this bus, and so always run beside it.
+    pub same_shard: Vec<BusId>,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -60,31 +60,27 @@ pub struct Controller {
     iteration: Iteration,
     voting: Voting,
     tree_wide: TreeWide,
-    session_limit: SessionLimit,
+    /// The highest session number that this incarnation has come across, even if it was refused.
+    highest_number: Session,
     /// The session of the newest forecast that is not a provisional one.
-    newest_real: Session,
-    /// The trees that the forecast being solved is meant for.
-    trees: Vec<Fingerprint>,
+    newest_real: SessionId,
     forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
-    waiting_since: Option<(Session, Instant)>,
+    waiting_since: Option<(SessionId, Instant)>,
     booted_at: Instant,
     undated: VecDeque<Undated>,
-    /// Saves that the boot found necessary.
-    rewrites: Vec<(Slot, Vec<u8>)>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
     checkpoint_due: Option<Instant>,
     corrupt_records: u32,
     solves: u64,
-    has_stood_down: bool,
 }
 
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, session_limit } =
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, same_shard } =
             config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
@@ -94,10 +90,9 @@ impl Controller {
             })
             .collect();
 
-        let records = Records::new(&site);
-        let Saved { checkpoint, agreement: votes, corrupt_records, rewrites } =
-            Saved::read(saved, (&site, &records), session_limit);
-        let newest_real = checkpoint.as_ref().map_or(Session(0), |saved| saved.newest_real);
+        let records = Records::of_bus(site.bus);
+        let Saved { checkpoint, agreement: votes, corrupt_records } = Saved::read(saved, &site, &records);
+        let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
         let mut tree_wide = TreeWide::new(Settings { method, safe_but_unproved }, links.len(), now);
@@ -106,9 +101,10 @@ impl Controller {
         let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
-        let mut voting = Voting::boot(&site, votes, Some(newest_real), first_vote, now);
+        let mut voting = Voting::boot(&site, votes, Some(newest_real), trees.clone(), first_vote, now);
+        voting.agreement.set_shard(&same_shard);
         if iteration.session() > newest_real {
-            voting.agreement.on_provisional_forecast(now, iteration.session());
+            let _ = voting.agreement.on_forecast(now, iteration.session(), &trees, Arrival::Provisional);
         }
         let pending_io = PendingIo::default();
         Self {
@@ -117,20 +113,17 @@ impl Controller {
             iteration,
             voting,
             tree_wide,
-            session_limit: SessionLimit { fixed: session_limit },
+            highest_number: Session(0),
             newest_real,
-            trees,
             forecasts: Forecasts::default(),
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
-            rewrites,
             pending_io,
             records,
             checkpoint_due: None,
             corrupt_records,
             solves: 0,
-            has_stood_down: false,
         }
     }
 
@@ -160,58 +153,29 @@ impl Controller {
         if !is_readable {
             link.count_malformed();
         }
-        if link.rival().is_some() {
-            self.stand_down(now);
-        }
         self.pass_on_if_admissible(port, now);
         None
     }
 
-    /// Ends this incarnation's part for good: it will not iterate, vote, answer, report or give orders any more.
-    ///
-    /// It does so by itself when a neighbour has accepted a [`rival`](Self::rival). It still saves forecasts for the
-    /// host's next incarnation, and keeps asking its neighbours about rivals.
-    pub fn stand_down(&mut self, now: Instant) {
-        if !std::mem::replace(&mut self.has_stood_down, true) {
-            self.links.iter_mut().for_each(|link| link.stand_down(now));
-        }
+    /// The highest epoch that a neighbour has accepted in this incarnation's place. Once there is one, it does nothing more.
+    pub fn rival(&self) -> Option<Epoch> {
+        self.links.iter().filter_map(Link::rival).max()
     }
 
-    /// What has displaced this incarnation, if anything has: the highest epoch that a neighbour has accepted in its
-    /// place, which is silent only if all of those neighbours say so.
-    pub fn rival(&self) -> Option<Rival> {
-        self.links.iter().filter_map(Link::rival).reduce(Rival::merge)
-    }
-
-    /// Whether a neighbour that accepts this incarnation has heard from another live one.
-    pub fn is_contested(&self) -> bool {
-        self.links.iter().any(Link::is_contested)
-    }
-
-    /// Asks the neighbour on `port`, until it answers, to confirm that it accepts this incarnation.
-    pub fn probe(&mut self, now: Instant, port: Port) {
-        self.links[port].probe(now);
-    }
-
-    /// What the neighbour on `port` has confirmed: when the newest [`probe`](Self::probe) that it has answered was sent,
-    /// and which sessions it has said are over. A higher incarnation needs every neighbour to catch up, so none had by then.
-    pub fn confirmed_by(&self, port: Port) -> Sole {
-        Sole {
-            until: self.links[port].confirmed_at().unwrap_or_default(),
-            up_to: self.voting.over_up_to(port),
-        }
-    }
-
-    /// For a host that knows of a second copy: what neighbours on other hosts have [confirmed](Self::confirmed_by). From
-    /// the first call on, a session is reported as failed only if that covers it or its deadline. Otherwise it is reported
-    /// as in doubt, even after standing down.
-    pub fn set_sole(&mut self, sole: Sole) {
-        self.voting.agreement.set_sole(sole);
+    /// For a host that knows of a second copy: until when its lease shows that it was the only one. From the first call
+    /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
+    pub fn set_sole_until(&mut self, until: Instant) {
+        self.voting.agreement.set_sole(until);
     }
 
     /// Whether every neighbour has accepted this incarnation and answered it.
     pub fn is_caught_up(&self) -> bool {
         self.voting.agreement.is_caught_up()
+    }
+
+    /// Whether this bus decides for its tree.
+    pub fn is_centre(&self) -> bool {
+        self.is_caught_up() && self.voting.agreement.inward().is_none()
     }
 
     /// A save is durable.
@@ -227,7 +191,7 @@ impl Controller {
     /// Takes news of the device at this position in [`Site::devices`].
     ///
     /// A host that can tell calls this after the boot, whenever a condition changes, and in answer to
-    /// [`Action::ProbeDevices`]. Where it never does, the devices are taken to follow any setpoint.
+    /// [`Action::ProbeDevices`]. Where it never does, the bus only advises, and so must every other with devices.
     pub fn on_device_condition(&mut self, now: Instant, device: usize, condition: DeviceCondition) {
         let could_vote = self.iteration.solved_problem().is_some();
         if self.iteration.set_device_condition(&self.site, device, condition) {
@@ -242,7 +206,7 @@ impl Controller {
             Some(IoRequest::Record(receipt) | IoRequest::Order(receipt)) => {
                 self.voting.agreement.on_done(receipt)
             }
-            Some(IoRequest::Checkpoint | IoRequest::Rewrite) | None => {}
+            Some(IoRequest::Checkpoint) | None => {}
         }
     }
 
@@ -261,6 +225,11 @@ impl Controller {
             && self.links.iter().all(|link| link.is_up(now))
     }
 
+    /// Whether the path to the neighbour on `port` may be cut.
+    pub fn suspects_path(&self, port: Port, now: Instant) -> bool {
+        self.links[port].is_suspect(now)
+    }
+
     /// Replaces one link's keys, without interrupting it.
     pub fn set_keys(&mut self, port: Port, keys: LinkKeys) {
         self.links[port].set_keys(keys);
@@ -268,15 +237,11 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        self.rewrite(out);
-        if self.has_stood_down {
-            let doubts_due = self.voting.report_doubts(&self.site, now, out);
-            return [doubts_due, self.checkpoint_if_due(now, out), self.transmit(now, out)]
-                .into_iter()
-                .flatten()
-                .min();
+        if self.rival().is_some() {
+            return None;
         }
         // First, so that no iterate of the former session is sent in the same poll.
+        self.take_up_if_renumbered(now);
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         let wakes = [
@@ -300,7 +265,7 @@ impl Controller {
         let (stepped, wake) = self.iteration.advance(&mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
-            self.voting.agreement.set_objection(self.objection(now));
+            self.voting.agreement.set_objection(self.objection());
             self.voting.agreement.on_setpoints_changed();
             self.checkpoint_due.get_or_insert(now + CHECKPOINT_INTERVAL);
         }
@@ -308,8 +273,8 @@ impl Controller {
     }
 
     fn vote_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        self.voting.agreement.set_machine(self.tree_wide.clock().machine());
         let basis = Basis {
-            trees: &self.trees,
             digest: self.tree_wide.digest(),
             safe_but_unproved: self.tree_wide.settings().safe_but_unproved,
             is_provisional: self.is_provisional(),
@@ -332,12 +297,6 @@ impl Controller {
         )
     }
 
-    fn rewrite(&mut self, out: &mut Vec<Action>) {
-        for (slot, record) in self.rewrites.drain(..) {
-            out.push(Action::Save { ticket: self.pending_io.issue(IoRequest::Rewrite), slot, record });
-        }
-    }
-
     /// A slow disk gets one checkpoint at a time.
     fn checkpoint_if_due(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         let due = self.checkpoint_due.filter(|_| !self.pending_io.is_open(IoRequest::Checkpoint))?;
@@ -348,7 +307,12 @@ impl Controller {
         let (header, iterate) = (self.tree_wide.header()?, self.iteration.checkpoint()?);
         let record = self.records.seal(
             ITERATE_SLOT,
-            &SavedIterate { header, newest_real: self.newest_real, trees: self.trees.clone(), iterate },
+            &SavedIterate {
+                header,
+                newest_real: self.newest_real,
+                trees: self.voting.agreement.trees().to_vec(),
+                iterate,
+            },
         );
         let ticket = self.pending_io.issue(IoRequest::Checkpoint);
         out.push(Action::Save { ticket, slot: ITERATE_SLOT, record });
@@ -358,7 +322,6 @@ impl Controller {
     fn transmit(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
         self.voting.tell(&mut self.links, now);
         for (port, link) in self.links.iter_mut().enumerate() {
-            link.set_needed(!self.voting.agreement.is_session_over());
             while let Some(Transmission { datagram, copies, gap, host }) = link.poll(now) {
                 out.push(Action::Transmit { port, host, datagram, copies, gap });
             }
@@ -370,26 +333,25 @@ impl Controller {
     pub fn status(&self, now: Instant) -> Status {
         let agreed = self.voting.agreement.status(now);
         let phase = match agreed.phase.into() {
-            _ if self.has_stood_down => Phase::Displaced,
             Phase::Idle if !self.iteration.has_caught_up() => Phase::Joining,
             phase => phase,
         };
         Status {
             bus: self.site.bus,
-            session: agreed.session,
-            forecast: self.newest_real,
+            session: agreed.session.number(),
+            forecast: self.newest_real.number(),
             provisional_forecast: self.forecasts.newest(ForecastKind::Provisional),
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
-            tree: self.voting.tree(),
+            tree: self.voting.agreement.view(),
             lead_s: agreed.lead.as_secs_f64(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
-            applied: self.voting.applied(now).filter(|_| !self.has_stood_down),
+            applied: self.voting.applied(now),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),
-            held_up_by: self.voting.held_up_by(self.site.bus, now).filter(|_| !self.has_stood_down),
+            held_up_by: self.voting.held_up_by(self.site.bus, now),
             corrupt_records: self.corrupt_records,
             links: self.links.iter().map(|link| link.status(now)).collect(),
         }
@@ -407,16 +369,16 @@ impl Controller {
 
     /// The iterate and the session that it is for. With the next two, this lets a test bench check restarts.
     pub fn iterate(&self) -> (Session, &Solver) {
-        (self.iteration.session(), self.iteration.solver())
+        (self.iteration.session().number(), self.iteration.solver())
     }
 
     /// The last iterate that this incarnation took from the neighbour on `port`, with its session.
     pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.heard(port)
+        self.iteration.heard(port).map(|(session, message)| (session.number(), message))
     }
 
     /// The last iterate that this incarnation gave to the link on `port`, with its session.
     pub fn said(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.said(port)
+        self.iteration.said(port).map(|(session, message)| (session.number(), message))
     }
 }

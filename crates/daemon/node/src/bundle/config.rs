@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::time::Duration;
 
 /// The port that a node uses unless told otherwise, for datagrams and for HTTP alike.
 pub const DEFAULT_PORT: u16 = 7400;
@@ -33,7 +32,8 @@ pub struct NodeConfig {
     /// same throughout a tree.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub safe_but_unproved: bool,
-    /// For undoing or allowing a jump in the session numbers: all up to this are believed, and all above it forgotten.
+    /// Has no effect any more. It is still read, so that a file which has it does not keep the node from starting.
+    #[serde(default, skip_serializing)]
     pub session_limit: Option<Session>,
     /// Where the controllers' durable state is kept.
     pub data_dir: PathBuf,
@@ -118,7 +118,8 @@ pub struct SunSpecConfig {
     pub units: Vec<SunSpecUnit>,
 }
 
-fn default_revert_s() -> u16 {
+/// The `revert_s` of a bundle that gives none.
+pub fn default_revert_s() -> u16 {
     DeviceTiming::default().revert.as_secs() as u16
 }
 
@@ -139,12 +140,6 @@ pub struct SunSpecUnit {
 }
 
 impl SunSpecConfig {
-    pub(crate) fn timing(&self) -> DeviceTiming {
-        let [revert, write_delay] =
-            [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
-        DeviceTiming { revert, write_delay }
-    }
-
     pub(crate) fn unit_of(&self, device: DeviceId) -> Option<SunSpecUnit> {
         self.units.iter().find(|unit| unit.device == device).copied()
     }

@@ -1,12 +1,12 @@
-//! Things that are due to happen at a bus, and the one order in which they do.
+//! Things that are due to happen at a machine, and the one order in which they do.
 
 use super::EventQueue;
-use crate::host::{DriverNews, Notice, Remote};
+use crate::machine::Visit;
 use feederwide_controller::ForecastRecord;
 use feederwide_model::Instant;
 use std::cmp::Ordering;
 
-/// One input to one actor.
+/// One input to one machine. Machines are the *actors* of the engine, and are known by their numbers.
 #[derive(Debug)]
 pub(crate) struct Event {
     pub at: Instant,
@@ -20,29 +20,21 @@ pub(crate) struct Event {
 
 #[derive(Debug)]
 pub(crate) enum Input {
-    Datagram {
-        port: u32,
-        bytes: Vec<u8>,
-    },
-    /// With the time at which it was issued.
-    Forecast(Box<ForecastRecord>),
-    /// A timer of the controller, of its driver or of a device may be due.
+    /// It arrives over the wire with this index among the machine's own.
+    Datagram { wire: u32, bytes: Vec<u8> },
+    /// For the bus with this index among the machine's own.
+    Forecast(usize, Box<ForecastRecord>),
+    /// A timer of the host may be due.
     Wake,
-    /// The disk has finished a sync begun in this incarnation of the controller.
-    Synced {
-        incarnation: u32,
-    },
-    /// The device driver of this incarnation of the controller has news for it.
-    Driver {
-        incarnation: u32,
-        news: DriverNews,
-    },
-    /// Something passes between a standby and its bus's devices.
-    Remote(Box<Remote>),
-    Notice(Box<Notice>),
-    /// One of the host's scheduled faults begins.
+    /// The revert timer of a device of that bus may have run out.
+    Revert(usize),
+    /// The disk has finished a sync that this incarnation of the process began.
+    Synced { incarnation: u32 },
+    /// Something passes between a supervisor and a device.
+    Visit(Box<Visit>),
+    /// One of the machine's scheduled faults begins.
     FaultBegins(usize),
-    /// One of the host's scheduled faults ends.
+    /// One of the machine's scheduled faults ends.
     FaultEnds(usize),
 }
 

@@ -1,52 +1,16 @@
-//! A few dozen hosts that one thread at a time moves through virtual time.
+//! The machines of a few dozen buses, which one thread at a time moves through virtual time.
 
-use super::{Event, Input};
+use super::Event;
 use crate::Work;
-use crate::host::{Host, Machine};
 use crate::log::Entry;
-use feederwide_controller::Action;
+use crate::machine::Machine;
+use feederwide_host::Output;
 use feederwide_model::Instant;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-/// Whatever events are delivered to.
-pub(crate) enum Actor {
-    Host(Box<Host>),
-    Machine(Box<Machine>),
-}
-
-impl Actor {
-    /// The actors of other machines that it can cause events for.
-    pub fn peers(&self) -> Vec<u32> {
-        let (wires, candidates) = match self {
-            Self::Host(host) => (host.wires(), host.candidates()),
-            Self::Machine(machine) => (machine.wires(), &[][..]),
-        };
-        wires
-            .iter()
-            .flat_map(|wire| &wire.ends)
-            .map(|&(_, actor)| actor)
-            .chain(candidates.iter().copied())
-            .collect()
-    }
-
-    fn take(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
-        match self {
-            Self::Host(host) => host.take(now, input, queue),
-            Self::Machine(machine) => machine.take(now, input, queue),
-        }
-    }
-
-    fn react(&mut self, now: Instant, queue: &mut EventQueue) {
-        match self {
-            Self::Host(host) => host.react(now, queue),
-            Self::Machine(machine) => machine.react(now, queue),
-        }
-    }
-}
-
 pub(crate) struct Region {
-    pub actors: Vec<Actor>,
+    pub actors: Vec<Machine>,
     pub queue: EventQueue,
 }
 
@@ -59,8 +23,8 @@ pub(crate) struct EventQueue {
     pub log: Vec<Entry>,
     /// All that the hosts have done so far.
     pub work: Work,
-    /// Room for a controller's actions, kept to save allocations.
-    pub actions: Vec<Action>,
+    /// Room for a host's outputs, kept to save allocations.
+    pub outputs: Vec<Output>,
 }
 
 impl EventQueue {
@@ -71,7 +35,7 @@ impl EventQueue {
 
 impl Region {
     /// `actors` are numbered from `first`.
-    pub fn new(first: u32, actors: Vec<Actor>) -> Self {
+    pub fn new(first: u32, actors: Vec<Machine>) -> Self {
         let own = first..first + actors.len() as u32;
         let queue = EventQueue {
             own,
@@ -79,7 +43,7 @@ impl Region {
             outbox: Vec::new(),
             log: Vec::new(),
             work: Work::default(),
-            actions: Vec::new(),
+            outputs: Vec::new(),
         };
         Self { actors, queue }
     }

@@ -1,8 +1,8 @@
 //! The fourth promise across each link: no iterate that a bus takes in is stale, and none that it sends is reset.
 
 use super::Violation;
-use crate::host::IterateDigest;
 use crate::log::Observation;
+use crate::machine::IterateDigest;
 use feederwide_grid::Network;
 use feederwide_model::{Port, Session};
 use feederwide_record::Promise;

@@ -1,0 +1,33 @@
+//! The pure state machine of one machine. The daemon and the simulator both drive exactly this, and supply only clocks,
+//! sockets, disks and devices.
+//!
+//! A [`Host`] can run a few *shards*: the buses that were provisioned on it, and those of the hosts that it stands by
+//! for. It starts and stops their controllers, gives each its inputs, and turns what they ask for into [`Output`]s.
+//!
+//! | module | concern |
+//! | --- | --- |
+//! | `host` | its state, and its inputs |
+//! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
+//! | `review` | looking after the leases, and starting and stopping shards to match |
+//! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
+//! | `bus` | one bus's records, held forecasts, controller and supervisor |
+//! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
+//! | `disk` | which writes are durable, and whether the disk works |
+//! | `config` | what a host is told, and how it takes a new bundle while it runs |
+
+mod bus;
+mod config;
+mod disk;
+mod forward;
+mod host;
+mod interface;
+mod poll;
+mod review;
+mod schedule;
+mod shard;
+mod status;
+
+pub use config::{BusConfig, Config, Settings};
+pub use host::Host;
+pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
+pub use status::{BusStatus, Status};

@@ -1,0 +1,134 @@
+//! The fourth promise, as far as one host can see it. [`crate::watch`] joins up both ends of each link.
+
+use crate::log::Observation;
+use feederwide_controller::{Action, Controller, EventKind, ITERATE_SLOT, Message, Solver};
+use feederwide_host::Record;
+use feederwide_model::{Port, Session};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+/// An iterate on a link: its session, and a digest of its values.
+pub(crate) type IterateDigest = (Session, u64);
+
+/// What a bus's controller held when it saved each iterate, by a digest of the saved bytes. A standby reads an entry
+/// only after the copy has reached it, so sharing this between threads cannot change a run.
+pub(crate) type SavedIterates = Arc<Mutex<BTreeMap<u64, IterateDigest>>>;
+
+/// Looks into a controller after everything that it does. It outlives the controller's deaths.
+#[derive(Debug, Default)]
+pub(crate) struct Inspector {
+    pub saved: SavedIterates,
+    /// The iterate that the machine has last written for the bus, or has found on its disk.
+    pub on_disk: Option<Record>,
+    /// The newest session that this incarnation has resumed or been given a forecast for.
+    session: Session,
+    /// The newest session that this incarnation has resumed or asked to save.
+    saved_session: Session,
+    /// Whether this incarnation has had a forecast, and not only what was on its disk.
+    has_forecast: bool,
+    /// The newest session for which any incarnation has been given a provisional forecast.
+    provisional: Session,
+    said: Vec<Option<IterateDigest>>,
+    heard: Vec<Option<IterateDigest>>,
+    pub observations: Vec<Observation>,
+}
+
+impl Inspector {
+    pub fn new(saved: SavedIterates, on_disk: Option<Record>) -> Self {
+        Self { saved, on_disk, ..Self::default() }
+    }
+
+    /// A controller must resume from exactly the iterate on its disk, or from none if that is damaged.
+    pub fn booted(&mut self, controller: &Controller, ports: usize) {
+        let expected = self.on_disk.as_ref().and_then(|bytes| self.saved.lock().get(&digest(bytes)).copied());
+        let (session, solver) = controller.iterate();
+        if expected.map_or(session != Session(0), |expected| expected != (session, estimate_digest(solver))) {
+            let saved = expected.map_or(Session(0), |(session, _)| session);
+            self.flag(session, format!("did not resume from its saved iterate of session {saved}"));
+        }
+        (self.session, self.saved_session, self.has_forecast) = (session, session, false);
+        (self.said, self.heard) = (vec![None; ports], vec![None; ports]);
+        self.observations.push(Observation::Booted { resumed: expected.is_some() });
+    }
+
+    pub fn given_forecast(&mut self, session: Session) {
+        self.has_forecast |= session > self.session;
+        self.session = self.session.max(session);
+    }
+
+    pub fn given_provisional(&mut self, session: Session) {
+        self.provisional = self.provisional.max(session);
+    }
+
+    /// A controller must not take in an iterate from an older session than its own.
+    pub fn given_datagram(&mut self, controller: &Controller, port: Port) {
+        let heard = controller.heard(port).map(|(session, message)| (session, message_digest(message)));
+        if let Some(iterate_digest) = heard.filter(|_| heard != self.heard[port]) {
+            if iterate_digest.0 < controller.iterate().0 {
+                self.flag(
+                    controller.iterate().0,
+                    format!("took in an iterate of session {}", iterate_digest.0),
+                );
+            }
+            self.heard[port] = heard;
+            self.observations.push(Observation::Heard(port, iterate_digest));
+        }
+    }
+
+    /// A controller must speak only of the newest session that it knows, and save that before it votes.
+    pub fn polled(&mut self, controller: &Controller, actions: &[Action]) {
+        let (session, solver) = controller.iterate();
+        if session <= self.provisional {
+            self.given_forecast(session);
+        }
+        for action in actions {
+            match action {
+                Action::Save { slot: ITERATE_SLOT, record, .. } => {
+                    self.saved.lock().insert(digest(record), (session, estimate_digest(solver)));
+                    self.saved_session = session;
+                }
+                Action::Report(vote)
+                    if vote.kind == EventKind::Converged
+                        && self.has_forecast
+                        && vote.session == self.session
+                        && vote.session > self.saved_session =>
+                {
+                    self.flag(vote.session, "voted without having saved an iterate".into());
+                }
+                _ => {}
+            }
+        }
+        for port in 0..self.said.len() {
+            let said = controller.said(port).map(|(session, message)| (session, message_digest(message)));
+            if let Some(iterate_digest) = said.filter(|_| said != self.said[port]) {
+                if iterate_digest.0 != self.session {
+                    self.flag(self.session, format!("sent an iterate of session {}", iterate_digest.0));
+                }
+                self.said[port] = said;
+                self.observations.push(Observation::Said(port, iterate_digest));
+            }
+        }
+    }
+
+    fn flag(&mut self, session: Session, what: String) {
+        self.observations.push(Observation::Wrong(session, what));
+    }
+}
+
+fn estimate_digest(solver: &Solver) -> u64 {
+    digest(format!("{:?}", solver.estimate()).as_bytes())
+}
+
+fn message_digest(message: &Message) -> u64 {
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    digest(&bytes)
+}
+
+fn digest(bytes: &[u8]) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    bytes.hash(&mut hasher);
+    hasher.finish()
+}
