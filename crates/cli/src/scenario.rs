@@ -59,9 +59,23 @@ impl Scenario {
     }
 }
 
+/// Reads a case, and says if part of it has no supply.
+pub fn read(folder: &Path) -> Result<Case> {
+    Ok(Case::read(folder).inspect(note_unsupplied)?)
+}
+
+pub fn note_unsupplied(case: &Case) {
+    if let Some(first) = case.unsupplied().first() {
+        let count = case.unsupplied().len();
+        eprintln!(
+            "note: open switches leave {count} buses without supply, such as bus {first}. They are left out."
+        );
+    }
+}
+
 /// Reads a case that the controllers are to solve with this `solver`.
 pub fn read_case(folder: &Path, solver: Method) -> Result<Case> {
-    let case = Case::read(folder)?;
+    let case = read(folder)?;
     if solver == Method::Plain && case.network().is_unbalanced() {
         return Err(bad_input(anyhow!(
             "{} is unbalanced, and `--solver plain` is only for balanced cases",

@@ -1,10 +1,11 @@
 //! `feederwide change`
 
 use crate::exit::{Exit, bad_input};
+use crate::scenario::note_unsupplied;
 use anyhow::{Context, Result};
 use feederwide_grid::{Change, Fields};
 use feederwide_model::{BusId, DeviceId};
-use feederwide_provision::{Effect, Host, Update};
+use feederwide_provision::{Division, Effect, Host, Update};
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -35,6 +36,10 @@ pub struct Args {
     /// Remove these buses, which must have no devices and feed no others.
     #[arg(long, value_name = "BUS", num_args = 1..)]
     remove_bus: Vec<u64>,
+    /// With standbys: give other hosts the seats that retired hosts have left in their groups. Every host that an earlier
+    /// change retired must be switched off for good.
+    #[arg(long, requires = "bundles")]
+    refill_groups: bool,
     /// Only check the change, and say which hosts it would affect.
     #[arg(long)]
     dry_run: bool,
@@ -43,7 +48,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     let (change, placed) = args.change().map_err(bad_input)?;
     let draft = change.draft(&args.case)?;
-    let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed).map_err(bad_input);
+    let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed, args.refill_groups).map_err(bad_input);
     let update = args.bundles.as_ref().map(plan).transpose()?;
     if !args.dry_run {
         draft.commit().with_context(|| format!("writing {}", args.case.display()))?;
@@ -57,11 +62,15 @@ pub fn run(args: &Args) -> Result<Exit> {
         out,
         "The network is radial, with {buses} buses and {devices} devices, and is {depth} hops deep."
     )?;
+    note_unsupplied(&draft.case);
     if let Some(update) = &update {
-        writeln!(out, "{} of {} hosts are affected.", update.effects().count(), update.hosts())?;
+        let hosts = update.division().hosts().iter().filter(|host| !host.is_retired()).count();
+        writeln!(out, "{} of {hosts} hosts are affected.", update.effects().count())?;
         for (name, effect) in update.effects() {
             writeln!(out, "  {name}: {}", describe(effect))?;
         }
+        warn_of_groups(update.division());
+        super::provision::warn_of_exposure(update.division());
     }
     if args.dry_run {
         writeln!(out, "Nothing was written.")?;
@@ -90,6 +99,24 @@ impl Args {
     }
 }
 
+fn warn_of_groups(division: &Division) {
+    let (stranded, vacancies) = (Vec::from_iter(division.stranded()), division.groups_with_vacancies());
+    if let Some(first) = stranded.first() {
+        eprintln!(
+            "warning: if the hosts whose buses have no supply lose power, {} others lose the majority of their groups, \
+             such as {}. Their trees then commit nothing.",
+            stranded.len(),
+            first.name
+        );
+    }
+    if vacancies > 0 {
+        eprintln!(
+            "note: {vacancies} groups have a vacant seat, and bear fewer failures. Once the retired hosts are off for \
+             good, run `change` with --refill-groups."
+        );
+    }
+}
+
 fn fields(row: &str) -> Result<Fields, String> {
     let field = |text: &str| {
         let (column, value) = text.split_once('=').ok_or(format!("`{text}` is not COLUMN=VALUE"))?;
@@ -103,7 +130,7 @@ fn describe(effect: &Effect) -> String {
         Effect::Changed(buses) => {
             let buses: String = buses.iter().map(|bus| format!(" {bus}")).collect();
             let which = if buses.is_empty() { buses } else { format!(" (buses{buses})") };
-            format!("install its sites.json and keys.json, and reload{which}")
+            format!("install its sites.json and keys, and reload{which}")
         }
         Effect::New => {
             "is new; give it a driver in [devices] if the others have one, and install its bundle".to_owned()

@@ -2,9 +2,10 @@
 
 use crate::exit::Exit;
 use crate::output::{self, Format};
+use crate::scenario::read;
 use feederwide_bench::outline::outline;
 use feederwide_channel::Profile;
-use feederwide_grid::{Case, UnratedReactance};
+use feederwide_grid::UnratedReactance;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
@@ -36,7 +37,7 @@ The relaxation can waste reactive power in such a line for nothing, so sessions 
 may fail as inexact. Set its `i_max_pu`, or let `feederwide tighten CASE OUT --rate-reactances` set all of them.";
 
 pub fn run(args: &Args) -> anyhow::Result<Exit> {
-    let case = Case::read(&args.case)?;
+    let case = read(&args.case)?;
     output::print(&outline(&case, args.links), args.format)?;
     if args.links.is_some() && args.format == Format::Table {
         writeln!(io::stdout(), "{LEGEND}")?;

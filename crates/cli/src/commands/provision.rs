@@ -107,14 +107,19 @@ fn report_exposure(division: &Division) -> io::Result<()> {
         "The host that sees most is {}: {buses} of {all} buses, or {percent:.1}%.",
         host.name
     )?;
-    if buses == all {
+    warn_of_exposure(division);
+    Ok(())
+}
+
+pub fn warn_of_exposure(division: &Division) {
+    let (host, buses) = division.most_exposed();
+    if buses == division.case().sites().len() {
         let least = if division.has_standbys() { "five hosts with standbys" } else { "two hosts" };
         eprintln!(
             "warning: {} sees the whole network. It takes at least {least} to prevent that.",
             host.name
         );
     }
-    Ok(())
 }
 
 impl Args {

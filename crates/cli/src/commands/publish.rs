@@ -60,8 +60,10 @@ pub fn run(args: &Args) -> Result<Exit> {
         io::stdout().write_all(describe(&fleet, batch, outcomes).as_bytes())?;
     }
     // A covered host's standby is one of the hosts, so it too must have saved the forecast.
-    let is_complete =
-        outcomes.iter().flatten().all(|outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Covered(_)));
+    let is_complete = outcomes
+        .iter()
+        .flatten()
+        .all(|outcome| matches!(outcome, Outcome::Saved(_) | Outcome::Covered(_) | Outcome::Unsupplied));
     Ok(if is_complete { Exit::Success } else { Exit::CheckFailed })
 }
 
@@ -105,6 +107,9 @@ fn describe(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> String {
             Outcome::Refused(reason) => problems.push(format!("  {name} refused it: {reason}\n")),
             &Outcome::Covered(standby) => {
                 covered.push(format!("  {name} did not answer, but {} stands in for it\n", names[standby]))
+            }
+            Outcome::Unsupplied => {
+                covered.push(format!("  {name} was not waited for, since its buses have no supply\n"))
             }
             Outcome::Unanswered => problems.push(format!("  {name} did not answer\n")),
         }

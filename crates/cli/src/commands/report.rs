@@ -2,8 +2,8 @@
 
 use super::verify::Circumstances;
 use crate::exit::Exit;
+use crate::scenario::read;
 use anyhow::Result;
-use feederwide_grid::Case;
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_record::report;
 use std::io::{self, Write};
@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let (case, allowances) = (Case::read(&args.case)?, args.circumstances.allowances(&args.record)?);
+    let (case, allowances) = (read(&args.case)?, args.circumstances.allowances(&args.record)?);
     let report = report::write(&case, &args.record, &allowances, &title_of(&args.case)?, UNWATCHED)?;
     writeln!(io::stdout(), "To see it, open {} in a browser.", report.path.display())?;
     Ok(Exit::Success)

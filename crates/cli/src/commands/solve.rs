@@ -2,9 +2,9 @@
 
 use crate::exit::{Exit, bad_input};
 use crate::output::{self, Format};
+use crate::scenario::read;
 use anyhow::{Context, Result};
 use feederwide_central::{SolveError, solve_sessions};
-use feederwide_grid::Case;
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::Session;
 use std::path::PathBuf;
@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
-    let case = Case::read(&args.case)?;
+    let case = read(&args.case)?;
     let solved = solve_sessions(&case, args.session.map(Session), UNWATCHED);
     let (rows, setpoints) = solved.map_err(|error| match error {
         SolveError::UnknownSession(_) => bad_input(error),

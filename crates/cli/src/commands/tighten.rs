@@ -2,8 +2,9 @@
 
 use crate::exit::{Exit, bad_input};
 use crate::numbers::{non_negative, percent};
+use crate::scenario::read;
 use anyhow::{Context, Result};
-use feederwide_grid::{Case, Margin};
+use feederwide_grid::Margin;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -30,7 +31,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         voltage_pu: args.voltage_pu.unwrap_or(0.0),
         current_share: args.current_percent.unwrap_or(0.0) / 100.0,
     };
-    let case = Case::read(&args.case)?.tightened(margin).map_err(bad_input)?;
+    let case = read(&args.case)?.tightened(margin).map_err(bad_input)?;
     let case = if args.rate_reactances { case.with_rated_reactances() } else { case };
     case.write(&args.out).with_context(|| format!("writing {}", args.out.display()))?;
     Ok(Exit::Success)

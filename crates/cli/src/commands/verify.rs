@@ -3,8 +3,8 @@
 use crate::exit::Exit;
 use crate::numbers::non_negative;
 use crate::output::{self, Format};
+use crate::scenario::read;
 use anyhow::Result;
-use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_record::{Allowances, Figures, SessionRow, Verdict, verify_folder};
 use std::io::{self, Write};
@@ -73,7 +73,7 @@ impl Circumstances {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let allowances = args.circumstances.allowances(&args.record)?;
-    let verdict = verify_folder(&Case::read(&args.case)?, &args.record, &allowances)?;
+    let verdict = verify_folder(&read(&args.case)?, &args.record, &allowances)?;
     let figures = Figures::of(args.counted(&verdict));
     if args.format == Format::Json {
         let Verdict { sessions, breaches, longest_changeover_s } = &verdict;

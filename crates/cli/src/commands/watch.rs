@@ -24,7 +24,7 @@ pub struct Args {
     case: PathBuf,
     #[command(flatten)]
     hosts: HostList,
-    /// Take the hosts and their buses from the bundles in this folder, and not from a list. Use this once `change` has
+    /// Take the hosts and their buses from the roster in this folder of bundles, and not from a list. Use this once `change` has
     /// changed the network. No key or token is read.
     #[arg(long, value_name = "DIR", conflicts_with_all = ["hosts", "nodes"])]
     bundles: Option<PathBuf>,

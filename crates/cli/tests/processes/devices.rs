@@ -292,7 +292,7 @@ fn every_device_must_have_a_unit_of_its_own() {
     let config = format!("{}/node.toml", rig.host.bundle);
     let (original, ports) = (rig.bench.read(&config), &rig.inverters.ports);
     for (from, to, expected) in [
-        ("device = 1", "device = 9", "device 9 is repeated or not on this node"),
+        ("device = 1", "device = 9", "device 1 is missing"),
         ("}, {", "}] # {", "device 1 is missing"),
         (&format!(":{}'", ports[1]), &format!(":{}'", ports[0]), "two devices are unit 7"),
         ("write_delay_s = 2", "write_delay_s = 0", "write_delay_s is 0"),

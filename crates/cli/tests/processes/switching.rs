@@ -42,7 +42,7 @@ fn two_feeders(options: &str) -> (Bench, Vec<Host>) {
 /// Runs a change, checks that it names just the hosts whose files it alters, and returns those.
 fn change(bench: &Bench, hosts: &[Host], line: &str) -> Vec<usize> {
     let files = |host: &Host| {
-        ["sites.json", "keys.json", "token", "node.toml"]
+        ["sites.json", "keys.json", "host-keys.json", "token", "node.toml"]
             .map(|file| fs::read(bench.path(&host.bundle).join(file)).ok())
     };
     let before: Vec<_> = hosts.iter().map(files).collect();
@@ -69,11 +69,15 @@ fn buses(hosts: &[Host]) -> Vec<Value> {
 
 /// Until each of the two trees has one view of itself.
 fn wait_until_settled(hosts: &[Host]) {
+    wait_until_settled_with(hosts, 24);
+}
+
+fn wait_until_settled_with(hosts: &[Host], least_buses: usize) {
     hosts.iter().for_each(Host::wait_until_ready);
     wait_until("the change has spread", || {
         let buses = buses(hosts);
         let trees = BTreeSet::from_iter(buses.iter().map(|bus| bus["tree"].as_u64()));
-        trees.len() == 2 && !trees.contains(&None) && buses.len() >= 24
+        trees.len() == 2 && !trees.contains(&None) && buses.len() >= least_buses
     });
 }
 
@@ -169,9 +173,6 @@ fn a_standby_runs_the_new_network_for_an_affected_host_that_is_down() {
     let (bench, hosts) = two_feeders("--links lan --failover");
     let mut nodes: Vec<_> = start_all(&bench, &hosts).into_iter().map(Some).collect();
     commit(&bench, &hosts, 1);
-    let new_host = "--add-bus bus=24,parent=23,r_pu=0.01,x_pu=0.01,v_min_pu=0.9,v_max_pu=1.1,host=elm";
-    assert!(bench.refusal(&format!("change case --bundles bundles {new_host}")).contains("with standbys"));
-
     nodes[3] = None;
     for host in change(&bench, &hosts, TRANSFER) {
         nodes[host].iter().for_each(|node| reload(&bench, &hosts[host], node));
@@ -183,6 +184,98 @@ fn a_standby_runs_the_new_network_for_an_affected_host_that_is_down() {
     assert!(said.contains("7 of 8 hosts") && is_covered, "{said}");
     live.iter().for_each(|host| host.wait_until_applied(2));
     assert_eq!(buses(&live).len(), 24);
+}
+
+/// The buses of the first feeder up to 6 are not touched, although their hosts stand by for others that are.
+fn untouched(hosts: &[Host]) -> Vec<(Value, Value)> {
+    let buses = buses(&hosts[..3]).into_iter().filter(|bus| bus["bus"].as_u64() < Some(7));
+    buses.map(|bus| (bus["applied"]["session"].clone(), bus["applied"]["setpoints"].clone())).collect()
+}
+
+/// Buses 8 to 11 lose their supply, and with them host 3 its power. It comes back before they do.
+fn a_section_is_switched_out_and_back_in(options: &str) {
+    let (bench, hosts) = two_feeders(options);
+    let mut nodes: Vec<_> = start_all(&bench, &hosts).into_iter().map(Some).collect();
+    commit(&bench, &hosts, 1);
+    let before = untouched(&hosts);
+    nodes[3] = None;
+    for host in change(&bench, &hosts, "change case --bundles bundles --open 1") {
+        nodes[host].iter().for_each(|node| reload(&bench, &hosts[host], node));
+    }
+    let live = [&hosts[..3], &hosts[4..]].concat();
+    wait_until_settled_with(&live, 20);
+    assert_eq!((untouched(&hosts), buses(&live).len()), (before, 20));
+    bench.succeed(&publish(&bench, 2));
+    live.iter().for_each(|host| host.wait_until_applied(2));
+
+    nodes[3] = Some(bench.start_node(&hosts[3]));
+    hosts[3].wait_until_ready();
+    for host in change(&bench, &hosts, "change case --bundles bundles --close 1") {
+        nodes[host].iter().for_each(|node| reload(&bench, &hosts[host], node));
+    }
+    commit(&bench, &hosts, 3);
+    wait_until("its buses are home", || buses(&hosts[3..4]).len() == 3);
+}
+
+#[test]
+fn without_standbys_a_section_is_switched_out_and_back_in() {
+    a_section_is_switched_out_and_back_in("--links lan");
+}
+
+#[test]
+fn with_standbys_a_section_is_switched_out_and_back_in() {
+    a_section_is_switched_out_and_back_in("--links lan --failover");
+}
+
+#[test]
+fn with_standbys_hosts_come_and_go_and_nobody_loses_a_lease() {
+    let (bench, mut hosts) = two_feeders("--links lan --failover");
+    let mut nodes = start_all(&bench, &hosts);
+    commit(&bench, &hosts, 1);
+    let own_lease = |host: &Host| {
+        let failover = host.get("/v1/status")["failover"].clone();
+        failover["shards"].as_array().unwrap().iter().find(|shard| shard["role"] == "home").unwrap().clone()
+    };
+    let leases = |hosts: &[Host]| {
+        Vec::from_iter(hosts[..3].iter().map(|host| own_lease(host)["epoch"].as_u64().unwrap()))
+    };
+    let tolerates = |host: &Host, failures: u64| {
+        wait_until("its group is as large as that", || own_lease(host)["failures_tolerated"] == failures)
+    };
+    let before = leases(&hosts);
+
+    let address = hosts[0].address.replace(".1:", ".9:");
+    let bus = format!("bus=24,parent=23,r_pu=0.01,x_pu=0.01,v_min_pu=0.9,v_max_pu=1.1,host={address}");
+    let affected = change(&bench, &hosts, &format!("change case --bundles bundles --add-bus {bus}"));
+    affected.into_iter().for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    hosts.push(bench.added_host(&hosts[0], &address));
+    nodes.push(bench.start_node(&hosts[8]));
+    wait_until("the new host runs its bus", || buses(&hosts[8..]).len() == 1);
+    wait_until_settled_with(&hosts, 25);
+    commit(&bench, &hosts, 2);
+
+    // Host 3 is retired, and is left on with its old bundle.
+    let removal = "change case --bundles bundles --remove-device 9 11 --remove-bus 11 10 9";
+    let affected = change(&bench, &hosts, removal).into_iter().filter(|&host| host != 3);
+    affected.for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    let (_, retired) = (hosts.remove(3), nodes.remove(3));
+    tolerates(&hosts[2], 2);
+    wait_until_settled_with(&hosts, 22);
+    bench.succeed(&publish(&bench, 3));
+    hosts.iter().for_each(|host| host.wait_until_applied(3));
+
+    drop(retired);
+    let affected = change(&bench, &hosts, "change case --bundles bundles --refill-groups");
+    affected.into_iter().for_each(|host| reload(&bench, &hosts[host], &nodes[host]));
+    tolerates(&hosts[2], 3);
+    assert_eq!(leases(&hosts), before);
+    assert_eq!(change(&bench, &hosts, "change case --bundles bundles --refill-groups"), [0; 0]);
+    bench.succeed("rotate-keys bundles");
+
+    (_, _) = (hosts.pop(), nodes.pop());
+    wait_until_settled_with(&hosts, 22);
+    bench.succeed(&publish(&bench, 4));
+    hosts.iter().for_each(|host| host.wait_until_applied(4));
 }
 
 #[test]

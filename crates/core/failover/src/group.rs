@@ -17,7 +17,7 @@ const STEPS: [isize; 6] = [1, -2, 3, -3, -1, 2];
 /// Adjacent machines often fail together, so in a large enough fleet a step skips one.
 const STRIDE: isize = 2;
 
-/// The hosts that decide among themselves who runs one shard. It is fixed when the fleet is provisioned.
+/// The hosts that decide among themselves who runs one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
@@ -27,6 +27,10 @@ pub struct Group {
     pub standbys: Vec<HostId>,
     /// The hosts that only grant leases.
     pub witnesses: Vec<HostId>,
+    /// How many members have been retired and not replaced. A majority is one of all the seats, these included, since a
+    /// host with an old bundle still counts on them.
+    #[serde(default)]
+    pub vacant: usize,
 }
 
 impl Group {
@@ -45,7 +49,7 @@ impl Group {
             let others = steps.clone().filter_map(|step| hosts.get(place.checked_add_signed(step * stride)?));
             let mut standbys: Vec<HostId> = others.copied().take(STEPS.len()).collect();
             let witnesses = standbys.split_off(standbys_among(hosts.len()).min(standbys.len()));
-            Self { home, standbys, witnesses }
+            Self { home, standbys, witnesses, vacant: 0 }
         };
         hosts.iter().enumerate().map(group).collect()
     }
@@ -58,6 +62,11 @@ impl Group {
     /// Every host of the group.
     pub fn members(&self) -> impl Iterator<Item = HostId> + Clone + '_ {
         self.candidates().chain(self.witnesses.iter().copied())
+    }
+
+    /// The number of its members and of its vacant seats.
+    pub fn seats(&self) -> usize {
+        self.members().count() + self.vacant
     }
 
     /// The place of `host` among the candidates: 0 for the home, and `None` for a witness or a stranger.
@@ -80,7 +89,7 @@ impl Group {
     /// Without standbys the only rival is a second copy of the home, which grants its own claim too. So the two sets
     /// must meet in a witness. All of them are needed to gain the lease, as they are for a session, and one to keep it.
     pub fn quorums(&self) -> Quorums {
-        let members = self.members().count();
+        let members = self.seats();
         if self.has_standbys() {
             Quorums { to_gain: members / 2 + 1, to_keep: members / 2 + 1 }
         } else {

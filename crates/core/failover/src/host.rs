@@ -151,7 +151,7 @@ impl Failover {
         failover
     }
 
-    /// Takes new groups, keys or revisions. Only in a group that has changed does it start afresh, without its lease.
+    /// Takes new groups, keys or revisions. It keeps its leases, unless a shard without standbys has other witnesses now.
     pub fn reconfigure(&mut self, config: Config, now: Instant) {
         let Config { host, groups, keys, revisions, rate_bit_s } = config;
         assert_eq!(host, self.own.host, "a host keeps its number");
@@ -159,7 +159,13 @@ impl Failover {
         for group in groups {
             let has_key = |member| member == host || keys.contains_key(&member);
             assert!(group.members().all(has_key), "host {host} needs a key for each member");
-            let kept = shards.extract_if(.., |shard| *shard.member.group() == group).next();
+            let goes_on = |old: &Group| {
+                *old == group || (old.home == group.home && old.has_standbys() && group.has_standbys())
+            };
+            let mut kept = shards.extract_if(.., |shard| goes_on(shard.member.group())).next();
+            if let Some(shard) = &mut kept {
+                shard.member.regroup(group.clone());
+            }
             self.shards.push(kept.unwrap_or_else(|| {
                 let member = Member::new(self.own, group, Timing::STANDARD, now);
                 Shard { member, running: None, inbox: Inbox::default(), told: None }

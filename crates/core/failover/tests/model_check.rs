@@ -8,6 +8,8 @@
 //! The home's clock may also stand still. It then keeps a lease that has passed to another, and the search shows that.
 //! But the lease is never *confirmed* again, and writes to devices rest on that.
 //!
+//! The witness may be retired, and its seat refilled. Each candidate then takes any version of the group at any time.
+//!
 //! The deep searches, listed in `journal/failover.md`, run with
 //! `cargo test --release -p feederwide-failover --test model_check -- --ignored --nocapture --test-threads 1`.
 
@@ -43,6 +45,8 @@ struct Scenario {
     apart: bool,
     /// Whether the home may be a paused virtual machine during a tick.
     stops: bool,
+    /// Whether host 2 is retired, and host 3 may take its seat.
+    retirement: bool,
     bug: Option<Bug>,
 }
 
@@ -55,6 +59,8 @@ enum Bug {
     StampOnArrival,
     /// The first round does not tell the highest epoch, and the second always seems to have a higher one.
     EpochUntold,
+    /// A seat is refilled although its retired member is still on.
+    RetiredStaysOn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -80,6 +86,8 @@ struct World {
     last_holder: Option<(Process, u32, Epoch)>,
     /// Once the home's clock has stood still: the standby's first lease since, and what that clock showed then.
     takeover: Option<(Epoch, Instant)>,
+    /// Whether host 2 has been switched off, and host 3 given its seat.
+    is_refilled: bool,
     has_epoch_fallen: bool,
     has_changed_hands: bool,
 }
@@ -94,16 +102,33 @@ enum Step {
     Deliver(Message),
     Restart(usize),
     Release(usize),
+    Refill,
+    /// A candidate takes the group in which the third seat has this member, or none.
+    Regroup(usize, Option<u32>),
+}
+
+fn group(witnesses: impl IntoIterator<Item = u32>, vacant: usize) -> Group {
+    Group {
+        home: HostId(0),
+        standbys: vec![HostId(1)],
+        witnesses: witnesses.into_iter().map(HostId).collect(),
+        vacant,
+    }
 }
 
 impl Scenario {
     fn member(&self, host: usize, nonce: u64, booted: Instant) -> (Process, Member) {
         let own = Process { host: HostId(host as u32), nonce };
-        let witnesses = (2..2 + self.witnesses).map(HostId).collect();
-        (
-            own,
-            Member::new(own, Group { home: HostId(0), standbys: vec![HostId(1)], witnesses }, TIMING, booted),
-        )
+        let witnesses = if self.retirement && host == 3 { 3..4 } else { 2..2 + self.witnesses };
+        (own, Member::new(own, group(witnesses, 0), TIMING, booted))
+    }
+
+    fn is_on(&self, world: &World, host: usize) -> bool {
+        match host {
+            2 if self.retirement => !world.is_refilled || self.bug == Some(Bug::RetiredStaysOn),
+            3 if self.retirement => world.is_refilled,
+            _ => true,
+        }
     }
 
     fn deliver(&self, world: &mut World, message: Message) {
@@ -186,7 +211,8 @@ impl Model for Scenario {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let members = (0..2 + self.witnesses as usize).map(|host| self.member(host, 0, Instant::default()));
+        let members = (0..2 + self.witnesses as usize + usize::from(self.retirement))
+            .map(|host| self.member(host, 0, Instant::default()));
         vec![World {
             now: Instant::default() + TIMING.grant,
             members: members.collect(),
@@ -196,6 +222,7 @@ impl Model for Scenario {
             last_holder: None,
             takeover: None,
             lost: Duration::ZERO,
+            is_refilled: false,
             has_epoch_fallen: false,
             has_changed_hands: false,
         }]
@@ -204,10 +231,24 @@ impl Model for Scenario {
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend([Step::Tick, Step::Poll(0), Step::Poll(1), Step::Release(0), Step::Release(1)]);
         steps.extend(self.stops.then_some(Step::StoppedTick));
-        steps.extend(world.held_back.iter().copied().map(Step::Deliver));
-        for from in 0..world.members.len() {
+        steps.extend(
+            world
+                .held_back
+                .iter()
+                .copied()
+                .filter(|message| self.is_on(world, message.to.host.0 as usize))
+                .map(Step::Deliver),
+        );
+        if self.retirement {
+            steps.extend((!world.is_refilled).then_some(Step::Refill));
+            for member in [Some(2), None].into_iter().chain(world.is_refilled.then_some(Some(3))) {
+                steps.extend([Step::Regroup(0, member), Step::Regroup(1, member)]);
+            }
+        }
+        let on = || (0..world.members.len()).filter(|&host| self.is_on(world, host));
+        for from in on() {
             steps.push(Step::Restart(from));
-            let others = (0..world.members.len()).filter(|&to| to != from && !(self.apart && from + to == 1));
+            let others = on().filter(|&to| to != from && !(self.apart && from + to == 1));
             steps.extend(others.flat_map(|to| [Step::Send(from, to), Step::HoldBack(from, to)]));
         }
     }
@@ -236,6 +277,10 @@ impl Model for Scenario {
                     .zombies
                     .extend(Some(former).filter(|former| self.zombies && former.lease(now).is_some()));
             }
+            Step::Refill => (world.is_refilled, world.members[3]) = (true, self.member(3, 0, now)),
+            Step::Regroup(host, member) => {
+                world.members[host].1.regroup(group(member, member.is_none().into()))
+            }
             Step::Release(host) => {
                 world.spend(3).and(before.members[host].1.lease(clock(host)))?;
                 world.members[host].1.release(clock(host));
@@ -248,9 +293,12 @@ impl Model for Scenario {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_HOLDER, |_, world: &World| world.holders() <= 1),
-            // A member that restarts forgets the epochs too. Then only the wall clock or a neighbour can raise them.
+            // A member that restarts or is replaced forgets the epochs too. Then only the wall clock or a neighbour can raise them.
             Property::always(RISING_EPOCHS, |scenario: &Self, world: &World| {
-                !world.has_epoch_fallen || world.lost > Duration::ZERO || world.left[2] < scenario.restarts
+                !world.has_epoch_fallen
+                    || world.is_refilled
+                    || world.lost > Duration::ZERO
+                    || world.left[2] < scenario.restarts
             }),
             Property::always(NEVER_CONFIRMED, |_, world: &World| !world.is_former_lease_confirmed()),
             Property::sometimes(TAKEOVER, |_, world: &World| world.has_changed_hands),
@@ -279,6 +327,7 @@ const THREE: Scenario = Scenario {
     zombies: false,
     apart: true,
     stops: false,
+    retirement: false,
     bug: None,
 };
 
@@ -299,9 +348,11 @@ searches! {
     a_handback: { ticks: 3, releases: 1 } breaks [];
     a_restart_beside_the_former_process: { ticks: 4, restarts: 1, zombies: true } breaks [];
     a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
+    a_seat_is_vacated_and_refilled: { retirement: true } breaks [];
 
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
+    refilling_the_seat_of_a_host_that_is_on: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
@@ -310,5 +361,6 @@ searches! {
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];
     #[ignore] deep_late_message_and_handback: { ticks: 3, delays: 1, releases: 1 } breaks [];
     #[ignore] deep_late_message_and_restart: { ticks: 3, delays: 1, restarts: 1, zombies: true } breaks [];
+    #[ignore] deep_refill: { ticks: 3, retirement: true } breaks [];
     #[ignore] deep_two_restarts: { ticks: 4, restarts: 2, zombies: true } breaks [];
 }

@@ -4,6 +4,7 @@ use crate::bus::Bus;
 use crate::shard::{Guard, Shard};
 use crate::{Host, Tap};
 use feederwide_controller::{ForecastKind, Phase};
+use feederwide_failover::Role;
 use feederwide_model::{BusId, Epoch, Instant, Session, Site};
 use feederwide_supervisor::DeviceStatus;
 
@@ -52,7 +53,12 @@ impl<T: Tap> Host<T> {
     /// A snapshot for operators.
     pub fn status(&self, now: Instant) -> Status {
         let has_standbys = self.shards.iter().any(|shard| shard.guard == Guard::Standbys);
-        let failover = has_standbys.then(|| self.failover.status(now));
+        let mut failover = has_standbys.then(|| self.failover.status(now));
+        if let Some(failover) = &mut failover {
+            // It does not matter who holds a shard that has no buses, since they are all without supply.
+            let has_buses = |home| self.shards.iter().any(|shard| shard.home == home);
+            failover.shards.retain(|shard| shard.role == Role::Witness || has_buses(shard.home));
+        }
         let is_ready = |shard: &Shard| match (shard.epoch(), self.settings.devices) {
             (None, _) => shard.guard == Guard::Standbys,
             (Some(_), Some(timing)) => {

@@ -1,6 +1,7 @@
 //! Giving each host its groups, with standbys or only with witnesses.
 
-use crate::{Division, failover_groups, fresh_key};
+use crate::partition::groups_among;
+use crate::{Division, Host, fresh_key};
 use anyhow::{Result, ensure};
 use feederwide_controller::LinkKeys;
 use feederwide_failover::Group;
@@ -16,8 +17,33 @@ impl Division<'_> {
             hosts >= least,
             "failover needs at least {least} hosts, so that a majority outlives one, not {hosts}"
         );
-        let groups = failover_groups(self.case.network(), &self.host_of);
+        let groups = self.planned_groups();
         Ok(self.with_groups(groups))
+    }
+
+    /// The groups that a new fleet would get, by the numbers of their homes. A retired host has none.
+    pub(crate) fn planned_groups(&self) -> Vec<Group> {
+        let idle = Vec::from_iter((0..self.hosts.len()).filter(|&host| self.is_unsupplied(host)));
+        groups_among(self.case.network(), &self.host_of, &idle)
+    }
+
+    /// Whether all of a host's own buses are without supply, so that it may well be without power too.
+    pub(crate) fn is_unsupplied(&self, host: usize) -> bool {
+        self.buses_of[host].is_empty() && !self.hosts[host].is_retired()
+    }
+
+    /// The hosts whose buses have supply, but cannot be run unless some host whose buses have none is still up.
+    pub fn stranded(&self) -> impl Iterator<Item = &Host> {
+        let has_supply = |host: &HostId| !self.buses_of[host.0 as usize].is_empty();
+        let is_stranded = move |group: &&Group| {
+            has_supply(&group.home) && group.members().filter(has_supply).count() < group.quorums().to_gain
+        };
+        self.groups.iter().filter(is_stranded).map(|group| &self.hosts[group.home.0 as usize])
+    }
+
+    /// How many groups have a vacant seat.
+    pub fn groups_with_vacancies(&self) -> usize {
+        self.groups.iter().filter(|group| group.vacant > 0).count()
     }
 
     /// Takes one group for each host, or none at all.
@@ -42,25 +68,28 @@ impl Division<'_> {
     }
 
     pub(crate) fn failover_plan(&self, index: usize) -> Option<FailoverPlan> {
-        let (host, sites) = (self.numbers[index], self.case.sites());
+        let (host, sites) = (HostId(index as u32), self.case.sites());
         let (mut shards, mut candidates) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for &bus in &self.runnable_on[index] {
-            shards.entry(self.numbers[self.host_of[bus]]).or_default().push(sites[bus].bus);
+            shards.entry(HostId(self.host_of[bus] as u32)).or_default().push(sites[bus].bus);
             let adjacent = self.case.network().links(bus).iter().map(|&(other, _)| other);
             for other in adjacent.filter(|&other| self.host_of[other] != self.host_of[bus]) {
-                let hosts = self.candidates_of(other).into_iter().map(|candidate| self.numbers[candidate]);
+                let hosts = self.candidates_of(other).into_iter().map(|candidate| HostId(candidate as u32));
                 candidates.insert(sites[other].bus, hosts.collect());
             }
         }
         if !self.has_standbys() {
             let adjacent = BTreeSet::from_iter(candidates.values().flatten().copied());
-            let group = |home, witnesses| Group { home, standbys: Vec::new(), witnesses };
+            let group = |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0 };
             let mut groups = vec![group(host, Vec::from_iter(adjacent.iter().copied()))];
             groups.extend(adjacent.iter().map(|&home| group(home, vec![host])));
             let plan = FailoverPlan { host, groups, shards, candidates, ..FailoverPlan::default() };
             return (!adjacent.is_empty()).then_some(plan);
         }
         let groups: Vec<Group> = self.groups.iter().filter(|group| group.includes(host)).cloned().collect();
+        for group in groups.iter().filter(|group| group.rank_of(host).is_some()) {
+            shards.entry(group.home).or_default();
+        }
         let named: BTreeSet<HostId> =
             groups.iter().flat_map(Group::members).chain(candidates.values().flatten().copied()).collect();
         let others = named.into_iter().filter(|&other| other != host);
@@ -68,14 +97,19 @@ impl Division<'_> {
         Some(FailoverPlan { host, groups, shards, candidates, addresses, revisions: BTreeMap::new() })
     }
 
-    /// By host: a fresh key for each other host that it shares a group with.
-    pub(crate) fn host_keys(&self) -> Vec<Keyring<HostId>> {
+    /// By host: a key for each other host that it shares a group with, which is fresh unless the two have one to keep.
+    pub(crate) fn host_keys(
+        &self,
+        kept: impl Fn(HostId, HostId) -> Option<LinkKeys>,
+    ) -> Vec<Keyring<HostId>> {
         let mut keys = vec![BTreeMap::<HostId, LinkKeys>::new(); self.groups.len()];
         for group in &self.groups {
             let pairs =
                 group.members().flat_map(|a| group.members().filter(move |&b| a < b).map(move |b| (a, b)));
             for (a, b) in pairs {
-                let key = *keys[a.0 as usize].entry(b).or_insert_with(|| fresh_key().into());
+                let key = *keys[a.0 as usize]
+                    .entry(b)
+                    .or_insert_with(|| kept(a, b).unwrap_or_else(|| fresh_key().into()));
                 keys[b.0 as usize].insert(a, key);
             }
         }

@@ -22,6 +22,17 @@ pub struct Host {
 }
 
 impl Host {
+    /// Keeps the place of a retired host in a list, because a host's place is its number, and no number is used twice.
+    pub(crate) fn retired() -> Self {
+        let nowhere = (Ipv4Addr::UNSPECIFIED, 0).into();
+        Self { name: String::new(), address: String::new(), links: nowhere, http: nowhere, buses: Vec::new() }
+    }
+
+    /// Whether it only keeps the place of a retired host.
+    pub fn is_retired(&self) -> bool {
+        self.address.is_empty()
+    }
+
     /// Reads one `host` or `host:port` a line, and any buses after it. Blank lines, and whatever follows a `#`, are ignored.
     pub fn parse_list(text: &str) -> Result<Vec<Self>> {
         let (mut hosts, mut addresses) = (Vec::new(), BTreeSet::new());

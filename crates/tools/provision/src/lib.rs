@@ -4,6 +4,7 @@ mod broker;
 mod failover;
 mod hosts;
 mod partition;
+mod regroup;
 mod roster;
 mod rotation;
 #[cfg(test)]
@@ -16,15 +17,15 @@ pub use broker::{
 };
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
-pub use roster::{Recipient, Roster};
+pub use roster::{Recipient, Roster, hosts_in};
 pub use rotation::{RotationStep, rotate_keys};
-pub use update::{Effect, Update, hosts_in};
+pub use update::{Effect, Update};
 
 use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, LinkKeys, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{Fingerprint, HostId, Session};
+use feederwide_model::{Fingerprint, Session};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, Keyring, LinksConfig,
     NodeConfig, Part, Row, Submission,
@@ -60,8 +61,6 @@ pub struct Settings {
 pub struct Division<'a> {
     case: &'a Case,
     hosts: Vec<Host>,
-    /// By host: its number, which it keeps while other hosts come and go.
-    numbers: Vec<HostId>,
     /// By bus index.
     host_of: Vec<usize>,
     /// Likewise.
@@ -78,19 +77,17 @@ impl<'a> Division<'a> {
     /// Gives each host a piece of the network, all with about the same traffic, unless the hosts name their buses.
     pub fn new(case: &'a Case, hosts: Vec<Host>) -> Result<Self> {
         let (nodes, buses) = (hosts.len(), case.sites().len());
-        ensure!((1..=buses).contains(&nodes), "{buses} buses take from 1 to {buses} nodes, not {nodes}");
         let host_of = if hosts.iter().all(|host| host.buses.is_empty()) {
+            ensure!((1..=buses).contains(&nodes), "{buses} buses take from 1 to {buses} nodes, not {nodes}");
             partition::partition(case.network(), nodes)
         } else {
             as_named(case, &hosts)?
         };
         let mut buses_of = vec![Vec::new(); nodes];
         host_of.iter().enumerate().for_each(|(bus, &host)| buses_of[host].push(bus));
-        let numbers = (0..nodes as u32).map(HostId).collect();
         Ok(Self {
             case,
             hosts,
-            numbers,
             host_of,
             runnable_on: buses_of.clone(),
             buses_of,
@@ -125,7 +122,7 @@ impl<'a> Division<'a> {
     pub fn write_bundles(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         // A link's key is kept at the index of the bus that its line feeds.
         let keys: Vec<LinkKeys> = self.host_of.iter().map(|_| fresh_key().into()).collect();
-        let host_keys = self.host_keys();
+        let host_keys = self.host_keys(|_, _| None);
         let write = |(index, host): (usize, &Host)| {
             let bundle = Bundle {
                 dir: dir.join(&host.name),
@@ -220,7 +217,6 @@ impl<'a> Division<'a> {
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         Part {
-            address: Some(self.hosts[host].address.clone()),
             sites: buses.iter().map(|&bus| sites[bus].clone()).collect(),
             failover: self.failover_plan(host),
             peers: foreign
@@ -285,9 +281,9 @@ pub fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
 /// The host of each bus, by bus index.
 fn as_named(case: &Case, hosts: &[Host]) -> Result<Vec<usize>> {
     let mut host_of = vec![None; case.sites().len()];
-    for (index, Host { name, buses, .. }) in hosts.iter().enumerate() {
+    for (index, Host { name, buses, .. }) in hosts.iter().enumerate().filter(|(_, host)| !host.is_retired()) {
         ensure!(!buses.is_empty(), "{name} names no bus, and other hosts do");
-        for &bus in buses {
+        for &bus in buses.iter().filter(|bus| !case.unsupplied().contains(bus)) {
             let place = case
                 .network()
                 .bus_index(bus)

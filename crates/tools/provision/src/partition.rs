@@ -42,8 +42,14 @@ pub fn partition(network: &Network, nodes: usize) -> Vec<usize> {
 ///
 /// Groups are made of nodes that are close in depth-first order, and so nearly always close in the tree.
 pub fn failover_groups(network: &Network, node_of: &[usize]) -> Vec<Group> {
+    groups_among(network, node_of, &[])
+}
+
+/// The same, with these further nodes at the end of the order, which have no bus.
+pub(crate) fn groups_among(network: &Network, node_of: &[usize], idle: &[usize]) -> Vec<Group> {
     let mut seen = BTreeSet::new();
-    let in_order = largest_last(network).into_iter().map(|bus| HostId(node_of[bus] as u32));
+    let nodes = largest_last(network).into_iter().map(|bus| node_of[bus]).chain(idle.iter().copied());
+    let in_order = nodes.map(|node| HostId(node as u32));
     let mut groups = Group::plan(&Vec::from_iter(in_order.filter(|&host| seen.insert(host))));
     groups.sort_by_key(|group| group.home);
     groups

@@ -6,7 +6,7 @@
 //! | `tokens.json` | each host's token, for publishing without a broker (secret) |
 //! | `trees` | the fingerprints of the trees, with commas between them, for a client other than `publish` |
 
-use crate::Division;
+use crate::{Division, Host};
 use anyhow::Result;
 use feederwide_model::{BusId, Fingerprint, HostId};
 use feederwide_node::files::{self, PUBLIC, SECRET};
@@ -23,10 +23,12 @@ const TREES_FILE: &str = "trees";
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Roster {
-    /// Every host.
-    pub hosts: Vec<Recipient>,
-    /// Every bus, in the order of their numbers, which tells nothing of the lines.
+    /// Every host, at the place of its number. One that has been retired leaves its place empty.
+    pub hosts: Vec<Option<Recipient>>,
+    /// Every bus with supply, in the order of their numbers, which tells nothing of the lines.
     pub buses: Vec<RowsWanted>,
+    /// The other buses. Nobody wants their rows.
+    pub unsupplied: BTreeSet<BusId>,
 }
 
 /// A host, as far as a publisher knows it.
@@ -41,7 +43,9 @@ pub struct Recipient {
     pub number: HostId,
     /// The hosts that can run its buses in its place.
     pub standbys: Vec<HostId>,
-    /// Its own buses, and those that it stands by for.
+    /// Its own buses, with supply or without.
+    pub own_buses: BTreeSet<BusId>,
+    /// The buses that it wants the rows of: its own, and those that it stands by for.
     pub buses: BTreeSet<BusId>,
     /// The fingerprints of their trees.
     pub trees: Vec<Fingerprint>,
@@ -59,16 +63,26 @@ impl Roster {
     }
 }
 
+/// The hosts of the roster in `dir` in the order of their numbers, each with its own buses.
+pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
+    let host = |listed: Option<Recipient>| {
+        let Some(Recipient { name, address, own_buses, .. }) = listed else { return Ok(Host::retired()) };
+        Ok(Host { name, buses: Vec::from_iter(own_buses), ..Host::parse(&address)? })
+    };
+    Roster::read(dir)?.hosts.into_iter().map(host).collect()
+}
+
 impl Division<'_> {
     /// Writes all three files into `dir`, where the bundles must be already.
     pub(crate) fn write_roster(&self, dir: &Path) -> Result<()> {
         let mut buses = Vec::from_iter(self.case.sites().iter().map(RowsWanted::of));
         buses.sort_by_key(|wanted| wanted.bus);
         let hosts = (0..self.hosts.len()).map(|host| self.recipient(host)).collect();
-        files::write_json(&dir.join(ROSTER_FILE), &Roster { hosts, buses }, PUBLIC)?;
+        let unsupplied = self.case.unsupplied().clone();
+        files::write_json(&dir.join(ROSTER_FILE), &Roster { hosts, buses, unsupplied }, PUBLIC)?;
 
         let mut tokens = BTreeMap::new();
-        for host in &self.hosts {
+        for host in self.hosts.iter().filter(|host| !host.is_retired()) {
             tokens.insert(&host.name, Bundle::read_token(&dir.join(&host.name))?);
         }
         files::write_json(&dir.join(TOKENS_FILE), &tokens, SECRET)?;
@@ -78,15 +92,17 @@ impl Division<'_> {
         Ok(files::write_text(&dir.join(TREES_FILE), &(numbers.join(",") + "\n"), PUBLIC)?)
     }
 
-    fn recipient(&self, host: usize) -> Recipient {
-        let buses = &self.runnable_on[host];
-        Recipient {
+    fn recipient(&self, host: usize) -> Option<Recipient> {
+        let (buses, id) = (&self.runnable_on[host], |&bus: &usize| self.case.sites()[bus].bus);
+        let named = self.hosts[host].buses.iter().copied();
+        (!self.hosts[host].is_retired()).then(|| Recipient {
             name: self.hosts[host].name.clone(),
             address: self.hosts[host].address.clone(),
             number: HostId(host as u32),
             standbys: self.groups.get(host).map(|group| group.standbys.clone()).unwrap_or_default(),
-            buses: buses.iter().map(|&bus| self.case.sites()[bus].bus).collect(),
+            own_buses: self.buses_of[host].iter().map(id).chain(named).collect(),
+            buses: buses.iter().map(id).collect(),
             trees: self.trees_of(buses),
-        }
+        })
     }
 }

@@ -1,17 +1,18 @@
 //! Bringing a fleet's bundles into line with a case that has changed, touching as few of them as possible.
 //!
-//! Every bus stays on its host, and with standbys every group stays as it is. A link keeps its key unless it is new or
+//! Every bus stays on its host, and `regroup` says what becomes of the groups. A link keeps its key unless it is new or
 //! is now fed from its other end. So two buses that disagree about which of them feeds the other cannot talk.
 
-use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, bundles_in, fresh_key};
-use anyhow::{Context, Result, bail, ensure};
+use crate::regroup::{refill, vacate};
+use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, fresh_key, hosts_in};
+use anyhow::{Context, Result, ensure};
 use feederwide_controller::LinkKeys;
 use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::{BusId, HostId, Site};
 use feederwide_node::{Bundle, DevicesConfig, HttpConfig, Keyring, LinksConfig, NodeConfig, Part};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -35,69 +36,69 @@ pub struct Update<'a> {
 }
 
 enum Step {
-    Rewrite { host: usize, dir: PathBuf, part: Part, keys: Keyring },
+    Rewrite { host: usize, share: Box<Share> },
     Create { bundle: Box<Bundle>, like: PathBuf },
-    Remove(PathBuf),
+    Remove,
 }
 
-/// A bundle as it is now.
-struct Existing {
-    dir: PathBuf,
-    name: String,
+/// What a change can alter in a bundle.
+struct Share {
     part: Part,
     keys: Keyring,
+    host_keys: Keyring<HostId>,
 }
+
+/// The bundles as they are now, by the numbers of their hosts.
+type Existing = BTreeMap<HostId, Share>;
 
 impl<'a> Update<'a> {
     /// Writes nothing yet. A new bus goes to the host that `placed` names, which may be new, or else to its parent's.
-    pub fn plan(case: &'a Case, dir: &Path, placed: &BTreeMap<BusId, Host>) -> Result<Self> {
-        let mut old: Vec<_> = bundles_in(dir)?.into_par_iter().map(Existing::read).collect::<Result<_>>()?;
-        old.sort_by_key(|bundle| bundle.part.failover.as_ref().map(|plan| plan.host));
-        check_complete(&old).with_context(|| dir.display().to_string())?;
-        let hosts = place_buses(case, &old, placed)?;
-        let (hosts, retired): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|host| !host.buses.is_empty());
-        let by_name: HashMap<_, _> = old.iter().map(|bundle| (bundle.name.as_str(), bundle)).collect();
-
-        let plans = old.iter().filter_map(|bundle| bundle.part.failover.as_ref());
-        let groups: Vec<_> = plans
-            .flat_map(|plan| plan.groups.iter().find(|group| group.home == plan.host).cloned())
-            .filter(Group::has_standbys)
-            .collect();
-        ensure!(
-            groups.is_empty() || (retired.is_empty() && hosts.len() == old.len()),
-            "this change adds or retires a host, and with standbys that changes the groups: provision the fleet anew"
-        );
-        let mut division = Division::new(case, hosts)?.with_groups(groups);
-        let mut unused =
-            (0..).map(HostId).filter(|&number| old.iter().all(|bundle| bundle.number() != Some(number)));
-        let number = |host: &Host| {
-            by_name.get(host.name.as_str()).and_then(|own| own.number()).or_else(|| unused.next())
-        };
-        division.numbers = division.hosts.iter().filter_map(number).collect();
-        let keys = link_keys(case, &old);
+    ///
+    /// With `are_retired_off`, the operator vouches that every host that was retired by an earlier change is off for good.
+    pub fn plan(
+        case: &'a Case,
+        dir: &Path,
+        placed: &BTreeMap<BusId, Host>,
+        are_retired_off: bool,
+    ) -> Result<Self> {
+        let listed = hosts_in(dir)?;
+        let read =
+            |(number, host): (usize, &Host)| Ok((HostId(number as u32), Share::read(&dir.join(&host.name))?));
+        let present = listed.par_iter().enumerate().filter(|(_, host)| !host.is_retired());
+        let old: Existing = present.map(read).collect::<Result<_>>()?;
+        let division = Division::new(case, place_buses(case, &listed, placed)?)?;
+        let groups = next_groups(&division, &old, are_retired_off)?;
+        let division = division.with_groups(groups);
+        let like = listed.iter().find(|host| !host.is_retired()).context("the roster has no host")?;
+        let like = dir.join(&like.name);
 
         let mut steps = Vec::new();
-        for (index, host) in division.hosts.iter().enumerate() {
-            let (mut part, keys) = (division.part_of(index), division.keyring_of(index, &keys));
-            if let Some(own) = by_name.get(host.name.as_str()) {
-                own.count_revisions(&mut part);
-            }
-            let (effect, step) = match by_name.get(host.name.as_str()) {
-                Some(own) if own.is_same(&part, &keys) => continue,
-                Some(own) => (
-                    Effect::Changed(differing_buses(&own.part, &part)),
-                    Step::Rewrite { host: index, dir: own.dir.clone(), part, keys },
-                ),
-                None => {
-                    let bundle = new_bundle(host, dir, &old[0].dir, part, keys)?;
-                    (Effect::New, Step::Create { bundle: Box::new(bundle), like: old[0].dir.clone() })
+        for (number, share) in next_shares(&division, &old) {
+            let (index, name) = (number.0 as usize, division.hosts[number.0 as usize].name.clone());
+            match old.get(&number) {
+                Some(own) if own.is_same(&share) => {}
+                Some(own) => {
+                    let effect = Effect::Changed(differing_buses(&own.part, &share.part));
+                    steps.push((name, effect, Step::Rewrite { host: index, share: Box::new(share) }));
                 }
-            };
-            steps.push((host.name.clone(), effect, step));
+                None => {
+                    let Share { part, keys, host_keys } = share;
+                    let bundle =
+                        Bundle { host_keys, ..new_bundle(&division.hosts[index], dir, &like, part, keys)? };
+                    steps.push((
+                        name,
+                        Effect::New,
+                        Step::Create { bundle: Box::new(bundle), like: like.clone() },
+                    ));
+                }
+            }
         }
-        for Host { name, .. } in retired {
-            let step = Step::Remove(by_name[name.as_str()].dir.clone());
-            steps.push((name, Effect::Retired, step));
+        for (before, _) in listed
+            .iter()
+            .zip(&division.hosts)
+            .filter(|(before, now)| !before.is_retired() && now.is_retired())
+        {
+            steps.push((before.name.clone(), Effect::Retired, Step::Remove));
         }
         Ok(Self { division, dir: dir.to_owned(), steps })
     }
@@ -107,122 +108,72 @@ impl<'a> Update<'a> {
         self.steps.iter().map(|(name, effect, _)| (name.as_str(), effect))
     }
 
-    /// How many hosts the fleet will have.
-    pub fn hosts(&self) -> usize {
-        self.division.hosts.len()
+    /// The fleet as it will be.
+    pub fn division(&self) -> &Division<'a> {
+        &self.division
     }
 
-    /// Writes the affected bundles, and deletes those of retired hosts.
+    /// Writes the affected bundles, and deletes those of retired hosts. The roster never names a bundle that is not
+    /// there, and no bundle names a host before the roster does. So it can be interrupted, and then planned again.
     pub fn write(&self) -> Result<()> {
         for (_, _, step) in &self.steps {
+            let Step::Create { bundle, like } = step else { continue };
+            bundle.write()?;
+            if bundle.config.broker.is_some() {
+                fs::copy(like.join(BROKER_CERTIFICATE_FILE), bundle.dir.join(BROKER_CERTIFICATE_FILE))?;
+            }
+        }
+        self.division.write_roster(&self.dir)?;
+        for (name, _, step) in &self.steps {
+            let dir = self.dir.join(name);
             match step {
-                Step::Rewrite { host, dir, part, keys } => {
-                    keys.write(dir)?;
-                    part.write(dir)?;
+                Step::Rewrite { host, share } => {
+                    share.keys.write(&dir)?;
+                    share.host_keys.write_hosts(&dir)?;
+                    share.part.write(&dir)?;
                     if dir.join(FORECASTS_FILE).exists() {
-                        self.division.write_forecasts(*host, dir)?;
+                        self.division.write_forecasts(*host, &dir)?;
                     }
                 }
-                Step::Create { bundle, like } => {
-                    bundle.write()?;
-                    if bundle.config.broker.is_some() {
-                        fs::copy(
-                            like.join(BROKER_CERTIFICATE_FILE),
-                            bundle.dir.join(BROKER_CERTIFICATE_FILE),
-                        )?;
-                    }
-                }
-                Step::Remove(dir) => {
-                    fs::remove_dir_all(dir).with_context(|| format!("removing {}", dir.display()))?;
+                Step::Create { .. } => {}
+                Step::Remove => {
+                    fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?
                 }
             }
         }
-        self.division.write_roster(&self.dir)
+        Ok(())
     }
 }
 
-impl Existing {
-    fn read(dir: PathBuf) -> Result<Self> {
-        Ok(Self { name: Bundle::read_name(&dir)?, part: Part::read(&dir)?, keys: Keyring::read(&dir)?, dir })
-    }
-
-    fn number(&self) -> Option<HostId> {
-        self.part.failover.as_ref().map(|plan| plan.host)
-    }
-
-    /// Gives each shard of its next `part` its present revision, or the next if any of the shard's buses differs.
-    fn count_revisions(&self, part: &mut Part) {
-        let differing = differing_buses(&self.part, part);
-        let (Some(old), Some(new)) = (&self.part.failover, &mut part.failover) else { return };
-        new.revisions = old.revisions.clone();
-        for (home, buses) in new.shards.iter().filter(|_| old.has_standbys()) {
-            if buses
-                .iter()
-                .chain(old.shards.get(home).into_iter().flatten())
-                .any(|bus| differing.binary_search(bus).is_ok())
-            {
-                *new.revisions.entry(*home).or_default() += 1;
-            }
-        }
+impl Share {
+    fn read(dir: &Path) -> Result<Self> {
+        Ok(Self { part: Part::read(dir)?, keys: Keyring::read(dir)?, host_keys: Keyring::read_hosts(dir)? })
     }
 
     /// The order of a bundle's buses follows the tree, so it can change where nothing else does.
-    fn is_same(&self, part: &Part, keys: &Keyring) -> bool {
-        let sorted = |part: &Part| {
-            let mut part = part.clone();
+    fn is_same(&self, other: &Self) -> bool {
+        let content = |share: &Self| {
+            let mut part = share.part.clone();
             part.sites.sort_by_key(|site| site.bus);
             part.failover.iter_mut().flat_map(|plan| plan.shards.values_mut()).for_each(|buses| buses.sort());
-            part
+            let links = share.keys.0.values().flat_map(BTreeMap::values);
+            let keys = links.chain(share.host_keys.0.values().flat_map(BTreeMap::values));
+            (part, Vec::from_iter(keys.map(bytes)))
         };
-        let all = |keys: &Keyring| Vec::from_iter(keys.0.values().flat_map(BTreeMap::values).map(bytes));
-        sorted(&self.part) == sorted(part) && all(&self.keys) == all(keys)
+        content(self) == content(other)
     }
 }
 
-/// The hosts of the bundles in a folder, each with its own buses. They are in the order of their numbers.
-/// It reads no key and no token.
-pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
-    let read = |dir: PathBuf| {
-        let part = Part::read(&dir)?;
-        let host = Host { buses: part.home_buses(), ..bundle_host(&Bundle::read_name(&dir)?, &part)? };
-        Ok((part.failover.map(|plan| plan.host), host))
-    };
-    let mut hosts: Vec<_> = bundles_in(dir)?.into_par_iter().map(read).collect::<Result<_>>()?;
-    hosts.sort_by_key(|&(number, _)| number);
-    Ok(hosts.into_iter().map(|(_, host)| host).collect())
-}
-
-/// Without its buses.
-fn bundle_host(name: &str, part: &Part) -> Result<Host> {
-    let address = part
-        .address
-        .as_ref()
-        .with_context(|| format!("the bundle of {name} has no address; provision anew"))?;
-    Ok(Host { name: name.to_owned(), ..Host::parse(address)? })
-}
-
-/// The buses of a bundle that is missing from the folder would otherwise be taken for new ones, and moved.
-fn check_complete(old: &[Existing]) -> Result<()> {
-    let present: std::collections::HashSet<_> =
-        old.iter().filter_map(|bundle| bundle.part.address.as_ref()).collect();
-    for bundle in old.iter().filter(|bundle| bundle.part.address.is_some()) {
-        if let Some(absent) = bundle.part.peers.values().find(|address| !present.contains(address)) {
-            bail!("the bundle of {absent} is missing, which is a neighbour of {}", bundle.name);
-        }
+/// The listed hosts in their places and then the new ones, each with its buses. One that has none left is retired.
+fn place_buses(case: &Case, listed: &[Host], placed: &BTreeMap<BusId, Host>) -> Result<Vec<Host>> {
+    let (mut hosts, mut host_of) = (listed.to_vec(), HashMap::new());
+    for (index, host) in hosts.iter_mut().enumerate() {
+        host_of.extend(host.buses.drain(..).map(|bus| (bus, index)));
     }
-    Ok(())
-}
-
-/// The existing hosts in their order and then the new ones, each with its buses.
-fn place_buses(case: &Case, old: &[Existing], placed: &BTreeMap<BusId, Host>) -> Result<Vec<Host>> {
-    let mut hosts: Vec<_> =
-        old.iter().map(|bundle| bundle_host(&bundle.name, &bundle.part)).collect::<Result<_>>()?;
-    let homes = old.iter().enumerate().map(|(host, bundle)| (host, bundle.part.home_buses()));
-    let mut host_of: HashMap<_, _> =
-        homes.flat_map(|(host, buses)| buses.into_iter().map(move |bus| (bus, host))).collect();
     for (&bus, host) in placed {
         let known = hosts.iter().position(|known| known.address == host.address || known.name == host.name);
-        host_of.insert(bus, known.unwrap_or(hosts.len()));
+        let index = known.unwrap_or(hosts.len());
+        ensure!(*host_of.entry(bus).or_insert(index) == index, "bus {bus} cannot move to another host");
         hosts.extend(known.is_none().then(|| host.clone()));
     }
     for site in case.sites() {
@@ -232,15 +183,78 @@ fn place_buses(case: &Case, old: &[Existing], placed: &BTreeMap<BusId, Host>) ->
         host_of.insert(site.bus, host);
         hosts[host].buses.push(site.bus);
     }
-    Ok(hosts)
+    for (&bus, &host) in case.unsupplied().iter().filter_map(|bus| host_of.get_key_value(bus)) {
+        hosts[host].buses.push(bus);
+    }
+    Ok(hosts.into_iter().map(|host| if host.buses.is_empty() { Host::retired() } else { host }).collect())
+}
+
+/// One for each number, or none at all in a fleet without standbys.
+fn next_groups(division: &Division, old: &Existing, are_retired_off: bool) -> Result<Vec<Group>> {
+    let plans = old.values().filter_map(|share| share.part.failover.as_ref());
+    let own = plans.filter_map(|plan| plan.groups.iter().find(|group| group.home == plan.host));
+    let kept = BTreeMap::from_iter(own.filter(|group| group.has_standbys()).map(|group| (group.home, group)));
+    if kept.is_empty() {
+        return Ok(Vec::new());
+    }
+    let alone =
+        |home| Group { home: HostId(home as u32), standbys: Vec::new(), witnesses: Vec::new(), vacant: 0 };
+    let mut groups = Vec::from_iter((0..division.hosts.len()).map(alone));
+    let planned_groups = division.planned_groups();
+    let least = Group::LEAST_HOSTS;
+    ensure!(planned_groups.len() >= least, "a fleet with standbys must keep at least {least} hosts");
+    for planned in planned_groups {
+        let mut group = kept.get(&planned.home).map_or_else(|| planned.clone(), |&kept| kept.clone());
+        if are_retired_off {
+            refill(&mut group, &planned);
+        }
+        vacate(&mut group, |host| division.hosts[host.0 as usize].is_retired());
+        let home = group.home.0 as usize;
+        ensure!(
+            group.members().count() >= group.quorums().to_gain,
+            "the group of {} would lose its majority. Retire fewer hosts at a time, and refill the groups in between",
+            division.hosts[home].name
+        );
+        groups[home] = group;
+    }
+    Ok(groups)
+}
+
+/// By the numbers of the hosts that remain.
+fn next_shares(division: &Division, old: &Existing) -> BTreeMap<HostId, Share> {
+    let held = |own: HostId, other: HostId| old.get(&own)?.host_keys.0.get(&own)?.get(&other).copied();
+    let host_keys = division.host_keys(|a, b| held(a, b).or_else(|| held(b, a)));
+    let link_keys = link_keys(division.case, old);
+    let revisions = Vec::from_iter((0..division.groups.len()).map(|home| next_revision(division, old, home)));
+    let share = |host: usize| {
+        let mut part = division.part_of(host);
+        if let Some(plan) = part.failover.as_mut().filter(|plan| plan.has_standbys()) {
+            let counted = plan.shards.keys().map(|&home| (home, revisions[home.0 as usize]));
+            plan.revisions = counted.filter(|&(_, revision)| revision > 0).collect();
+        }
+        let (keys, host_keys) = (division.keyring_of(host, &link_keys), host_keys.get(host));
+        (HostId(host as u32), Share { part, keys, host_keys: host_keys.cloned().unwrap_or_default() })
+    };
+    (0..division.hosts.len()).filter(|&host| !division.hosts[host].is_retired()).map(share).collect()
+}
+
+/// The revision that the home of a shard has for it now, or the next if any of the shard's buses differs.
+fn next_revision(division: &Division, old: &Existing, home: usize) -> u32 {
+    let Some(Share { part, .. }) = old.get(&HostId(home as u32)) else { return 0 };
+    let revision = part.failover.as_ref().and_then(|plan| plan.revisions.get(&plan.host).copied());
+    let (before, now) = (part.home_buses().len(), &division.buses_of[home]);
+    let known = BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site)));
+    let is_known = |site: &Site| known.get(&site.bus) == Some(&site);
+    let is_same = before == now.len() && now.iter().all(|&bus| is_known(&division.case.sites()[bus]));
+    revision.unwrap_or(0) + u32::from(!is_same)
 }
 
 /// By the index of the bus that each link feeds.
-fn link_keys(case: &Case, old: &[Existing]) -> Vec<LinkKeys> {
+fn link_keys(case: &Case, old: &Existing) -> Vec<LinkKeys> {
     // By parent and child: the key that all the copies of that link's ends have, if they agree.
     let mut held = HashMap::<(BusId, BusId), Option<LinkKeys>>::new();
     for (bundle, site) in
-        old.iter().flat_map(|bundle| bundle.part.sites.iter().map(move |site| (bundle, site)))
+        old.values().flat_map(|bundle| bundle.part.sites.iter().map(move |site| (bundle, site)))
     {
         for (port, &other) in site.neighbours.iter().enumerate() {
             let link = if site.parent_port() == Some(port) { (other, site.bus) } else { (site.bus, other) };
@@ -263,7 +277,7 @@ fn differing_buses(old: &Part, new: &Part) -> Vec<BusId> {
     let [old, new] =
         [old, new].map(|part| BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site))));
     let differing = old.keys().chain(new.keys()).filter(|bus| old.get(bus) != new.get(bus));
-    std::collections::BTreeSet::from_iter(differing).into_iter().copied().collect()
+    BTreeSet::from_iter(differing).into_iter().copied().collect()
 }
 
 /// It takes the settings that all hosts share from the bundle in `like`.

@@ -6,13 +6,14 @@ use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission};
 use feederwide_provision::{Recipient, Roster};
 use rayon::prelude::*;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 /// The hosts that forecasts go to.
 pub struct Fleet {
     pub(crate) hosts: Vec<Recipient>,
     buses: Vec<RowsWanted>,
+    unsupplied: BTreeSet<BusId>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -29,8 +30,14 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
-        let Roster { hosts, buses } = Roster::read(dir)?;
-        Ok(Self { places: hosts.iter().map(|host| host.number).zip(0..).collect(), hosts, buses })
+        let Roster { hosts, buses, unsupplied } = Roster::read(dir)?;
+        let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
+        Ok(Self { places: hosts.iter().map(|host| host.number).zip(0..).collect(), hosts, buses, unsupplied })
+    }
+
+    /// Whether none of the own buses of the host at `place` has supply. It gets rows only as a standby, and may have no power.
+    pub(crate) fn is_unsupplied(&self, place: usize) -> bool {
+        self.hosts[place].own_buses.is_subset(&self.unsupplied)
     }
 
     pub(crate) fn place_of(&self, host: HostId) -> Option<usize> {
@@ -49,7 +56,7 @@ impl Fleet {
 
     /// Checks a forecast for the whole network as the nodes would, so that a bad row starts no session anywhere.
     pub fn check(&self, whole: &Submission) -> Result<(), BadForecast> {
-        whole.check(&self.buses)
+        whole.check(&self.buses, &self.unsupplied)
     }
 
     /// Gives each host the rows of its buses, and the fingerprints of their trees.

@@ -41,9 +41,14 @@ pub fn over_http(
                 let home = fleet.hosts[place].number;
                 race.spawn_on(await_takeover(clients[standby].clone(), standby, home), runtime.handle());
             }
+            let (wait, silence) = if fleet.is_unsupplied(place) {
+                (wait.min(ASK_STANDBYS_EVERY), Outcome::Unsupplied)
+            } else {
+                (wait, Outcome::Unanswered)
+            };
             runtime.spawn(async move {
                 let first = timeout_at(began + wait, race.join_next()).await.ok().flatten();
-                first.unwrap_or(Ok(Outcome::Unanswered))
+                first.unwrap_or(Ok(silence))
             })
         };
         batch.bodies.iter().enumerate().map(start).collect()

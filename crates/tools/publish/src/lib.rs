@@ -26,6 +26,8 @@ pub enum Outcome {
     Refused(String),
     /// The host did not answer, and need not: the standby at this place among the hosts runs its buses.
     Covered(usize),
+    /// The host is not waited for: none of its buses has supply.
+    Unsupplied,
     /// The host did not answer in time.
     Unanswered,
 }

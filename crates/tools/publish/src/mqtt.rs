@@ -45,22 +45,26 @@ struct Delivery<'a> {
 impl<'a> Delivery<'a> {
     fn new(fleet: &'a Fleet, batches: &'a [Batch]) -> Self {
         let messages = batches.len() * fleet.hosts.len();
+        let silence =
+            |host| if fleet.is_unsupplied(host) { Outcome::Unsupplied } else { Outcome::Unanswered };
+        let outcomes = vec![Vec::from_iter((0..fleet.hosts.len()).map(silence)); batches.len()];
         Self {
             fleet,
             batches,
             places: fleet.names().zip(0..).collect(),
             began: Instant::now(),
-            outcomes: vec![vec![Outcome::Unanswered; fleet.hosts.len()]; batches.len()],
-            unanswered: messages,
+            unanswered: outcomes.iter().flatten().filter(|&outcome| *outcome == Outcome::Unanswered).count(),
+            outcomes,
             unconfirmed: messages,
             ask_standbys_at: None,
         }
     }
 
     async fn run(mut self, broker: &Broker, password: &str, wait: Duration) -> Result<Outcomes> {
-        let (client, mut events) = broker.client(PUBLISHER, password, self.unanswered + 1, MESSAGE_BYTES_MAX);
+        let (client, mut events) =
+            broker.client(PUBLISHER, password, self.unconfirmed + 1, MESSAGE_BYTES_MAX);
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
-        while self.unanswered > 0 && Instant::now() < until {
+        while self.unanswered + self.unconfirmed > 0 && Instant::now() < until {
             let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => self.publish(&client)?,
@@ -140,9 +144,10 @@ impl<'a> Delivery<'a> {
 
     /// Only the first outcome of each message counts.
     fn settle(&mut self, batch: usize, host: usize, outcome: Outcome) {
-        if self.outcomes[batch][host] == Outcome::Unanswered {
-            self.outcomes[batch][host] = outcome;
-            self.unanswered -= 1;
+        let known = &mut self.outcomes[batch][host];
+        if matches!(known, Outcome::Unanswered | Outcome::Unsupplied) {
+            self.unanswered -= usize::from(*known == Outcome::Unanswered);
+            *known = outcome;
         }
     }
 }

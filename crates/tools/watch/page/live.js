@@ -66,9 +66,10 @@ function show() {
   $("age").textContent = view.oldest_answer_s === null ? "" : `The oldest answer is ${view.oldest_answer_s.toFixed(0)} s old.`;
 }
 
-function tiles({ hosts, problems }) {
+function tiles({ hosts: numbered, problems }) {
+  const hosts = numbered.map((host, home) => ({ ...host, home })).filter((host) => host.buses);
   const tolerated = hosts.map((host) => host.failures_tolerated ?? NaN);
-  const standingIn = hosts.filter(({ holder }, home) => holder !== null && holder !== home).length;
+  const standingIn = hosts.filter(({ holder, home }) => holder !== null && holder !== home).length;
   const ofStandbys = [
     [figure(standingIn), "hosts replaced by a standby"],
     [figure(extent(tolerated)[0]), "more host failures can be borne"],
@@ -136,7 +137,7 @@ function warnIf(isBad, text) {
 /** Those that their own hosts are not running come first, and then the ones that bear the fewest failures. */
 function showShards(hosts) {
   const rank = ({ home, holder, failures_tolerated: number }) => (holder === null ? -2 : holder === home ? number ?? 0 : -1);
-  const shards = hosts.map((host, home) => ({ ...host, home })).sort((a, b) => rank(a) - rank(b));
+  const shards = hosts.map((host, home) => ({ ...host, home })).filter((host) => host.buses).sort((a, b) => rank(a) - rank(b));
   $("shards-note").textContent = shards.length > SHARD_ROWS_MAX ? `the ${SHARD_ROWS_MAX} most at risk` : "";
   showRows("shards", SHARD_COLUMNS, shards.slice(0, SHARD_ROWS_MAX), ({ first_bus: bus, home }) => choose(bus, `host ${home}`));
 }

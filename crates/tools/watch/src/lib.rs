@@ -61,6 +61,9 @@ impl Watch {
         let every = every.unwrap_or(Duration::from_secs_f64((count / HOSTS_A_SECOND).max(1.0)));
         let watch = Self::serve(division.case(), addresses.clone(), division.host_of(), &title, listen)?;
         for (host, (address, latest)) in zip(&addresses, &watch.readings).enumerate() {
+            if division.hosts()[host].is_retired() {
+                continue;
+            }
             let offset = every.mul_f64(host as f64 / count);
             watch.runtime.spawn(poll::follow(address.parse()?, query.clone(), latest.clone(), offset, every));
         }

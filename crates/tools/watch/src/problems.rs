@@ -74,7 +74,7 @@ impl Problems {
             *unheard_by.entry(down.0 as usize).or_default() += 1;
         }
         // A host that does not answer is the likeliest cause of the others' problems, so it must not be cut off the list.
-        let mut order: Vec<_> = hosts.iter().enumerate().collect();
+        let mut order: Vec<_> = hosts.iter().enumerate().filter(|(_, view)| view.buses > 0).collect();
         order.sort_by_key(|(_, view)| view.answers);
         for (host, view) in order {
             let mut reasons = match &*answers.readings[host] {

@@ -47,6 +47,7 @@ pub struct HostView {
     /// Nothing until the first question to it has an outcome.
     pub answers: Option<bool>,
     pub first_bus: usize,
+    /// A host has none if it is retired, or if none of them has supply. The page then leaves it out.
     pub buses: usize,
     /// The host that runs the shard, if any is known to.
     pub holder: Option<usize>,
@@ -170,7 +171,7 @@ impl<'a> Answers<'a> {
                 Reading::Answer { .. } => Some(true),
                 Reading::Silence { .. } => Some(false),
             },
-            first_bus: buses[0],
+            first_bus: buses.first().copied().unwrap_or(0),
             buses: buses.len(),
             holder,
             failures_tolerated: own_count.or(counts().map(|(_, count)| count).min()),

@@ -5,7 +5,7 @@
 //! than one term, and the claim is then kept alive by the first round's later grants.
 
 use super::{Claim, Grant, Lease, Stage};
-use crate::Quorums;
+use crate::{Group, Quorums};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
@@ -58,6 +58,11 @@ impl Claimant {
         if let Some(&(round, stamp, _)) = self.grants.get(quorum - 1) {
             (self.granted, self.stamp) = (Some(round), stamp);
         }
+    }
+
+    /// Forgets the grants of hosts that have left the group, so that no seat counts twice.
+    pub fn count_only(&mut self, group: &Group) {
+        self.grants.retain(|&(.., host)| group.includes(host));
     }
 
     /// The lease, if it has been won. It may have expired since.

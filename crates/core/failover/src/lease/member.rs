@@ -39,6 +39,15 @@ impl Member {
         &self.group
     }
 
+    /// Takes another version of the group, and keeps its promise and its claim. Every majority of that version must meet
+    /// every majority of the others.
+    pub fn regroup(&mut self, group: Group) {
+        if let Some(claimant) = &mut self.claimant {
+            claimant.count_only(&group);
+        }
+        self.group = group;
+    }
+
     /// The lease, if this process holds it at `now`.
     pub fn lease(&self, now: Instant) -> Option<Lease> {
         self.claimant.as_ref()?.lease(self.timing.lease).filter(|lease| now < lease.expires)

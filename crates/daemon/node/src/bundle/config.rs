@@ -144,7 +144,8 @@ impl SunSpecConfig {
         self.units.iter().find(|unit| unit.device == device).copied()
     }
 
-    /// A device that is left out would silently ignore the setpoints that its neighbours count on.
+    /// A device that is left out would silently ignore the setpoints that its neighbours count on. A unit of a device that
+    /// the node does not have is never used, and may wait for a section to be switched in again.
     pub(super) fn check(&self, sites: &[Site]) -> Result<(), String> {
         if !REVERT_S.contains(&self.revert_s) {
             return Err(format!("devices.revert_s is {}, and must be in {REVERT_S:?}", self.revert_s));
@@ -157,10 +158,11 @@ impl SunSpecConfig {
         }
         let mut unlisted: BTreeSet<_> =
             sites.iter().flat_map(|site| &site.devices).map(|device| device.id).collect();
-        let mut places = BTreeSet::new();
+        let (mut listed, mut places) = (BTreeSet::new(), BTreeSet::new());
         for SunSpecUnit { device, address, unit } in &self.units {
-            if !unlisted.remove(device) {
-                return Err(format!("devices.units: device {device} is repeated or not on this node"));
+            unlisted.remove(device);
+            if !listed.insert(device) {
+                return Err(format!("devices.units: device {device} is repeated"));
             }
             if !places.insert((address, unit)) {
                 return Err(format!("devices.units: two devices are unit {unit} at {address}"));

@@ -63,7 +63,7 @@ impl FailoverPlan {
         for group in &self.groups {
             let members = BTreeSet::from_iter(group.members());
             let least = if group.has_standbys() { Group::LEAST_HOSTS } else { 2 };
-            if members.len() != group.members().count() || members.len() < least {
+            if members.len() != group.members().count() || group.seats() < least {
                 return Err(format!(
                     "the group of host {} needs {least} or more distinct members",
                     group.home

@@ -63,9 +63,6 @@ pub struct Bundle {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
-    /// The `host:port` at which others reach it. Only the operator's tools read this.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub address: Option<String>,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
     /// The `host:port` of each adjacent bus that another node controls.

@@ -14,7 +14,7 @@ use feederwide_model::{
     Power, Session, Site, UnixTime,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// In the year 5138. A later time was surely meant in milliseconds.
 const LATEST_UNIX_S: f64 = 1e11;
@@ -206,7 +206,8 @@ impl Submission {
             let problem = "trees is missing: give the numbers in the file `trees` beside the bundles";
             return Err(BadForecast(problem.to_owned()));
         }
-        let mut forecasts = self.forecasts(&Vec::from_iter(sites.iter().map(RowsWanted::of)))?;
+        let mut forecasts =
+            self.forecasts(&Vec::from_iter(sites.iter().map(RowsWanted::of)), &BTreeSet::new())?;
         let record = |site: &Site| {
             let forecast = forecasts.remove(&site.bus)?;
             Some((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
@@ -214,15 +215,19 @@ impl Submission {
         Ok(sites.iter().filter_map(record).collect())
     }
 
-    /// Refuses what a node with these buses would refuse, apart from missing `trees`.
-    pub fn check(&self, buses: &[RowsWanted]) -> Result<(), BadForecast> {
+    /// Refuses what a node with these buses would refuse, apart from missing `trees` and the rows of `ignored` buses.
+    pub fn check(&self, buses: &[RowsWanted], ignored: &BTreeSet<BusId>) -> Result<(), BadForecast> {
         self.check_heading(self.kind()).and(self.issued()).map_err(BadForecast)?;
-        self.forecasts(buses).map(drop)
+        self.forecasts(buses, ignored).map(drop)
     }
 
-    fn forecasts(&self, buses: &[RowsWanted]) -> Result<BTreeMap<BusId, Forecast>, BadForecast> {
+    fn forecasts(
+        &self,
+        buses: &[RowsWanted],
+        ignored: &BTreeSet<BusId>,
+    ) -> Result<BTreeMap<BusId, Forecast>, BadForecast> {
         let mut drafts = self.drafts(buses).map_err(BadForecast)?;
-        for (index, row) in self.rows.iter().enumerate() {
+        for (index, row) in self.rows.iter().enumerate().filter(|(_, row)| !ignored.contains(&row.bus)) {
             let draft = drafts.get_mut(&row.bus);
             let draft =
                 draft.ok_or_else(|| format!("bus {} is not on this node, or not in `buses`", row.bus));

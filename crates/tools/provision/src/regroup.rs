@@ -1,0 +1,75 @@
+//! The groups of a fleet with standbys, as hosts come and go.
+//!
+//! Hosts get their bundles in any order, and one that is down may come back with any older bundle. So all the versions
+//! of a group must be safe beside each other: every majority of one must meet every majority of another.
+//!
+//! | when | the group | which is safe |
+//! | --- | --- | --- |
+//! | a host is added | it gets a group of its own, and joins no other | always |
+//! | a member is retired | its seat stays, vacant, so a claim needs as many grants as before | always: each new majority is an old one |
+//! | the groups are refilled | another host takes the seat. If there is none, the seat is given up | once the former member is off: two majorities share a seat, and only one of its occupants is alive |
+
+use feederwide_failover::Group;
+use feederwide_model::HostId;
+
+/// Lets the members of a `planned` group for the same home take the vacant seats.
+pub(crate) fn refill(group: &mut Group, planned: &Group) {
+    let mut newcomers =
+        Vec::from_iter(planned.members().filter(|&host| !group.includes(host)).take(group.vacant));
+    let standbys = planned.standbys.len().saturating_sub(group.standbys.len()).min(newcomers.len());
+    group.standbys.extend(newcomers.drain(..standbys));
+    group.witnesses.extend(newcomers);
+    group.vacant = Group::LEAST_HOSTS.saturating_sub(group.members().count());
+}
+
+/// Takes the hosts that are retired out of a group. A witness takes the place of a standby.
+pub(crate) fn vacate(group: &mut Group, is_retired: impl Fn(HostId) -> bool) {
+    let (members, standbys) = (group.members().count(), group.standbys.len());
+    group.standbys = group.members().skip(1).filter(|&host| !is_retired(host)).collect();
+    group.witnesses = group.standbys.split_off(standbys.min(group.standbys.len()));
+    group.vacant += members - group.members().count();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    /// Whether the hosts that are `on` can be divided so that each version of a group has a majority to itself.
+    fn can_split(versions: [&Group; 2], on: &[HostId]) -> bool {
+        let seated = |group: &Group| Vec::from_iter(group.members().filter(|host| on.contains(host)));
+        let [a, b] = versions.map(seated);
+        let [needs_a, needs_b] = versions.map(|group| group.quorums().to_gain);
+        let either = a.len() + b.iter().filter(|host| !a.contains(host)).count();
+        a.len() >= needs_a && b.len() >= needs_b && either >= needs_a + needs_b
+    }
+
+    #[test]
+    fn no_two_versions_of_a_group_have_majorities_that_do_not_meet() {
+        for seed in 0..2000 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut fleet = Vec::from_iter((0..random.random_range(3..12)).map(HostId));
+            // A retired host stays on until the groups are refilled.
+            let (mut on, mut versions) = (fleet.clone(), vec![Group::plan(&fleet).remove(0)]);
+            for newcomer in (100..112).map(HostId) {
+                let mut group = versions[versions.len() - 1].clone();
+                match random.random_range(0..4) {
+                    0 => [&mut fleet, &mut on].into_iter().for_each(|hosts| hosts.push(newcomer)),
+                    1 => {
+                        on.clone_from(&fleet);
+                        refill(&mut group, &Group::plan(&fleet)[0]);
+                        assert_eq!(group.members().count(), fleet.len().min(group.seats()), "seed {seed}");
+                    }
+                    _ if fleet.len() > 1 => {
+                        let retired = fleet.remove(random.random_range(1..fleet.len()));
+                        vacate(&mut group, |host| host == retired);
+                    }
+                    _ => {}
+                }
+                assert!(!versions.iter().any(|old| can_split([old, &group], &on)), "seed {seed}: {group:?}");
+                versions.push(group);
+            }
+        }
+    }
+}
