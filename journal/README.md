@@ -63,7 +63,8 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [The runbook, tried out](operating.md): what carrying out its procedures showed.
 - [The live view](live-view.md): showing a running fleet on a map.
 - [The demo, and one verdict](demo.md): a false alarm in the report, and 12,000 buses on two cores.
-- [Switching](switching.md): changing the network while the controllers run.
+- [Switching](switching.md): changing the network while the controllers run, and sections without supply.
+- [Hosts that come and go](membership.md): changing a group's members without ever allowing two holders of a lease.
 - [The Python package](python.md): using the project from a notebook.
 - [Importing from OpenDSS](opendss.md): reading the solved circuit, and checking every import.
 - [pandapower's limits](pandapower-limits.md): what is controllable, and a rectangle of power made of circles.

@@ -59,3 +59,19 @@ their setpoints when asked 5 s later, and the next session was applied everywher
   from voting again. A forecast that names its trees avoids this, since no bus votes before it sees the intended tree.
 
 **The case is edited as text.** `Case::write` rounds to nine digits. Writing a hand-made case through it would alter every line a little, and so affect every host.
+
+## A section without supply
+**Problem.** The commonest switching of all, isolating a fault, was refused. The only way was to delete the section's buses and devices, which retired their hosts,
+and with standbys that was refused too. Meanwhile the tree waited for buses that had no power, and committed nothing.
+
+**Options,** weighed by argument.
+- *Keep the section as a tree without a source.* Every tool and the controller would need a kind of tree that never solves, and its hosts are off anyway.
+- *Move its rows to other files.* Outside tools would then see only the live network, but five files would have twins, and the section's rows would drift from the rest.
+- *Leave the rows where they are, below an open switch,* which used to be an error. Chosen. Reading a case drops those buses in one place, so the solver, the simulator, the verifier
+  and the report needed no change. The price is that a program which ignores `switches.csv` takes the section to be supplied.
+
+The section's hosts keep their groups, with shards that have no buses. Taking them out of the groups would let the rest bear more failures, but they come back with their old
+bundles when the power does, and [that is the unsafe case](membership.md). The roster remembers whose the buses are.
+
+Unbalanced lines became switchable by moving a line's cells as text, and not as three numbers. Reversing a regulator is refused: its taps are in the forecasts, at a bus that
+it would no longer feed.

@@ -56,7 +56,7 @@ class Case:
     coordinates: pd.DataFrame | None = None
     """Where the buses are (`bus`, `x`, `y`), for the maps of the report."""
     switches: pd.DataFrame | None = None
-    """The switches that the command `feederwide change` can move. They must agree with `buses`, so editing `closed` moves none."""
+    """The switches that the command `feederwide change` can move. Opening one here leaves the buses beyond it out of all sessions."""
     notes: Sequence[str] = ()
     """What an importer had to approximate or leave out."""
     _last_checked: tuple[bytes, _native.CheckedCase] | None = field(default=None, init=False)
