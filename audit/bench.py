@@ -167,7 +167,7 @@ class Bench:
     def __init__(self, binary, folder, subnet, noise):
         self.binary, self.folder, self.subnet, self.noise = binary, folder, subnet, noise
         self.cleanup = contextlib.ExitStack()
-        self.nodes = [Node(self, number) for number in range(len(list((folder / "bundles").iterdir())))]
+        self.nodes = [Node(self, number) for number in range(len(list(folder.glob("bundles/*/node.toml"))))]
         self.node_of = {bus: node for node in self.nodes for bus in node.buses}
         self.relays, self.losses, self.detours, self.following = [], [], [], {}
         self.before_confirming, self.mishaps = [], []
