@@ -73,5 +73,9 @@ and with standbys that was refused too. Meanwhile the tree waited for buses that
 The section's hosts keep their groups, with shards that have no buses. Taking them out of the groups would let the rest bear more failures, but they come back with their old
 bundles when the power does, and [that is the unsafe case](membership.md). The roster remembers whose the buses are.
 
+That exposed the groups at the ends of the list of hosts, whose members were all on one side. The first host has the substation, and its group lay in the first feeder. So opening
+that feeder's breaker would have stopped all the others. Its witnesses now come from the other end of the list, and its standbys are as before.
+`a_section_of_any_length_may_lose_power_if_twelve_hosts_remain` holds it to that.
+
 Unbalanced lines became switchable by moving a line's cells as text, and not as three numbers. Reversing a regulator is refused: its taps are in the forecasts, at a bus that
 it would no longer feed.

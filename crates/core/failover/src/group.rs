@@ -2,6 +2,7 @@
 
 use feederwide_model::HostId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A majority of seven outlives three hosts, and so must a candidate. A smaller group has lost its majority by then, so
 /// it does with two standbys, and shows each host less of the network.
@@ -40,14 +41,17 @@ impl Group {
     /// One group for each of `hosts`, which must be listed so that hosts near each other in the tree are adjacent.
     ///
     /// For example, in a list of 100 the standbys of host 50 are hosts 52, 46 and 56, and its witnesses are 44, 48
-    /// and 54. Near an end of the list, steps that would leave it are replaced by longer ones the other way.
+    /// and 54. A step that would leave the list goes on at its other end, so that even the first host keeps a majority when
+    /// the feeder after it loses power. Such a member is far away, and so only a witness.
     pub fn plan(hosts: &[HostId]) -> Vec<Self> {
         let count = hosts.len().cast_signed();
         let stride = if count >= STRIDE * (STEPS.len().cast_signed() + 1) { STRIDE } else { 1 };
-        let steps = STEPS.into_iter().chain((4..=STEPS.len().cast_signed()).flat_map(|step| [step, -step]));
         let group = |(place, &home): (usize, &HostId)| {
-            let others = steps.clone().filter_map(|step| hosts.get(place.checked_add_signed(step * stride)?));
-            let mut standbys: Vec<HostId> = others.copied().take(STEPS.len()).collect();
+            let mut places = STEPS.map(|step| place.cast_signed() + step * stride);
+            places.sort_by_key(|place| !(0..count).contains(place));
+            let mut seen = BTreeSet::from([home]);
+            let others = places.map(|place| hosts[place.rem_euclid(count).cast_unsigned()]);
+            let mut standbys = Vec::from_iter(others.into_iter().filter(|&host| seen.insert(host)));
             let witnesses = standbys.split_off(standbys_among(hosts.len()).min(standbys.len()));
             Self { home, standbys, witnesses, vacant: 0 }
         };
@@ -110,7 +114,6 @@ pub struct Quorums {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::BTreeSet;
 
     fn plan(count: u32) -> Vec<Group> {
         Group::plan(&Vec::from_iter((0..count).map(HostId)))
@@ -149,6 +152,16 @@ mod tests {
                     "{down:?} of {count}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_section_of_any_length_may_lose_power_if_twelve_hosts_remain() {
+        let groups = plan(40);
+        for (first, length) in (0..40).flat_map(|first| (1..=28).map(move |length| (first, length))) {
+            let is_up = |host: &HostId| !(first..first + length).contains(&host.0);
+            let mut supplied = groups.iter().filter(|group| is_up(&group.home));
+            assert!(supplied.all(|group| survives(group, is_up)), "{length} from {first}");
         }
     }
 
