@@ -40,9 +40,8 @@ home next to the cut would be replaced by a standby that might not reach its dev
 ## What went wrong
 Near the ends of the list, the first version replaced a step that would leave the list by the nearest unused host. That put
 a home and both its standbys side by side, and the test that kills every run of six adjacent hosts failed there. Those
-steps are now replaced by longer ones in the other direction (`0189b92`).
+steps were then replaced by longer ones in the other direction (`0189b92`). Now they [wrap round the list](switching.md#a-section-without-supply), and give only witnesses.
 
 ## Not built
-Groups are fixed when the fleet is provisioned. A host that is down for good leaves its groups one member short until it is
-replaced, and the status shows how many more failures each shard bears. Recruiting a new member would need a change of
+No group recruits a member by itself: an operator [retires a host and refills its seats](membership.md). Recruiting would need a change of
 configuration that survives lost disks, and would have to hand link keys to a host that was never trusted with them.
