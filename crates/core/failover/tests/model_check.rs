@@ -24,6 +24,9 @@ const TICK: Duration = Duration::from_secs(1);
 const TIMING: Timing =
     Timing { lease: Duration::from_secs(2), grant: Duration::from_secs(2), stagger: Duration::ZERO };
 
+/// Marks the nonce of a second copy of the home.
+const COPY: u64 = 1 << 32;
+
 const ONE_HOLDER: &str = "no two processes hold the lease at once";
 const RISING_EPOCHS: &str = "each holder has a higher epoch than the last";
 const NEVER_CONFIRMED: &str = "no claim that leaves after a takeover renews the former lease";
@@ -47,6 +50,8 @@ struct Scenario {
     stops: bool,
     /// Whether host 2 is retired, and host 3 may take its seat.
     retirement: bool,
+    /// Whether there is no standby, and a second copy of the home takes its part.
+    copies: bool,
     bug: Option<Bug>,
 }
 
@@ -61,6 +66,8 @@ enum Bug {
     EpochUntold,
     /// A seat is refilled although its retired member is still on.
     RetiredStaysOn,
+    /// Two copies of the home need only a majority, as standbys do.
+    MajorityOfCopies,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -103,24 +110,31 @@ enum Step {
     Restart(usize),
     Release(usize),
     Refill,
-    /// A candidate takes the group in which the third seat has this member, or none.
     Regroup(usize, Option<u32>),
 }
 
-fn group(witnesses: impl IntoIterator<Item = u32>, vacant: usize) -> Group {
-    Group {
-        home: HostId(0),
-        standbys: vec![HostId(1)],
-        witnesses: witnesses.into_iter().map(HostId).collect(),
-        vacant,
-    }
+/// The group of three in which the third seat has this member, or none.
+fn group_with(member: Option<u32>) -> Group {
+    let (witnesses, vacant) = (Vec::from_iter(member.map(HostId)), member.is_none().into());
+    Group { home: HostId(0), standbys: vec![HostId(1)], witnesses, vacant }
 }
 
 impl Scenario {
     fn member(&self, host: usize, nonce: u64, booted: Instant) -> (Process, Member) {
-        let own = Process { host: HostId(host as u32), nonce };
+        let is_copy = self.copies && host == 1;
+        let own = if is_copy {
+            Process { host: HostId(0), nonce: nonce | COPY }
+        } else {
+            Process { host: HostId(host as u32), nonce }
+        };
         let witnesses = if self.retirement && host == 3 { 3..4 } else { 2..2 + self.witnesses };
-        (own, Member::new(own, group(witnesses, 0), TIMING, booted))
+        let mut witnesses: Vec<_> = witnesses.map(HostId).collect();
+        let standbys = match (self.copies, self.bug) {
+            (false, _) => vec![HostId(1)],
+            (true, Some(Bug::MajorityOfCopies)) => vec![witnesses.remove(0)],
+            (true, _) => Vec::new(),
+        };
+        (own, Member::new(own, Group { home: HostId(0), standbys, witnesses, vacant: 0 }, TIMING, booted))
     }
 
     fn is_on(&self, world: &World, host: usize) -> bool {
@@ -132,8 +146,8 @@ impl Scenario {
     }
 
     fn deliver(&self, world: &mut World, message: Message) {
-        let (now, (process, member)) =
-            (world.clock(message.to.host), &mut world.members[message.to.host.0 as usize]);
+        let to = if message.to.nonce >= COPY { 1 } else { message.to.host.0 as usize };
+        let (now, (process, member)) = (world.clock(message.to.host), &mut world.members[to]);
         if let Some(mut claim) = message.claim {
             if let (Some(Bug::EpochUntold), Stage::Chosen(epoch)) = (self.bug, &mut claim.stage) {
                 *epoch = Epoch(message.stamp.as_micros());
@@ -146,7 +160,7 @@ impl Scenario {
                 Some(Bug::EpochUntold) => grant.highest = grant.highest.map(|_| Epoch(0)),
                 _ => {}
             }
-            member.on_grant(message.from.host, grant, now);
+            member.on_grant(message.from, grant, now);
         }
     }
 }
@@ -278,9 +292,7 @@ impl Model for Scenario {
                     .extend(Some(former).filter(|former| self.zombies && former.lease(now).is_some()));
             }
             Step::Refill => (world.is_refilled, world.members[3]) = (true, self.member(3, 0, now)),
-            Step::Regroup(host, member) => {
-                world.members[host].1.regroup(group(member, member.is_none().into()))
-            }
+            Step::Regroup(host, member) => world.members[host].1.regroup(group_with(member)),
             Step::Release(host) => {
                 world.spend(3).and(before.members[host].1.lease(clock(host)))?;
                 world.members[host].1.release(clock(host));
@@ -328,6 +340,7 @@ const THREE: Scenario = Scenario {
     apart: true,
     stops: false,
     retirement: false,
+    copies: false,
     bug: None,
 };
 
@@ -347,15 +360,19 @@ searches! {
     a_late_message: { delays: 1 } breaks [];
     a_handback: { ticks: 3, releases: 1 } breaks [];
     a_restart_beside_the_former_process: { ticks: 4, restarts: 1, zombies: true } breaks [];
+    two_copies_and_one_witness: { copies: true, ticks: 3, restarts: 1 } breaks [];
+    two_copies_and_two_witnesses: { copies: true, witnesses: 2 } breaks [];
     a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
     a_seat_is_vacated_and_refilled: { retirement: true } breaks [];
 
+    two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
     refilling_the_seat_of_a_host_that_is_on: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];
+    #[ignore] deep_stopped_clock_and_a_restart: { ticks: 5, stops: true, restarts: 1 } breaks [ONE_HOLDER];
     #[ignore] deep_stopped_clock: { ticks: 5, stops: true } breaks [ONE_HOLDER];
     #[ignore] deep_restart: { ticks: 3, restarts: 1, zombies: true, apart: false } breaks [];
     #[ignore] deep_two_late_messages: { delays: 2 } breaks [];

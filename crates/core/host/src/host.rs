@@ -2,13 +2,16 @@
 
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
+use crate::doubt::Cause;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
 };
+use feederwide_failover::lease::Timing;
 use feederwide_failover::{Failover, sender_of};
+use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant};
 use feederwide_supervisor::Answer;
 use std::collections::BTreeMap;
@@ -28,7 +31,7 @@ pub struct Host<T = ()> {
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
     pub(crate) schedule: Schedule,
-    /// The places of the controllers that may be waiting for a save.
+    /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
     /// When the leases and shards are next to be looked after.
     pub(crate) review_due: Instant,
@@ -43,7 +46,7 @@ pub struct Host<T = ()> {
     pub(crate) actions: Vec<Action>,
 }
 
-/// A stream of random bytes, stretched from a seed.
+/// A stream of random bytes, stretched from a seed. Two clones of a running virtual machine share it, so no secret may come from it.
 pub(crate) struct Entropy(blake3::OutputReader);
 
 impl Entropy {
@@ -104,12 +107,15 @@ impl<T: Tap> Host<T> {
         if version_of(datagram) != Some(WIRE_VERSION) {
             return Err(Refusal::OtherVersion);
         }
-        if let Some(Running { controller, .. }) =
+        if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
-            controller.on_datagram(now, port, datagram);
+            let has_restarted = controller.on_datagram(now, port, datagram).is_some() && *is_caught_up;
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
+            if has_restarted {
+                self.doubt_lease(place, Cause::Restart(port), now);
+            }
         }
         Ok(())
     }
@@ -122,6 +128,7 @@ impl<T: Tap> Host<T> {
         record: ForecastRecord,
         out: &mut Vec<Output>,
     ) -> Result<(), ForecastError> {
+        let now = self.corrected(now);
         let place =
             self.place_of(bus).ok_or_else(|| ForecastError::Invalid("the host has no such bus".into()))?;
         self.schedule.mark(Task::Controller(place));
@@ -133,11 +140,17 @@ impl<T: Tap> Host<T> {
         if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
         }
+        let session = record.forecast.session;
+        let is_nearly_over = now.wall - record.issued + Timing::STANDARD.lease >= DEADLINE;
+        let may_be_committed = record.kind == ForecastKind::Real && is_nearly_over;
         if bus.held.keep(record, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;
+        }
+        if may_be_committed {
+            self.doubt_lease(place, Cause::LateForecast(session), now.instant);
         }
         Ok(())
     }
@@ -146,14 +159,16 @@ impl<T: Tap> Host<T> {
     pub fn on_synced(&mut self, now: Instant, writes: u64) {
         self.disk.on_synced(writes, now);
         self.saving.retain(|&place| {
-            let Some(Running { controller, saves, .. }) = &mut self.buses[place].running else {
-                return false;
-            };
-            while let Some((_, ticket)) = saves.pop_front_if(|(write, _)| *write <= writes) {
-                controller.on_saved(now, ticket);
+            let Bus { records, running, .. } = &mut self.buses[place];
+            records.on_synced(writes, |ticket| {
+                running
+                    .as_mut()
+                    .expect("tickets are dropped with their controller")
+                    .controller
+                    .on_saved(now, ticket);
                 self.schedule.mark(Task::Controller(place));
-            }
-            !saves.is_empty()
+            });
+            records.has_pending()
         });
         if self.has_boots_pending {
             self.review_due = now;
@@ -178,6 +193,7 @@ impl<T: Tap> Host<T> {
     ///
     /// Read the clocks anew for each step, since the process may be paused between two.
     pub fn step(&mut self, now: Now, out: &mut Vec<Output>) -> bool {
+        let now = self.corrected(now);
         if self.review_due <= now.instant {
             self.review(now, out);
             return true;
@@ -195,6 +211,10 @@ impl<T: Tap> Host<T> {
     pub fn next_timer(&self) -> Option<Instant> {
         let review_due = Some(self.review_due).filter(|&due| due < NEVER);
         self.schedule.next_timer().into_iter().chain(review_due).min()
+    }
+
+    fn corrected(&mut self, now: Now) -> Now {
+        Now { wall: self.failover.correct_wall_clock(now.wall, now.instant), ..now }
     }
 
     pub(crate) fn is_in_shard(&self, bus: BusId, shard: usize) -> bool {

@@ -1,10 +1,11 @@
 //! Polling one bus's controller or supervisor, and carrying out what it asks for.
 
 use crate::bus::{Bus, Running, Supervising};
+use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
-use crate::{Asker, Host, Now, Output, Tap};
-use feederwide_controller::{Action, Address, Slot};
+use crate::{Asker, Host, Now, Output, Record, Tap};
+use feederwide_controller::{Action, Address, Slot, Ticket};
 use feederwide_failover::Forward;
 use feederwide_model::{Instant, Train};
 use feederwide_supervisor::Output as Supervised;
@@ -18,8 +19,8 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
-        let shard = &self.shards[bus.shard];
-        let Running { controller, is_caught_up, .. } =
+        let shard = &mut self.shards[bus.shard];
+        let Running { controller, is_caught_up, doubts, .. } =
             bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
         if let Some(rival) = controller.rival() {
             let (shard, had_caught_up) = (bus.shard, *is_caught_up);
@@ -33,6 +34,9 @@ impl<T: Tap> Host<T> {
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
         let timer = controller.poll(now.instant, &mut actions);
         self.tap.polled(&bus.config.site, controller, &mut actions);
+        if doubts.sift(&mut actions, shard.confirmed_at()) {
+            shard.awaiting_lease.insert(place);
+        }
         if !*is_caught_up && controller.is_caught_up() {
             *is_caught_up = true;
             self.schedule.mark(Task::Supervisor(place));
@@ -43,9 +47,6 @@ impl<T: Tap> Host<T> {
     }
 
     fn carry_out(&mut self, place: usize, action: Action, now: Instant, out: &mut Vec<Output>) {
-        if let Action::Save { slot, record, .. } = &action {
-            self.copy(place, *slot, record, now);
-        }
         let bus = &mut self.buses[place];
         let from = bus.config.site.bus;
         match action {
@@ -53,21 +54,14 @@ impl<T: Tap> Host<T> {
                 let address = Address { to: bus.config.site.neighbours[port], from };
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 if bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
-                    self.send_round(
-                        place,
-                        address.to,
-                        Forward { host, datagram: datagram.clone() },
-                        now,
-                        out,
-                    );
+                    let forward = Forward { host, datagram: datagram.clone() };
+                    self.send_round(place, address.to, forward, now, out);
                 }
                 out.push(Output::ToBus { address, host, datagram, train });
             }
             Action::Save { ticket, slot, record } => {
-                let write = bus.write(slot, record.into(), &mut self.disk, now, out);
-                let saves = &mut bus.running.as_mut().expect("it has just been polled").saves;
-                self.saving.extend(saves.is_empty().then_some(place));
-                saves.push_back((write, ticket));
+                self.copy(place, slot, &record, now);
+                self.write(place, (slot, record.into()), Some(ticket), now, out);
             }
             Action::Command { ticket, order, already_released } => {
                 if let Some(Supervising { supervisor, .. }) = &mut bus.supervising {
@@ -87,6 +81,23 @@ impl<T: Tap> Host<T> {
             }
             Action::Report(event) => out.push(Output::Report(from, event)),
         }
+    }
+
+    /// Writes one of a controller's records.
+    pub(crate) fn write(
+        &mut self,
+        place: usize,
+        (slot, record): (Slot, Record),
+        ticket: Option<Ticket>,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let bus = &mut self.buses[place];
+        let number = self.disk.write(bus.config.site.bus, slot, record.clone(), now, out);
+        if !bus.records.has_pending() {
+            self.saving.push(place);
+        }
+        bus.records.push(PendingWrite { number, slot, record, ticket });
     }
 
     /// Has a controller's record copied to the shard's other candidates. That of the centre, or of a bus on the shard's

@@ -15,6 +15,8 @@ pub(crate) struct Entry {
     pub at: Instant,
     /// The bus's index in the case.
     pub bus: usize,
+    /// The machine at which it happened, unless that was at a device.
+    pub host: Option<HostId>,
     pub what: HostEvent,
 }
 
@@ -47,6 +49,8 @@ pub(crate) enum HostEvent {
 #[derive(Debug)]
 pub(crate) enum Observation {
     Booted {
+        /// How many of its neighbours its bundle names.
+        ports: usize,
         resumed: bool,
     },
     Said(Port, IterateDigest),
@@ -60,7 +64,7 @@ pub(crate) enum Observation {
 pub(crate) enum Outage {
     Kill,
     Pause,
-    /// Its machine's lease has ended, or a neighbour follows a higher epoch.
+    /// Its machine's lease has ended, a neighbour follows a higher epoch, or a reload has changed its bus.
     Lease,
 }
 

@@ -4,7 +4,7 @@ use crate::bus::{Bus, Plan};
 use crate::history::History;
 use crate::scenario::{Bug, Disk, Scenario, buses_in};
 use feederwide_agreement::{Message, Timing, Verdict};
-use feederwide_model::{Instant, SessionId as Session};
+use feederwide_model::{Instant, SessionId};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub enum Step {
     },
     Sync(usize),
     Confirm(usize),
-    Forecast(usize, Session),
+    Forecast(usize, SessionId),
     Provisional(usize),
     Move(usize),
     Restart(usize, Disk),
@@ -43,7 +43,7 @@ pub enum Step {
     /// The bus restarts with its changed site.
     Install(usize),
     /// A former incarnation that is still running gets a forecast.
-    FormerForecast(Session),
+    FormerForecast(SessionId),
     /// Its devices' confirmation of an order reaches it.
     FormerConfirm,
     /// Its lease is renewed, since the new one has yet to catch up.
@@ -136,7 +136,7 @@ impl World {
         if !scenario.from_boot {
             world.settle(scenario);
         }
-        (1..=scenario.history).for_each(|session| world.run_session(scenario, Session(session)));
+        (1..=scenario.history).for_each(|session| world.run_session(scenario, SessionId(session)));
         world
     }
 
@@ -151,6 +151,10 @@ impl World {
     /// The links that the buses at both ends know of.
     pub fn links(&self, scenario: &Scenario) -> impl Iterator<Item = (usize, usize)> {
         scenario.links().filter(|&(a, b)| self.port(scenario, a, b).and(self.port(scenario, b, a)).is_some())
+    }
+
+    pub fn is_past_deadline(&self) -> bool {
+        self.ticks >= 2
     }
 
     /// Whether the deadline has passed, but not by the clock of the machine that was paused.
@@ -186,7 +190,7 @@ impl World {
         let has_restarts = scenario.restarts > 0 || scenario.has_change();
         let forecasts_arrive = self.ticks == 0 || (!has_restarts && self.ticks < 3);
         for (index, bus) in self.buses.iter().enumerate() {
-            let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
+            let sessions = (1..=scenario.sessions).map(|count| SessionId(scenario.history + count));
             let unsent = sessions.filter(|session| forecasts_arrive && !bus.forecasts.contains(session));
             steps.extend(unsent.map(|session| Step::Forecast(index, session)));
             let may_assume = scenario.provisional && bus.agreement.awaits_forecast(self.now());
@@ -217,7 +221,7 @@ impl World {
             );
         }
         if let Some(former) = &self.former {
-            let sessions = (1..=scenario.sessions).map(|count| Session(scenario.history + count));
+            let sessions = (1..=scenario.sessions).map(|count| SessionId(scenario.history + count));
             let unsent =
                 sessions.filter(|session| forecasts_arrive && !former.bus.forecasts.contains(session));
             steps.extend(unsent.map(Step::FormerForecast));
@@ -287,7 +291,7 @@ impl World {
     }
 
     /// Returns when the session began.
-    fn begin(&mut self, scenario: &Scenario, session: Session) -> Instant {
+    fn begin(&mut self, scenario: &Scenario, session: SessionId) -> Instant {
         let mut history = History::clone(&self.history);
         for bus in 0..self.buses.len() {
             let story = history.story(scenario, bus, session);
@@ -330,7 +334,7 @@ impl World {
     }
 
     /// Gives every bus a forecast, with no faults and no change from then on.
-    pub fn run_session(&mut self, scenario: &Scenario, session: Session) {
+    pub fn run_session(&mut self, scenario: &Scenario, session: SessionId) {
         (0..scenario.buses()).for_each(|bus| self.take(scenario, Step::Forecast(bus, session)));
         self.settle(scenario);
     }
@@ -400,10 +404,15 @@ impl World {
         let Datagram(mut message, mut timing, sent_at) = Datagram::clone(&datagram);
         let Some(port) = self.port(scenario, to, from) else { return };
         let own = self.buses[to].agreement.message(port).versions;
+        if let (Some(Bug::SureRefusal), Some(Verdict::Refused(refusal))) =
+            (scenario.bug, &mut message.verdict)
+        {
+            refusal.is_sure = true;
+        }
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
-            (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = Session(0),
-            (Some(Bug::WitnessInShard), _) => {
+            (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = SessionId(0),
+            (Some(Bug::TimekeeperInShard), _) => {
                 if let Some(Verdict::Proposed(proposal)) = &mut message.verdict {
                     proposal.is_for_relay = false;
                 }
@@ -445,7 +454,7 @@ impl World {
         let may_forget_all = scenario.lossy_disks && most_restarted >= scenario.buses();
         let begun = self.history.stories().filter(|(_, story)| story.began.is_some() || may_forget_all);
         // Sessions are issued in order, so one that has reached no bus yet is still older than one that has.
-        let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(Session).collect();
+        let missed = (1..=begun.last().map_or(0, |(session, _)| session.0)).map(SessionId).collect();
         self.mark_dirty(scenario, bus, |bus| {
             before(bus);
             bus.restart(scenario, disk, now, missed);
@@ -475,7 +484,7 @@ impl World {
             self.send(scenario, from, to);
         }
         for (bus, other) in [(parent, child), (child, parent)] {
-            if !self.buses[other].agreement.is_caught_up() && scenario.bug != Some(Bug::StaleRefusal) {
+            if !self.buses[other].agreement.is_caught_up() {
                 let port = self.port(scenario, bus, other).expect("both ends know of the link");
                 self.mark_dirty(scenario, bus, |bus| bus.agreement.on_peer_restarted(port));
             }

@@ -8,8 +8,9 @@ use super::{HANDLING, Machine, Wire};
 use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
-use feederwide_controller::EventKind;
-use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
+use feederwide_controller::{EventKind, LONGEST_LEAD};
+use feederwide_faults::{Change, Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
+use feederwide_host::{BusConfig, Config};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant, Session};
 use rand::Rng;
@@ -185,6 +186,7 @@ impl Faults {
                 Effect::CutPath { .. } => all.has_cut_path = true,
                 Effect::ClockStep { .. }
                 | Effect::Duplicate {}
+                | Effect::OldBundle { .. }
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
                 | Effect::Delay { .. }
@@ -252,6 +254,9 @@ impl Machine {
 
     fn step_clock(&mut self, by_s: f64, now: Instant, queue: &mut EventQueue) {
         self.clock.step(by_s, now);
+        if let Some(process) = &mut self.process {
+            process.host.tap.has_stood_still |= -by_s > LONGEST_LEAD.as_secs_f64();
+        }
         for place in (0..self.buses.len()).filter(|&place| by_s < 0.0 && self.buses[place].outage.is_none()) {
             self.log(place, now, HostEvent::ClockStopped(Duration::from_secs_f64(-by_s)), queue);
         }
@@ -273,5 +278,40 @@ impl Machine {
             self.faults.impair(wire, other, self.world.links);
         }
         self.record_outages(now, queue);
+        if matches!(self.faults.scheduled(index).effect, Effect::OldBundle { .. }) {
+            self.origin.schedule(now, Input::Reload, queue);
+        }
+    }
+
+    /// What its bundle says at present.
+    pub(super) fn bundle(&self) -> Config {
+        let mut config = self.config.clone();
+        for scheduled in self.faults.active() {
+            let Effect::OldBundle { change } = scheduled.effect else { continue };
+            let place = self
+                .buses
+                .iter()
+                .position(|bus| bus.index == scheduled.bus)
+                .expect("it has the buses of its faults");
+            undo(change, &mut config.buses[place]);
+            config.failover.revisions.remove(&config.buses[place].home);
+        }
+        config
+    }
+}
+
+/// Where the bus has no device, or no balanced line to switch, its limit changes instead.
+fn undo(change: Change, BusConfig { site, keys, .. }: &mut BusConfig) {
+    match change {
+        Change::Device if !site.devices.is_empty() => {
+            site.devices.reverse();
+            site.devices.iter_mut().for_each(|device| device.s_max_mva *= 2.0);
+        }
+        Change::Switch if site.wiring.is_none() && !site.neighbours.is_empty() => {
+            site.neighbours.pop();
+            keys.pop();
+            site.line.take_if(|_| site.neighbours.is_empty());
+        }
+        _ => site.v_max_pu = site.v_max_pu.next_up(),
     }
 }
