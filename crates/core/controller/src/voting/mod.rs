@@ -221,9 +221,8 @@ impl Voting {
         // has settled.
         if self.late_at().is_some_and(|at| at <= now) {
             self.late_session = self.agreement.session();
-            let solved = iteration.solved_problem().zip(iteration.solver().sensitivity());
-            let rounds_anew =
-                solved.is_some_and(|(problem, sensitivity)| problem.has_coarse_steps(sensitivity));
+            let rounds_anew = (iteration.solved_problem())
+                .is_some_and(|problem| problem.has_coarse_steps(&iteration.solver().sensitivity(site)));
             if rounds_anew || iteration.solver().estimate().says_more_when_late() {
                 self.agreement.on_setpoints_changed();
             }
@@ -371,15 +370,17 @@ fn assess(
         return Assessment::Blocked(Objection::PartlyAdvisory);
     };
     let solver = iteration.solver();
-    let injections =
-        problem.injections(solver.setpoints(), solver.sensitivity().filter(|_| request.age >= LATE));
+    let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect();
+    let (wanted, estimate) = solver.proposal(&problem.site, &heard);
+    let sensitivity = (request.age >= LATE).then(|| solver.sensitivity(&problem.site));
+    let injections = problem.injections(&wanted, sensitivity);
     let own = Vote {
         site: &problem.site,
         forecast: &problem.forecast,
         setpoints: &injections,
-        estimate: solver.estimate(),
+        estimate,
         age: request.age,
-        heard: request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect(),
+        heard,
     };
     let verdict = match request.towards {
         Some(port) => own.summarise(port).map(|summary| Some((Premises { digest, driving }, summary))),

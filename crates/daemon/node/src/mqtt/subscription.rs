@@ -8,7 +8,7 @@ use crate::engine::Handle;
 use crate::forecast::{BadForecast, Intake, Submission};
 use feederwide_controller::ForecastKind;
 use rumqttc::{
-    AsyncClient, ConnectionError, Event, EventLoop, Packet, QoS, StateError, SubscribeFilter,
+    AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
 };
 use std::sync::Arc;
@@ -76,7 +76,11 @@ impl Subscription {
     /// Sends a receipt if it can. One that is lost only makes the publisher report this host.
     pub fn confirm(&self, receipt: &Receipt) {
         let payload = serde_json::to_vec(receipt).expect("plain data always serialises");
-        let _ = self.client.try_publish(Topic::Receipt.of(&self.host), QoS::AtMostOnce, false, payload);
+        let _ = self.client.try_publish(
+            Topic::Receipt.of(&self.host),
+            payload,
+            PublishOptions::new(QoS::AtMostOnce),
+        );
     }
 
     /// The broker need not repeat anything: a message is only ever lost with its connection, and then comes again.
@@ -92,9 +96,12 @@ impl Subscription {
         Arrival::Failure(problem)
     }
 
-    fn read(&self, topic: &str, payload: &[u8]) -> Result<Arrival, BadForecast> {
-        let topic =
-            if topic == Topic::Provisional.of(&self.host) { Topic::Provisional } else { Topic::Forecast };
+    fn read(&self, topic: &[u8], payload: &[u8]) -> Result<Arrival, BadForecast> {
+        let topic = if topic == Topic::Provisional.of(&self.host).as_bytes() {
+            Topic::Provisional
+        } else {
+            Topic::Forecast
+        };
         let submission = Submission::from_json(payload)?;
         let id = MessageId { topic, session: submission.session, issued_unix_s: submission.issued_unix_s };
         Ok(Arrival::Forecast(id, submission))
