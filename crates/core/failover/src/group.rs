@@ -2,6 +2,7 @@
 
 use feederwide_model::HostId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A majority of seven outlives three hosts, and so must a candidate. A smaller group has lost its majority by then, so
 /// it does with two standbys, and shows each host less of the network.
@@ -17,7 +18,7 @@ const STEPS: [isize; 6] = [1, -2, 3, -3, -1, 2];
 /// Adjacent machines often fail together, so in a large enough fleet a step skips one.
 const STRIDE: isize = 2;
 
-/// The hosts that decide among themselves who runs one shard. It is fixed when the fleet is provisioned.
+/// The hosts that decide among themselves who runs one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
@@ -27,6 +28,10 @@ pub struct Group {
     pub standbys: Vec<HostId>,
     /// The hosts that only grant leases.
     pub witnesses: Vec<HostId>,
+    /// How many members have been retired and not replaced. A majority is one of all the seats, these included, since a
+    /// host with an old bundle still counts on them.
+    #[serde(default)]
+    pub vacant: usize,
 }
 
 impl Group {
@@ -36,16 +41,19 @@ impl Group {
     /// One group for each of `hosts`, which must be listed so that hosts near each other in the tree are adjacent.
     ///
     /// For example, in a list of 100 the standbys of host 50 are hosts 52, 46 and 56, and its witnesses are 44, 48
-    /// and 54. Near an end of the list, steps that would leave it are replaced by longer ones the other way.
+    /// and 54. A step that would leave the list goes on at its other end, so that even the first host keeps a majority when
+    /// the feeder after it loses power. Such a member is far away, and so only a witness.
     pub fn plan(hosts: &[HostId]) -> Vec<Self> {
         let count = hosts.len().cast_signed();
         let stride = if count >= STRIDE * (STEPS.len().cast_signed() + 1) { STRIDE } else { 1 };
-        let steps = STEPS.into_iter().chain((4..=STEPS.len().cast_signed()).flat_map(|step| [step, -step]));
         let group = |(place, &home): (usize, &HostId)| {
-            let others = steps.clone().filter_map(|step| hosts.get(place.checked_add_signed(step * stride)?));
-            let mut standbys: Vec<HostId> = others.copied().take(STEPS.len()).collect();
+            let mut places = STEPS.map(|step| place.cast_signed() + step * stride);
+            places.sort_by_key(|place| !(0..count).contains(place));
+            let mut seen = BTreeSet::from([home]);
+            let others = places.map(|place| hosts[place.rem_euclid(count).cast_unsigned()]);
+            let mut standbys = Vec::from_iter(others.into_iter().filter(|&host| seen.insert(host)));
             let witnesses = standbys.split_off(standbys_among(hosts.len()).min(standbys.len()));
-            Self { home, standbys, witnesses }
+            Self { home, standbys, witnesses, vacant: 0 }
         };
         hosts.iter().enumerate().map(group).collect()
     }
@@ -58,6 +66,11 @@ impl Group {
     /// Every host of the group.
     pub fn members(&self) -> impl Iterator<Item = HostId> + Clone + '_ {
         self.candidates().chain(self.witnesses.iter().copied())
+    }
+
+    /// The number of its members and of its vacant seats.
+    pub fn seats(&self) -> usize {
+        self.members().count() + self.vacant
     }
 
     /// The place of `host` among the candidates: 0 for the home, and `None` for a witness or a stranger.
@@ -80,7 +93,7 @@ impl Group {
     /// Without standbys the only rival is a second copy of the home, which grants its own claim too. So the two sets
     /// must meet in a witness. All of them are needed to gain the lease, as they are for a session, and one to keep it.
     pub fn quorums(&self) -> Quorums {
-        let members = self.members().count();
+        let members = self.seats();
         if self.has_standbys() {
             Quorums { to_gain: members / 2 + 1, to_keep: members / 2 + 1 }
         } else {
@@ -101,7 +114,6 @@ pub struct Quorums {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::collections::BTreeSet;
 
     fn plan(count: u32) -> Vec<Group> {
         Group::plan(&Vec::from_iter((0..count).map(HostId)))
@@ -140,6 +152,16 @@ mod tests {
                     "{down:?} of {count}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_section_of_any_length_may_lose_power_if_twelve_hosts_remain() {
+        let groups = plan(40);
+        for (first, length) in (0..40).flat_map(|first| (1..=28).map(move |length| (first, length))) {
+            let is_up = |host: &HostId| !(first..first + length).contains(&host.0);
+            let mut supplied = groups.iter().filter(|group| is_up(&group.home));
+            assert!(supplied.all(|group| survives(group, is_up)), "{length} from {first}");
         }
     }
 
