@@ -104,10 +104,10 @@ impl<T: Tap> Host<T> {
         if version_of(datagram) != Some(WIRE_VERSION) {
             return Err(Refusal::OtherVersion);
         }
-        if let Some(Running { controller, is_caught_up, .. }) =
+        if let Some(Running { controller, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
-            let has_restarted = controller.on_datagram(now, port, datagram).is_some() && *is_caught_up;
+            let has_restarted = controller.on_datagram(now, port, datagram).is_some();
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
             if has_restarted {
