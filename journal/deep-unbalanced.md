@@ -27,13 +27,13 @@ Ten noon sessions of the 8500, on four seeds. A session that is not proved by ho
 | without hinges | 9 | 341 | yes. They change only the sessions in which a rating flips, and those are the late ones |
 | Gauss-Newton slopes and a proximal term, as before | 10 | 307 | exact slopes, which are no more code |
 
-The margin is not free: the setpoints cost up to 0.8% more than the optimum, where they used to cost the same. Shallow trees have none.
+The margin is not free: the setpoints cost up to 0.9% more than the optimum, where they used to cost the same. Shallow trees have none.
 
 **Tuning gained nothing.** Against a mean of 315, on less settled starts: three times the penalty gain gave 304, a sixth of the proximal term for a moving price 323, and reporting a fifth of the voltage limits' stiffness 319.
 Iterates twice as often gained 0.3 s in `sim`. What is left is the time that news needs. In one slow session a voltage 190 hops deep stayed 8 tolerances too high for 150 hops. No margin within 1% covers that.
 
-**The evening is no faster than noon.** We had hoped for a median of 35 s, which needs `h` of about 85. But the feeder is then so heavily loaded that 10% of noise on each load moved some voltages by 10 to 20 tolerances. In two traced
-sessions the limits held only from hop 230 and 250, and the bounds on the cost were over 1% apart until hops 90 and 150.
+**The evening misses its target.** A median of 35 s needs `h` of about 85, and `sim` gives 38 s. Five traced sessions were proved at hops 30, 50, 200, 240 and 250. In the three slow ones,
+the noise of 10% on each load drove one bus, 171 hops deep, about 20 tolerances over its limit, and the devices that mend that are all over the feeder.
 
 ## Cold sessions
 Eight cold sessions of the European feeder. About 450 hops fit.
@@ -53,6 +53,9 @@ Eight cold sessions of the European feeder. About 450 hops fit.
 
 From cold, every round trip found more limits that bind. Wide corners show them all at once, a little, as a barrier does. The time for narrowing is tied to the diameter, so that small feeders do not wait for it.
 We expected the same to help after a cloud. It does not: it disturbs prices that were nearly right, and the warm mean above rose from 305 to 344.
+
+**Still slow.** `generate --unbalanced` makes about one branch in twelve a delta-wye transformer. On a chain of 451 buses the setpoints were right at hop 10 and proved at hop 390, and `sim` applied nothing. The proof refused them as not converged.
+We think that this is because discs of voltage shrink by 13% through each such transformer. No real feeder has dozens in series, so we left it.
 
 ## Not built
 - **Correcting a vote for the frozen votes behind it,** as balanced trees do. On these feeders the devices are on services at the ends of laterals, so the buses on the trunk have nothing to correct with.

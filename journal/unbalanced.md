@@ -81,7 +81,7 @@ warm sessions. Lowering only the current penalties might keep both, and was not 
 **Speed.** A step with matrices of dynamic size took about 30 µs, over a third of it in the allocator. Three fixed sizes brought that to 12 µs.
 
 ## 5. The IEEE 8500 at noon
-This is where the first version stood. [A later entry](deep-unbalanced.md) brings back the exact slopes, adds a margin, and meets the deadline.
+This is where the first version stood. [A later entry](deep-unbalanced.md) brings back the exact slopes, adds a margin, and meets the deadline when warm.
 
 The band is tight at both ends, and a cloud changes the right setpoints everywhere. Each device must hear of it from up to 377 hops away, and the limits that it then makes bind must answer. The deadline holds about 390 hops for that.
 
