@@ -65,7 +65,8 @@ pub fn run(args: &Args) -> Result<Exit> {
     note_unsupplied(&draft.case);
     if let Some(update) = &update {
         let hosts = update.division().hosts().iter().filter(|host| !host.is_retired()).count();
-        writeln!(out, "{} of {hosts} hosts are affected.", update.effects().count())?;
+        let retired = update.effects().filter(|(_, effect)| **effect == Effect::Retired).count();
+        writeln!(out, "{} of {} hosts are affected.", update.effects().count(), hosts + retired)?;
         for (name, effect) in update.effects() {
             writeln!(out, "  {name}: {}", describe(effect))?;
         }

@@ -293,6 +293,7 @@ fn every_device_must_have_a_unit_of_its_own() {
     let (original, ports) = (rig.bench.read(&config), &rig.inverters.ports);
     for (from, to, expected) in [
         ("device = 1", "device = 9", "device 1 is missing"),
+        ("device = 1", "device = 0", "device 0 is repeated"),
         ("}, {", "}] # {", "device 1 is missing"),
         (&format!(":{}'", ports[1]), &format!(":{}'", ports[0]), "two devices are unit 7"),
         ("write_delay_s = 2", "write_delay_s = 0", "write_delay_s is 0"),
@@ -303,6 +304,9 @@ fn every_device_must_have_a_unit_of_its_own() {
         let message = rig.bench.refusal(&format!("feederwided run {}", rig.host.bundle));
         assert!(message.contains(expected), "{message}");
     }
+    let switched_out = "}, {device = 9, address = '127.0.0.1:502', unit = 1}, {";
+    rig.bench.write(&config, &original.replacen("}, {", switched_out, 1));
+    rig.bench.succeed(&format!("validate {}", rig.host.bundle));
 }
 
 /// This is here because only a node with devices fills in every part of its answers.

@@ -279,6 +279,18 @@ fn with_standbys_hosts_come_and_go_and_nobody_loses_a_lease() {
 }
 
 #[test]
+fn what_would_cost_a_group_its_majority_is_warned_of_or_refused() {
+    let (bench, _) = two_feeders("--failover");
+    let switches = bench.read("case/switches.csv") + "3,2,3,true,0,0,\n4,14,15,true,0,0,\n";
+    bench.write("case/switches.csv", &switches);
+    let change = "change case --bundles bundles --dry-run";
+    assert!(!bench.succeed(&format!("{change} --open 3")).contains("warning"));
+    assert!(bench.succeed(&format!("{change} --open 3 4")).contains("2 others lose the majority"));
+    let buses = "--remove-bus 11 10 9 8 7 6 23 22 21 20 19 18 --remove-device 7 9 11 19 21 23";
+    assert!(bench.refusal(&format!("{change} {buses}")).contains("would lose its majority"));
+}
+
+#[test]
 fn a_bad_bundle_is_not_taken() {
     let bench = Bench::new(1);
     let hosts = bench.provision(1, "--links lan");
