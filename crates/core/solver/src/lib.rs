@@ -15,11 +15,13 @@
 //! Every constant is a pure number, applied to a `scale` that the buses sum up among themselves.
 //! `docs/solver.md` has the derivation, and `journal/solver.md` the experiments.
 
+mod cold_start;
 mod damping;
 mod device;
 mod limits;
 mod line;
 mod line_end;
+mod margin;
 mod message;
 mod method;
 mod response;

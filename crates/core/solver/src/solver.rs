@@ -1,11 +1,13 @@
 //! The iterate of one bus, and its step.
 
+mod vote;
+
 use crate::damping::Damping;
 use crate::device::{self, DeviceProblem};
 use crate::limits::{LimitPenalties, Limits};
 use crate::line_end::{LineEnd, Neighbour, Reply, ReplyContext};
 use crate::response::{Response, Triple, closed_loop};
-use crate::scale::{PriceScale, Totals, TreeScaling};
+use crate::scale::{Outlay, Scales, Totals};
 use crate::subproblem::{Point, Subproblem};
 use crate::{Message, Method};
 use feederwide_model::{BusId, DeviceRange, Estimate, Forecast, Instant, Line, Port, Power, Site, Violation};
@@ -28,8 +30,11 @@ pub const COMPLEMENTARITY_SHARE: f64 = 0.3;
 /// A voltage limit has at least this part of that, however small its multiplier.
 const LEAST_PART: f64 = 0.1;
 
-/// The weight of a bus's voltage margin, as a multiple of its own share of the cost tolerance.
-const MARGIN_WEIGHT: f64 = 2.0;
+/// The share of the cost tolerance that a deep tree spends on its margin.
+const MARGIN_BUDGET: f64 = 0.4;
+
+/// A change of the typical price by more than this factor is a large one.
+const LARGE_PRICE_RATIO: f64 = 1.5;
 
 /// `plain` learns so slowly that multiplier updates would run away from it. Its limit penalties have a higher
 /// gain, and are updated at this share of the rate, and only while its residual is below `PLAIN_AT_REST`.
@@ -47,15 +52,14 @@ pub struct Solver {
     setpoints: Vec<Power>,
     limits: Limits,
     damping: Damping,
-    totals: Totals,
-    scaling: TreeScaling,
-    prices: PriceScale,
+    scales: Scales,
+    outlay: Outlay,
     residual: f64,
     /// The iterate from before this session, to go back to if the session proves infeasible.
     #[serde(skip)]
     fallback: Option<Box<Solver>>,
     #[serde(skip)]
-    has_voltage_margin: bool,
+    is_deep: bool,
     #[serde(skip)]
     last_step: Instant,
     #[serde(skip)]
@@ -105,12 +109,11 @@ impl Solver {
             setpoints: vec![Power::default(); site.devices.len()],
             limits: Limits::default(),
             damping: Damping::new(method, site),
-            totals: Totals::default(),
-            scaling: TreeScaling::default(),
-            prices: PriceScale::default(),
+            scales: Scales::default(),
+            outlay: Outlay::default(),
             residual: 0.0,
             fallback: None,
-            has_voltage_margin: false,
+            is_deep: false,
             last_step: Instant::default(),
             next_step: None,
         }
@@ -124,14 +127,27 @@ impl Solver {
             *self = *fallback;
         }
         self.fallback = Some(Box::new(self.clone()));
-        let old_price = self.forecast.replace(forecast.clone()).map(|old| old.energy_price);
-        let change = forecast.energy_price - old_price.unwrap_or(0.0);
-        self.point.parent_supply.x += change;
-        if old_price.is_some() {
-            self.ends.iter_mut().for_each(|end| end.reprice(change));
+        match self.forecast.replace(forecast.clone()) {
+            Some(old) => self.reprice(&old, forecast),
+            None => self.point.parent_supply.x += forecast.energy_price,
         }
         self.damping.set_forecast(forecast);
         (self.last_step, self.next_step) = (now, Some(now));
+    }
+
+    /// Carries the iterate over to a new energy price, which every bus learns at once.
+    ///
+    /// A small change is added to the supply, and the neighbours' slopes foretell the rest. Over a large one they would
+    /// foretell flows far beyond the devices' ranges. So the iterate is first scaled: if every cost were multiplied by a
+    /// factor, the optimum would keep its flows and voltages, and have all its prices multiplied by that factor.
+    fn reprice(&mut self, old: &Forecast, new: &Forecast) {
+        let ratio = self.scales.typical_price(new) / self.scales.typical_price(old);
+        let factor = if ratio.max(ratio.recip()) > LARGE_PRICE_RATIO { ratio } else { 1.0 };
+        let change = new.energy_price - factor * old.energy_price;
+        self.point.scale_prices(factor);
+        self.point.parent_supply.x += change;
+        self.damping.scale_prices(factor);
+        self.ends.iter_mut().for_each(|end| end.reprice(factor, change));
     }
 
     /// Replaces the devices' ranges in the middle of a session, as when a device is lost.
@@ -143,9 +159,9 @@ impl Solver {
         }
     }
 
-    /// Sets whether to spend some of the cost tolerance on staying clear of the voltage limits. It is not saved.
-    pub fn set_voltage_margin(&mut self, is_on: bool) {
-        self.has_voltage_margin = is_on && self.method == Method::Curvature;
+    /// Sets whether the tree is so deep that it keeps a margin. That is not saved.
+    pub fn set_deep(&mut self, is_deep: bool) {
+        self.is_deep = is_deep && self.method == Method::Curvature;
     }
 
     /// Takes a neighbour's newest message.
@@ -163,12 +179,12 @@ impl Solver {
     pub fn step_at_time_scale(&mut self, site: &Site, time_scale: u32, now: Instant) {
         let Some(forecast) = self.forecast.take() else { return };
         assert_eq!(self.ends.len(), site.neighbours.len(), "an iterate belongs to one site");
-        self.update_scaling(site, &forecast);
+        self.update_scales(site, &forecast);
         let load = Response::constant(Triple::new(forecast.load.p, forecast.load.q, 0.0));
         let step = Step {
             site,
             forecast: &forecast,
-            devices: self.damping.devices(site, &forecast, self.prices),
+            devices: self.damping.devices(site, &forecast, self.scales.prices),
             below: self.ends[site.child_ports()].iter().fold(load, |sum, child| sum + child.response()),
             elapsed_s: ((now - self.last_step) * time_scale).min(2 * UPDATE_INTERVAL).as_secs_f64(),
         };
@@ -178,16 +194,19 @@ impl Solver {
             None => self.solve_source(&step),
         };
         self.reply_to_children(&step, &solved);
-        self.residual = ((self.point.demand - before.demand).xy().norm() / self.totals.size())
+        self.residual = ((self.point.demand - before.demand).xy().norm() / self.scales.subtree.size())
             .max((self.point.supply.z - before.supply.z).abs() / 2.0);
-        let moving = self.update_multipliers(&step, &solved) | self.update_damping(&step);
+        let budget_share = if self.is_deep { MARGIN_BUDGET } else { 0.0 };
+        let moving = self.update_multipliers(&step, &solved)
+            | self.update_damping(&step)
+            | self.scales.update_margin(budget_share, step.elapsed_s);
         (self.last_step, self.next_step) =
             (now, (moving || self.residual > AT_REST).then(|| now + UPDATE_INTERVAL / time_scale));
         self.forecast = Some(forecast);
     }
 
     fn infeasible_reports(&self) -> usize {
-        let absurd = self.point.supply.xy().norm() > ABSURD_PRICE * self.prices.typical;
+        let absurd = self.point.supply.xy().norm() > ABSURD_PRICE * self.scales.prices.typical;
         let own = usize::from(absurd || self.limits.is_saturated());
         own + self.ends.iter().filter(|end| end.reports_infeasible()).count()
     }
@@ -196,23 +215,15 @@ impl Solver {
     fn reply_context(&self, site: &Site) -> ReplyContext {
         ReplyContext {
             method: self.method,
-            prices: self.prices,
+            prices: self.scales.prices,
             oscillation: self.damping.oscillation(),
             infeasible_reports: site.line.map_or(0, |_| self.infeasible_reports()),
         }
     }
 
-    fn update_scaling(&mut self, site: &Site, forecast: &Forecast) {
-        let own = Totals::of_bus(site, forecast, &self.setpoints);
-        self.totals = self.ends[site.child_ports()].iter().fold(own, |sum, child| sum + child.totals());
-        self.scaling = match site.line {
-            None => self.scaling.revised(&self.totals),
-            Some(line) => (self.ends[0]
-                .received
-                .map_or_else(TreeScaling::default, |received| received.scale_data().into()))
-            .beyond(Vector2::new(line.r_pu, line.x_pu).norm()),
-        };
-        self.prices = self.scaling.prices(forecast);
+    fn update_scales(&mut self, site: &Site, forecast: &Forecast) {
+        let own = Totals::of_bus(site, forecast, &self.setpoints, self.outlay);
+        self.scales.update(site, forecast, own, |port| self.ends[port].side());
     }
 
     /// The source's supply is fixed, whatever is drawn.
@@ -229,32 +240,40 @@ impl Solver {
         }
     }
 
+    fn penalties(&self, site: &Site, line: &Line) -> LimitPenalties {
+        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
+        self.limits.penalties(site, line, &self.scales, gain, self.damping.oscillation())
+    }
+
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
         let flat = step.flat_supply();
-        let penalty_price = self.prices.typical * if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
+        let penalties = self.penalties(step.site, line);
         let problem = Subproblem {
-            line,
+            line: &Line { i_max_pu: penalties.current.map(|rating| rating.limit), ..*line },
             loss_price: step.forecast.loss_price,
             devices: &step.devices,
-            penalties: self
-                .limits
-                .penalties(step.site, line, self.scaling.impedance, penalty_price, self.damping.oscillation())
-                .with_voltage_margin(self.margin_weight(step)),
+            penalties,
             above: self.ends[0]
                 .received
                 .map_or(Response::constant(flat), |received| received.response() + step.energy_price()),
             below: step.below,
-            size: self.totals.size(),
+            size: self.scales.subtree.size(),
         };
         problem.solve(&mut self.point);
         if !self.point.is_sane() {
             self.point = Point::flat(flat);
         }
-        let expansion = problem.expand(&self.point, self.damping.spread(&self.premium(step), self.prices));
+        let Point { demand, supply, current, .. } = self.point;
+        self.outlay = Outlay {
+            loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
+            margin_price: penalties.margin_price(supply.z, current),
+        };
+        let expansion =
+            problem.expand(&self.point, self.damping.spread(&self.premium(step), self.scales.prices));
         let reply = Reply {
             response: expansion.demand_at_parent,
             input: self.point.parent_supply,
-            scale_data: self.totals.into(),
+            scale_data: self.scales.for_parent().into(),
             size: problem.size,
         };
         let context = self.reply_context(step.site);
@@ -262,14 +281,9 @@ impl Solver {
         Solved {
             demand: expansion.demand,
             supply: expansion.supply,
-            by_energy_price: (1.0 - self.scaling.price_attenuation) * expansion.by_price,
-            penalties: Some(problem.penalties),
+            by_energy_price: (1.0 - self.ends[0].side().price_attenuation) * expansion.by_price,
+            penalties: Some(penalties),
         }
-    }
-
-    fn margin_weight(&self, step: &Step) -> f64 {
-        let own_size = || Totals::of_bus(step.site, step.forecast, &self.setpoints).size();
-        if self.has_voltage_margin { MARGIN_WEIGHT * self.prices.resolution * own_size() } else { 0.0 }
     }
 
     /// Each child is told the supply that is left when everything at this bus but that child is connected.
@@ -278,16 +292,16 @@ impl Solver {
         for end in &mut self.ends[step.site.child_ports()] {
             let child = end.response();
             let others = solved.demand - child;
-            let mut scaling = self.scaling;
+            let mut side = self.scales.for_child(end.side().totals);
             if self.method == Method::Curvature {
-                scaling.price_attenuation =
+                side.price_attenuation =
                     1.0 - (closed_loop(solved.supply.slope * others.slope) * solved.by_energy_price).x;
             }
             let reply = Reply {
                 response: solved.supply.loaded_with(&others) - step.energy_price(),
                 input: child.at(&self.point.supply),
-                scale_data: scaling.into(),
-                size: if end.received.is_some() { end.totals() } else { self.totals }.size(),
+                scale_data: side.into(),
+                size: if end.received.is_some() { end.side().totals } else { self.scales.subtree }.size(),
             };
             end.set_outgoing(reply, context);
         }
@@ -302,7 +316,7 @@ impl Solver {
         let Point { demand, supply, current, voltage_multiplier, .. } = self.point;
         // Oscillation widens the penalties on purpose, and passes.
         let share = if self.damping.oscillation() > 0.0 { f64::INFINITY } else { COMPLEMENTARITY_SHARE };
-        let allowance = share * self.prices.resolution * self.totals.size();
+        let allowance = share * self.scales.prices.resolution * self.scales.subtree.size();
         // The voltage limits of a subtree share its allowance, each by its part of `m`, the sum of their multipliers.
         let sum = demand.z.abs().max(voltage_multiplier.abs()).max(f64::MIN_POSITIVE);
         let part = (voltage_multiplier.abs() / sum).max(LEAST_PART);
@@ -319,12 +333,10 @@ impl Solver {
 
     fn update_damping(&mut self, step: &Step) -> bool {
         for (setpoint, problem) in self.setpoints.iter_mut().zip(&step.devices) {
-            let injection = problem.best_response(&self.point.supply.xy()).injection;
-            assert!(problem.allows(&injection), "a setpoint is in range, whatever the neighbours sent");
-            *setpoint = Power { p: injection.x, q: injection.y };
+            *setpoint = problem.setpoint(&self.point.supply.xy());
         }
-        self.damping.observe_prices(&self.premium(step), self.prices, step.elapsed_s)
-            | self.damping.update_anchors(step.site, &self.setpoints, self.prices, step.elapsed_s)
+        self.damping.observe_prices(&self.premium(step), self.scales.prices, step.elapsed_s)
+            | self.damping.update_anchors(step.site, &self.setpoints, self.scales.prices, step.elapsed_s)
     }
 
     /// The nodal prices less the energy price: what losses and binding limits add here.
@@ -344,7 +356,7 @@ impl Solver {
 
     /// How much the message for `port` has changed since `last_sent`. Below 1 it is not worth sending.
     pub fn news(&self, port: Port, last_sent: &Message) -> f64 {
-        self.ends[port].news(last_sent, self.prices, self.scaling.impedance)
+        self.ends[port].news(last_sent, &self.scales)
     }
 
     /// The setpoints of this bus's devices, in the site's order. Whatever was heard, they are within range.
@@ -354,7 +366,11 @@ impl Solver {
 
     /// This bus's estimate of the optimum around it.
     pub fn estimate(&self) -> Estimate {
-        let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = self.point;
+        self.estimate_at(&self.point)
+    }
+
+    fn estimate_at(&self, point: &Point) -> Estimate {
+        let Point { demand, supply, voltage_multiplier, current_multiplier, .. } = *point;
         Estimate {
             v: supply.z,
             inflow: Power { p: demand.x, q: demand.y },
@@ -363,8 +379,8 @@ impl Solver {
             price_v: demand.z,
             voltage_multiplier,
             current_multiplier: current_multiplier * supply.z.max(0.0),
-            size_mva: self.totals.size(),
-            price_resolution: self.prices.resolution,
+            size_mva: self.scales.subtree.size(),
+            price_resolution: self.scales.prices.resolution,
         }
     }
 
@@ -373,9 +389,15 @@ impl Solver {
         self.limits.violation(bus)
     }
 
+    /// For each device, its prices of real and reactive power less the energy price.
+    pub fn device_premiums(&self, site: &Site) -> Vec<Power> {
+        let energy_price = self.forecast.as_ref().map_or(0.0, |forecast| forecast.energy_price);
+        vec![Power { p: self.point.supply.x - energy_price, q: self.point.supply.y }; site.devices.len()]
+    }
+
     /// The impedance between the source and this bus. Injecting one more MVA here moves its voltage by about this.
     pub fn source_impedance_pu(&self) -> f64 {
-        self.scaling.impedance
+        self.scales.impedance
     }
 
     /// How far the last step moved this bus: its voltage in per unit, or its flow as a share of its size.
