@@ -1,6 +1,6 @@
 //! Looking after the leases, and starting and stopping shards to match.
 
-use crate::bus::{Incarnation, Running};
+use crate::bus::Incarnation;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
@@ -15,6 +15,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
+        out.append(&mut self.forwards);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
         self.review_due = self.failover.poll(now.instant, &mut actions);
@@ -64,13 +65,7 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        // A standby may be unable to finish a session whose centre it takes over, and a slow disk can.
-        let is_deciding = |own: &Running| {
-            !own.controller.is_settled(now) && own.controller.status(now).is_centre == Some(true)
-        };
-        let is_borne =
-            || !self.disk.is_stuck(now) && self.buses.iter().flat_map(|bus| &bus.running).any(is_deciding);
-        self.failover.set_has_working_disk(self.disk.works() || is_borne());
+        self.failover.set_has_working_disk(self.disk.works());
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }
@@ -122,7 +117,10 @@ impl<T: Tap> Host<T> {
             self.has_boots_pending = true;
             return;
         }
-        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw() };
+        let (shard, mut same_shard) = (bus.shard, bus.config.site.neighbours.clone());
+        same_shard.retain(|&other| self.is_in_shard(other, shard));
+        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw(), same_shard };
+        let bus = &mut self.buses[place];
         bus.boot(&self.settings, incarnation, now, &mut self.tap);
         self.schedule.mark(Task::Controller(place));
         for (slot, record) in bus.records.durable().clone() {

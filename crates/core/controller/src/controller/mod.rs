@@ -19,7 +19,7 @@ use crate::{
 };
 use feederwide_agreement::Arrival;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, SessionId, Site};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Port, Session, SessionId, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -46,6 +46,8 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
+    /// The neighbours that were provisioned on the same host as this bus, and so always run beside it.
+    pub same_shard: Vec<BusId>,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -81,7 +83,8 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host } = config;
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, same_shard } =
+            config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -102,6 +105,7 @@ impl Controller {
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
         let mut voting = Voting::boot(&site, votes, Some(newest_real), trees.clone(), first_vote, now);
+        voting.agreement.set_shard(&same_shard);
         if iteration.session() > newest_real {
             let _ = voting.agreement.on_forecast(now, iteration.session(), &trees, Arrival::Provisional);
         }
@@ -173,6 +177,11 @@ impl Controller {
         self.voting.agreement.is_caught_up()
     }
 
+    /// Whether this bus decides for its tree.
+    pub fn is_centre(&self) -> bool {
+        self.is_caught_up() && self.voting.agreement.inward().is_none()
+    }
+
     /// A save is durable.
     pub fn on_saved(&mut self, _now: Instant, ticket: Ticket) {
         self.finish(ticket);
@@ -218,6 +227,11 @@ impl Controller {
         use feederwide_agreement::Phase::{Applied, Failed, Idle, LocalControl};
         matches!(self.voting.agreement.status(now).phase, Idle | Applied | LocalControl | Failed)
             && self.links.iter().all(|link| link.is_up(now))
+    }
+
+    /// Whether the path to the neighbour on `port` may be cut.
+    pub fn suspects_path(&self, port: Port, now: Instant) -> bool {
+        self.links[port].is_suspect(now)
     }
 
     /// Replaces one link's keys, without interrupting it.
