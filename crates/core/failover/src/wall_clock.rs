@@ -52,10 +52,14 @@ impl WallClock {
 
     /// Readings from before a step may have waited out a pause, and do not count. Of two clocks in the middle the later
     /// counts, as it does in a tree.
-    pub fn compare(&mut self, readings: impl Iterator<Item = Reading>) {
+    pub fn compare(&mut self, readings: impl Iterator<Item = Reading> + Clone) {
         let readings = readings.filter(|reading| reading.asked_at >= self.stepped_at);
-        let mut ahead_us: Vec<_> =
-            readings.map(|reading| reading.offset_us.saturating_sub(self.own_offset_us)).chain([0]).collect();
+        let ahead_us = readings.map(|reading| reading.offset_us.saturating_sub(self.own_offset_us));
+        if ahead_us.clone().all(|ahead_us| ahead_us.unsigned_abs() < TOLERANCE_US) {
+            self.correction_us = 0;
+            return;
+        }
+        let mut ahead_us: Vec<_> = ahead_us.chain([0]).collect();
         ahead_us.sort_unstable();
         let median_us = ahead_us[ahead_us.len() / 2];
         if median_us.unsigned_abs() < TOLERANCE_US {

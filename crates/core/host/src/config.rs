@@ -75,6 +75,7 @@ impl<T: Tap> Host<T> {
             self.failover = Failover::boot(failover, nonce, clock_epoch(now), now.instant);
         }
         // The buses' places have changed.
+        self.bus_numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
     }

@@ -105,14 +105,18 @@ impl<T: Tap> Host<T> {
     }
 
     /// A controller starts from durable records only, so it waits for those that are pending. Its supervisor keeps the devices
-    /// up meanwhile. Without standbys it does not wait for a disk that has stalled, since nobody else could report for it.
+    /// up meanwhile. Without standbys nobody else could report for it, so it waits only for votes and outcomes, and
+    /// not for a disk that has stalled.
     fn boot_if_due(&mut self, place: usize, now: Now) {
         let bus = &mut self.buses[place];
         let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
         bus.supervise(&self.settings, epoch, now.instant);
         self.schedule.mark(Task::Supervisor(place));
-        if bus.records.has_pending() && (self.disk.works() || self.shards[bus.shard].guard == Guard::Standbys)
-        {
+        let must_wait = match self.shards[bus.shard].guard {
+            Guard::Standbys => bus.records.has_pending(),
+            Guard::Witnesses | Guard::Nobody => bus.records.has_pending_agreement() && self.disk.works(),
+        };
+        if must_wait {
             self.review_due = self.review_due.min(now.instant + CHECK_INTERVAL);
             self.has_boots_pending = true;
             return;

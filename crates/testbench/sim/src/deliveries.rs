@@ -26,6 +26,9 @@ struct Uptime {
 /// The margin that controllers leave for an uptime's error, and that error itself.
 const CLOSE_CALL: Duration = Duration::from_secs(4);
 
+/// Hosts go on believing a clock that has been put right for a round trip in their group, and one in their tree.
+const SETTLING: Duration = Duration::from_secs(10);
+
 const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 
 impl Deliveries {
@@ -91,7 +94,7 @@ impl Deliveries {
             let began = self.issued(scheduled.session) + scheduled.after;
             is_such(scheduled.effect)
                 && began < issued + DEADLINE
-                && scheduled.lasts.is_none_or(|lasts| issued < began + lasts)
+                && scheduled.lasts.is_none_or(|lasts| issued < began + lasts + SETTLING)
         })
     }
 

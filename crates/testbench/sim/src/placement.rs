@@ -119,12 +119,11 @@ impl<'a> Placement<'a> {
     fn machine(&self, host: HostId, plan: &Plan) -> Machine {
         let options = self.options;
         let bus = |&bus: &usize| {
-            let seat = self.seats[bus].iter().find(|seat| seat.host == host).expect("it can run its buses");
             let candidates = self.seats[bus].iter().map(|seat| (seat.host, seat.place)).collect();
             let equipment = (self.home_of(bus) == host)
                 .then(|| Equipment::new(self.case, bus, options.devices, self.trees[bus], candidates));
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
-            Bus::new(bus, seat.first_wire, equipment, saved_iterates)
+            Bus::new(bus, equipment, saved_iterates)
         };
         let links = plan.buses.iter().flat_map(|&bus| self.wires_of(bus, host));
         let wires = links.chain(plan.peers.iter().map(|&peer| self.wire_between(host, peer))).collect();

@@ -79,7 +79,13 @@ impl Machine {
     pub(super) fn request(&mut self, asker: Asker, request: Request, now: Instant, queue: &mut EventQueue) {
         let visit =
             Visit::Request { from: self.config.failover.host, incarnation: self.incarnation, asker, request };
-        self.send_visit(self.config.buses[self.place_of(asker.bus)].home, visit, Duration::ZERO, now, queue);
+        self.send_visit(
+            self.config.buses[self.directory.place_of(asker.bus)].home,
+            visit,
+            Duration::ZERO,
+            now,
+            queue,
+        );
     }
 
     /// A scheduled fault begins or ends, which may be of a device. One that the clock sets off does so at all of a bus's
@@ -124,7 +130,7 @@ impl Machine {
                     Some(answer) => (answer, self.faults.slowed(WRITE_TIME)),
                     None => (Err(Failure::silence(request)), DeviceTiming::ANSWER_TIME),
                 };
-                self.note_device_changes(self.place_of(asker.bus), now, queue);
+                self.note_device_changes(self.directory.place_of(asker.bus), now, queue);
                 self.send_visit(from, Visit::Answer { incarnation, asker, answer }, wait, now, queue);
             }
             Visit::Answer { incarnation, .. } if incarnation != self.incarnation => {}
@@ -134,7 +140,7 @@ impl Machine {
     }
 
     fn device(&mut self, bus: BusId, position: usize) -> &mut Registers {
-        let place = self.place_of(bus);
+        let place = self.directory.place_of(bus);
         &mut self.buses[place].equipment.as_mut().expect("devices are visited at their home").devices
             [position]
     }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod devices;
+mod directory;
 mod disk;
 mod faults;
 mod inspector;
@@ -18,6 +19,7 @@ use crate::Bug;
 use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{Entry, HostEvent, Outage};
 use clock::{Clock, unix_time};
+use directory::Directory;
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
@@ -25,7 +27,7 @@ use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, ITERATE_SLO
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, Host, Now};
-use feederwide_model::{BusId, Epoch, Instant, Session};
+use feederwide_model::{Epoch, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +47,8 @@ pub(crate) struct Machine {
     /// Its buses are in the order of their numbers, and so are the next field's.
     config: Config,
     buses: Vec<Bus>,
+    /// What tells a bus's place and a datagram's wire.
+    directory: Directory,
     /// Those of each bus in turn, by port, and then those to the other members of its groups.
     wires: Vec<Wire>,
     world: World,
@@ -86,8 +90,6 @@ pub(crate) struct World {
 pub(crate) struct Bus {
     /// Its index in the case.
     index: usize,
-    /// The index of its first wire.
-    first_wire: usize,
     /// Only its home has its devices.
     equipment: Option<Equipment>,
     /// Only runs with faults are inspected, since that costs time.
@@ -100,14 +102,9 @@ pub(crate) struct Bus {
 }
 
 impl Bus {
-    pub fn new(
-        index: usize,
-        first_wire: usize,
-        equipment: Option<Equipment>,
-        saved_iterates: Option<SavedIterates>,
-    ) -> Self {
+    pub fn new(index: usize, equipment: Option<Equipment>, saved_iterates: Option<SavedIterates>) -> Self {
         let (disk, forecasts, outage) = Default::default();
-        Self { index, first_wire, equipment, saved_iterates, disk, forecasts, outage }
+        Self { index, equipment, saved_iterates, disk, forecasts, outage }
     }
 }
 
@@ -131,6 +128,7 @@ impl Machine {
         }
         Self {
             origin: Origin::new(config.failover.host.0),
+            directory: Directory::new(&config),
             config,
             buses,
             wires,
@@ -354,13 +352,6 @@ impl Machine {
             self.alarm = Some(at);
             self.origin.schedule(at, Input::Wake, queue);
         }
-    }
-
-    fn place_of(&self, bus: BusId) -> usize {
-        self.config
-            .buses
-            .binary_search_by_key(&bus, |own| own.site.bus)
-            .expect("the host has the machine's buses")
     }
 
     fn log(&self, place: usize, at: Instant, what: HostEvent, queue: &mut EventQueue) {

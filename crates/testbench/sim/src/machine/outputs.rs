@@ -28,28 +28,27 @@ impl Machine {
     fn carry_out(&mut self, output: Output, now: Instant, queue: &mut EventQueue) {
         match output {
             Output::ToBus { address, host, datagram, train } => {
-                let place = self.place_of(address.from);
-                let port =
-                    self.config.buses[place].site.neighbours.iter().position(|&other| other == address.to);
-                let wire = self.buses[place].first_wire + port.expect("it sends to neighbours only");
+                let wire = self.directory.wire_of(address);
                 queue.work.datagrams += u64::from(train.copies);
                 self.transmit(wire, host, (datagram, train), now, queue);
             }
             Output::ToHost { host, datagram, train } => {
-                let wire = self.wires.iter().rposition(|wire| wire.ends[0].host == host);
+                let wire = self.directory.wire_to(host);
                 queue.work.failover_bytes += train.wire_bytes();
-                self.transmit(wire.expect("it sends to peers only"), None, (datagram, train), now, queue);
+                self.transmit(wire, None, (datagram, train), now, queue);
             }
             Output::Write { bus, slot, record } => {
-                let place = self.place_of(bus);
+                let place = self.directory.place_of(bus);
                 let process = self.process.as_mut().expect("only a live process writes");
                 process.unsynced.push_back(place);
                 self.buses[place].disk.write(slot, record);
             }
             Output::Request { asker, request, .. } => self.request(asker, request, now, queue),
-            Output::Ordered(bus, order) => self.log(self.place_of(bus), now, HostEvent::Told(order), queue),
+            Output::Ordered(bus, order) => {
+                self.log(self.directory.place_of(bus), now, HostEvent::Told(order), queue)
+            }
             Output::Report(bus, event) => {
-                let (place, kind, session) = (self.place_of(bus), event.kind, event.session);
+                let (place, kind, session) = (self.directory.place_of(bus), event.kind, event.session);
                 queue.work.votes += u64::from(kind == EventKind::Converged);
                 self.log(place, now, HostEvent::Report(Box::new(event)), queue);
                 self.set_off_faults(self.buses[place].index, kind, session, now, queue);

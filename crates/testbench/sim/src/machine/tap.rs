@@ -10,6 +10,7 @@ use feederwide_model::{BusId, Port, Session, Site};
 /// Buses are known by their places among the machine's.
 pub(super) struct Probe {
     buses: Vec<Watched>,
+    is_inspecting: bool,
     bug: Option<Bug>,
     /// The controllers that have booted since the machine last looked, and likewise for the next two.
     pub booted: Vec<usize>,
@@ -31,6 +32,7 @@ impl Probe {
     pub fn new(bug: Option<Bug>) -> Self {
         Self {
             buses: Vec::new(),
+            is_inspecting: false,
             bug,
             booted: Vec::new(),
             seen: Vec::new(),
@@ -41,6 +43,7 @@ impl Probe {
 
     /// Adds the next bus. It is inspected if it has `saved` iterates.
     pub fn watch(&mut self, bus: BusId, saved: Option<SavedIterates>, on_disk: Option<Record>) {
+        self.is_inspecting |= saved.is_some();
         let inspector = saved.map(|saved| Box::new(Inspector::new(saved, on_disk)));
         self.buses.push(Watched { bus, inspector, solves: 0, sped_up: (Session(0), 1) });
     }
@@ -89,7 +92,9 @@ impl Tap for Probe {
     }
 
     fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {
-        self.inspect(site, |inspector| inspector.given_datagram(controller, port));
+        if self.is_inspecting {
+            self.inspect(site, |inspector| inspector.given_datagram(controller, port));
+        }
     }
 
     fn polled(&mut self, site: &Site, controller: &Controller, actions: &mut Vec<Action>) {
