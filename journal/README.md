@@ -47,6 +47,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Recovery](recovery.md): why a restarted bus believes its neighbours and not its disk.
 - [Rejoining](rejoining.md): how a restarted bus resumes solving without spreading stale values.
 - [Fencing](fencing.md): late writes to devices, and two copies of one node.
+- [One host](one-host.md): the same code in the daemon and the simulator, one fence, bad disks and reloads.
 - [Paused machines](paused-machines.md): clocks that stand still, and one supervisor of devices for the daemon and the simulator.
 - [Failover](failover.md): how a standby takes over from a dead machine.
 - [Failover groups](failover-groups.md): how many hosts decide on a takeover, and which.

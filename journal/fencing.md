@@ -1,5 +1,7 @@
 # Fencing: late writes, and two copies of one node
 
+The probes described here have since given way to [the groups' leases](one-host.md#one-fence).
+
 ## The problem, and how we knew
 An outside audit of `e2e055f` ran real nodes against its own SunSpec devices, and broke promises in five ways.
 

@@ -1,0 +1,74 @@
+# One host for the daemon and the simulator
+
+## The problem, and how we knew
+Random faults on real daemons broke nothing in 1,294 sessions, but faults that were aimed broke promises 1 to 4 at `d06a5ea`. They
+lay in code that no simulation ran. The daemon's event loop decided when a shard starts, which forecast it is given and who may write
+to a device, and the simulator had its own code for the same. There were also two fences: probes of the neighbours without standbys,
+and the group's lease with them.
+
+Now `crates/core/host` makes those decisions, as a pure state machine. The daemon and the simulator carry out its outputs.
+
+## One step at a time
+A controller's `poll` does all that is due. A host's `step` polls one controller or supervisor, and the caller carries out its outputs
+before the next. So the daemon reads the clock before each, as a lease needs, and the simulator can kill a machine between any two
+outputs. The simulator's checks look into controllers through `Tap`, which for the daemon does nothing.
+
+The host keeps its disk's records in memory too. The daemon used to read the store back before each takeover, through the thread that
+writes, so a standby with a full disk held the lease and never started anything.
+
+## One fence
+The question was what a fleet without standbys should do without the probes. We reasoned these through, and built only the last.
+
+| option | verdict |
+| --- | --- |
+| no lease: links go by epochs, and devices are left to the supervisor | a frozen node that is replaced and woken writes its old setpoints again |
+| groups of six witnesses, and no controller without the lease | closes every case of two copies. But a host that is merely cut off would stop, and its devices would fall back. That breaks promise 3 under an ordinary fault to guard against an operator's mistake. Every restart would also take 5.75 s, and hosts that are not adjacent would have to reach each other |
+| **the hosts of adjacent buses are the witnesses, and only the devices need the lease** | chosen. It needs no new path and no new key, and a change touches no more bundles than before |
+
+**A majority is not enough here.** Each copy of a host grants its own claim, so two copies and two witnesses make two majorities of
+three. The model check shows that (`two_copies_need_only_a_majority`). Gaining the lease needs every witness and keeping it needs one,
+so the two sets always meet in a witness. A session needs every neighbour anyway.
+
+Against the probes, a former copy can no longer get a lease from a neighbour that has restarted, since that grants nothing for 5.75 s.
+Two things are worse. A host that starts while a neighbouring host is down changes no device, also in its other trees. And a displaced
+copy now reports nothing, where it used to report `in_doubt`. [The guarantees](../docs/guarantees.md#two-copies-of-a-node) list what remains.
+
+## Disks
+A disk *works* while no write has waited 3 s. A host says so in every heartbeat, candidates whose disks work claim first, and a holder
+whose disk does not gives up its lease once another has all its copies. Full, hung and slow disks are one case.
+
+- A disk that filled between sessions was found only by the next one, which then paid for the handover. An idle disk is now tried every 10 s.
+- A slow disk looks well as soon as it is idle. So it counts as working again only after a later write has been in time.
+- We first had every controller wait for its bus's pending writes before it starts. Without standbys, a reload beside a full disk then left
+  the bus with no controller at all. Now it starts from the durable records.
+
+## Reloads and old bundles
+A reload used to restart the whole engine, with its leases. Now it replaces only the controllers whose sites differ. They get the shard's epoch
+plus one, since a neighbour would otherwise break the tie by their random names.
+
+`change` counts the revisions of each shard, and a standby does not hand back to a home with a lower one. We did not let revisions
+decide who *claims*: an operator reloads one host after another, and each standby that came first would take the lease from a healthy home.
+So a standby that has missed a change can still take over, and its tree then commits nothing until it reloads.
+
+## What the simulator found once it ran this code
+Seeds are those of `feederwide sweep`, at the commit named.
+
+| seed | what happened | what was done |
+| --- | --- | --- |
+| `--failover` 2, `c2eab92` | a host that woke after its lease had ended gave its queued datagrams to the old controllers | mended |
+| 242, `fa01988` | a host whose wall clock was 16 s behind took the newest forecast to be from the future, and held the one before it | both are held, and the controller judges them |
+| `--failover` 2404, `3676e56` | takeovers left a whole tree on one host, whose wall clock was behind, and it committed a session twice. Each simulated *bus* used to have a wall clock, which hid this | a host corrects its clock by those of its groups |
+| `--failover` 23, `ff6e39d` | of three hosts one was down and one had a clock that was ahead, so every bus was in doubt without having voted | two clocks cannot tell which is wrong. The check allows it for just those sessions (`undatable`) |
+| the kept case `clock-jump` | it had passed by luck, and failed on 1 of 30 other seeds at `d06a5ea`. The one datagram that told a link of a jump of its clock could be lost | the report is repeated |
+
+## What it costs
+Processor time for two sessions on 6,000 buses (`feederwide generate CASE --buses 6000 --sessions 2`, then `feederwide sim CASE --threads 4`),
+once each on a machine that was oversubscribed about twice. The later commit also runs the real supervisor of devices, which reads before it writes.
+
+| | `d06a5ea` | `7142a7a` | events, in millions |
+| --- | --- | --- | --- |
+| a host for each bus | 53 s | 63 s | 9.6 and 9.7 |
+| `--machines 50 --failover` | 81 s | 109 s | 13.1 and 9.6 |
+| `--machines 500 --failover` | 106 s | 151 s | 23.1 and 20.1 |
+
+We had hoped for no loss. A profile showed allocation first, and then searches among the buses' large structures, which small tables now replace.
