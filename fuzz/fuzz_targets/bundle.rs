@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use feederwide_controller::{Config, Controller, Key};
+use feederwide_controller::{Config, Controller, ForecastKind, ForecastRecord, Key};
 use feederwide_fuzz::{Folder, KEY, TextEdit, config, forecast, scratch};
 use feederwide_model::{BusId, Instant};
 use feederwide_node::{Bundle, Keyring, Part};
@@ -19,11 +19,15 @@ revert_s = 60
 units = [{ device = 1, address = '127.0.0.1:502', unit = 1 }]
 ";
 
+/// One host has both of the bus's neighbours.
+const PLAN: &str = r#"{"host": 0, "shards": {"0": [1]}, "candidates": {"0": [1], "2": [1]}, "addresses": {},
+    "groups": [{"home": 0, "standbys": [], "witnesses": [1]}, {"home": 1, "standbys": [], "witnesses": [0]}]}"#;
+
 static BUNDLE: LazyLock<Folder> = LazyLock::new(|| {
     let site = config(1).site;
     let keys =
         Keyring([(site.bus, site.neighbours.iter().map(|&bus| (bus, Key(KEY).into())).collect())].into());
-    let part = Part { sites: vec![site], peers: [0, 2].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into(), ..Part::default() };
+    let part = Part { sites: vec![site], peers: [0, 2].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into(), failover: serde_json::from_str(PLAN).unwrap(), ..Part::default() };
     let config = toml::from_str(CONFIG).unwrap();
     Bundle { dir: scratch().into(), config, part, keys, host_keys: Default::default(), token: "t".repeat(16) }.write().unwrap();
     Bundle::read(scratch()).unwrap();
@@ -35,11 +39,12 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<TextEdit>)| {
         let Ok(Bundle { config, part, keys, .. }) = Bundle::read(dir) else { return };
         for site in part.sites {
             let keys = site.neighbours.iter().map(|neighbour| keys.0[&site.bus][neighbour]).collect();
+            let record = ForecastRecord::new(&site, ForecastKind::Real, Default::default(), Vec::new(), forecast(1));
             let config =
                 Config { site, method: config.solver, safe_but_unproved: config.safe_but_unproved, keys, link_rate_bit_s: config.links.rate_bit_s, epoch: Default::default(), host: Default::default(), same_shard: Vec::new() };
             let now = Instant::default();
             let mut controller = Controller::boot(config, Vec::new(), [1; 16], now);
-            let _ = controller.on_forecast(now, forecast(1), Default::default());
+            let _ = controller.on_forecast(now, record);
             controller.poll(now, &mut Vec::new());
         }
     });

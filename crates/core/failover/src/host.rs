@@ -57,18 +57,6 @@ pub enum Action {
         /// The time from one to the next.
         gap: Duration,
     },
-    /// Boot a shard's controllers from this host's disk, and [`copy`](Failover::copy) all that they start from.
-    Start {
-        /// The shard, by its home.
-        shard: HostId,
-        /// Their epoch.
-        epoch: Epoch,
-    },
-    /// Drop a shard's controllers, and write nothing more to its devices.
-    Stop {
-        /// The shard, by its home.
-        shard: HostId,
-    },
     /// Put another host's record on this host's disk. Nothing waits for that to be durable.
     Store {
         /// The shard that the record is said to belong to.
@@ -83,7 +71,8 @@ pub enum Action {
 /// The failover of one host, for one run of its process.
 ///
 /// Call [`poll`](Self::poll) after the boot, after any batch of inputs, and at the time it last returned. Ask for a
-/// shard's [`lease`](Self::lease) each time before its controllers act, because the process may have been paused.
+/// shard's [`lease`](Self::lease) each time before its controllers act, because the process may have been paused. When a
+/// lease is new, [`copy`](Self::copy) all the records that they start from.
 #[derive(Clone, Debug)]
 pub struct Failover {
     pub(crate) own: Process,
@@ -282,7 +271,7 @@ impl Failover {
             self.wall_clock
                 .compare(self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall));
         }
-        let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
+        let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now)).min();
         self.pool_copies(now);
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake =
@@ -382,8 +371,8 @@ impl Failover {
         }
     }
 
-    /// Claims, renews or gives up one shard's lease, and starts or stops its controllers to match.
-    fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+    /// Claims, renews or gives up one shard's lease.
+    fn advance_lease(&mut self, index: usize, now: Instant) -> Option<Instant> {
         if self.is_ready_for_handover(&self.shards[index], now) {
             self.shards[index].member.release(now);
         }
@@ -403,12 +392,10 @@ impl Failover {
         let (home, held) = (shard.home(), shard.member.lease(now).map(|lease| lease.epoch));
         if shard.running.take_if(|running| Some(running.epoch) != held).is_some() {
             self.peers.iter_mut().for_each(|peer| peer.outbox.forget(home));
-            out.push(Action::Stop { shard: home });
         }
         if let Some(epoch) = held.filter(|_| shard.running.is_none()) {
             shard.running = Some(Running { epoch, records: BTreeMap::new(), is_settled: false });
             self.takeovers += u64::from(home != self.own.host);
-            out.push(Action::Start { shard: home, epoch });
         }
         let stage = shard.member.claim(now).map(|claim| claim.stage);
         if std::mem::replace(&mut shard.told, stage) != stage && stage.is_some() {

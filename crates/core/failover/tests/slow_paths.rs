@@ -5,7 +5,7 @@ use feederwide_link::{Key, LinkKeys};
 use feederwide_model::{Epoch, HostId, Instant};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(10);
@@ -16,6 +16,8 @@ struct Fleet {
     delay: Duration,
     now: Instant,
     in_flight: VecDeque<(Instant, HostId, Vec<u8>)>,
+    /// The epoch of each lease that is held, by host and shard.
+    held: BTreeMap<(usize, usize), Epoch>,
     stops: usize,
     rng: ChaCha8Rng,
 }
@@ -30,7 +32,7 @@ impl Fleet {
             Some(Failover::boot(config, host.0.into(), Epoch(1), now))
         };
         let (hosts, rng) = (ids.iter().map(boot).collect(), ChaCha8Rng::seed_from_u64(1));
-        Self { hosts, delay, now, in_flight: VecDeque::new(), stops: 0, rng }
+        Self { hosts, delay, now, in_flight: VecDeque::new(), held: BTreeMap::new(), stops: 0, rng }
     }
 
     fn run_for(&mut self, span: Duration) {
@@ -46,15 +48,26 @@ impl Fleet {
             for host in self.hosts.iter_mut().flatten().filter(|_| self.rng.random_bool(0.8)) {
                 host.poll(self.now, &mut actions);
             }
+            self.count_stops();
             for action in actions.drain(..) {
                 match action {
                     Action::Transmit { copies, .. } if self.rng.random_bool(0.02f64.powi(copies.into())) => {}
                     Action::Transmit { to, datagram, .. } => {
                         self.in_flight.push_back((self.now + self.delay, to, datagram))
                     }
-                    Action::Stop { .. } => self.stops += 1,
-                    Action::Start { .. } | Action::Store { .. } => {}
+                    Action::Store { .. } => {}
                 }
+            }
+        }
+    }
+
+    fn count_stops(&mut self) {
+        for (at, host) in self.hosts.iter().enumerate().filter_map(|(at, host)| Some((at, host.as_ref()?))) {
+            for shard in 0..self.hosts.len() {
+                let before = self.held.remove(&(at, shard));
+                let epoch = host.lease(HostId(shard as u32), self.now).map(|lease| lease.epoch);
+                self.stops += usize::from(before.is_some() && before != epoch);
+                self.held.extend(epoch.map(|epoch| ((at, shard), epoch)));
             }
         }
     }

@@ -35,7 +35,6 @@ impl<T: Tap> Host<T> {
                         self.write(place, (Slot(slot), record.into()), None, now.instant, out);
                     }
                 }
-                Action::Start { .. } | Action::Stop { .. } => {}
             }
         }
         if std::mem::take(&mut self.has_boots_pending) {
