@@ -274,8 +274,12 @@ impl Failover {
         out.append(&mut self.stores);
         // Witnesses alone are too few: a wrong clock would mislead its neighbours, and so count twice in its tree.
         if self.shards.iter().any(|shard| shard.member.group().has_standbys()) {
-            self.wall_clock
-                .compare(self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall));
+            let is_standing_in =
+                self.shards.iter().any(|shard| shard.running.is_some() && shard.home() != self.own.host);
+            self.wall_clock.compare(
+                self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall),
+                is_standing_in,
+            );
         }
         let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now)).min();
         self.pool_copies(now);

@@ -51,11 +51,13 @@ impl WallClock {
     }
 
     /// Readings from before a step may have waited out a pause, and do not count. Of two clocks in the middle the later
-    /// counts, as it does in a tree.
-    pub fn compare(&mut self, readings: impl Iterator<Item = Reading> + Clone) {
+    /// counts, as it does in a tree. But one other clock alone is believed only by a host that `is_standing_in`, and so may
+    /// have its tree to itself. Anywhere else a wrong clock would come to count twice in that tree.
+    pub fn compare(&mut self, readings: impl Iterator<Item = Reading> + Clone, is_standing_in: bool) {
         let readings = readings.filter(|reading| reading.asked_at >= self.stepped_at);
         let ahead_us = readings.map(|reading| reading.offset_us.saturating_sub(self.own_offset_us));
-        if ahead_us.clone().all(|ahead_us| ahead_us.unsigned_abs() < TOLERANCE_US) {
+        let is_undisputed = ahead_us.clone().all(|ahead_us| ahead_us.unsigned_abs() < TOLERANCE_US);
+        if is_undisputed || (ahead_us.clone().count() < 2 && !is_standing_in) {
             self.correction_us = 0;
             return;
         }
