@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize};
 
 const NUMBERS: usize = 9 + SCALE_NUMBERS;
 
+/// How many of each number's four bytes are sent. The numbers of scale only steer the search, so they are shorter.
+const WIDTHS: [usize; NUMBERS] = [4, 4, 4, 4, 4, 4, 4, 4, 4, 3, 3, 3, 3, 3, 3, 3, 2];
+
 /// No honest number comes near this, and products of several stay finite.
-const LARGEST: f32 = 1e18;
+const LARGEST: f32 = (1u64 << 60) as f32;
 
 /// A bus's side of one line: its response, and the numbers of scale.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,13 +26,14 @@ pub struct Message {
 
 impl Message {
     /// The size on the wire.
-    pub const BYTES: usize = 4 * NUMBERS + 1;
+    pub const BYTES: usize = 60;
 
     /// Rounds `response` so that it stays as true as it can at the input `near`.
     pub(crate) fn new(response: &Response, near: &Triple, scale_data: ScaleData, infeasible: bool) -> Self {
         let narrow = |value: f64| if value.is_nan() { 0.0 } else { (value as f32).clamp(-LARGEST, LARGEST) };
         let slope = [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (2, 2)].map(|at| narrow(response.slope[at]));
-        let sloped = Self { offset: [0.0; 3], slope, scale_data: scale_data.map(narrow), infeasible };
+        let scale_data = std::array::from_fn(|at| shortened(narrow(scale_data[at]), WIDTHS[9 + at]));
+        let sloped = Self { offset: [0.0; 3], slope, scale_data, infeasible };
         let offset = response.at(near) - sloped.response().at(near);
         Self { offset: [offset.x, offset.y, offset.z].map(narrow), ..sloped }
     }
@@ -54,17 +58,21 @@ impl Message {
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         let numbers = self.offset.iter().chain(&self.slope).chain(&self.scale_data);
-        for (place, number) in bytes.as_chunks_mut().0.iter_mut().zip(numbers) {
-            *place = number.to_le_bytes();
-        }
+        let sent =
+            numbers.zip(WIDTHS).flat_map(|(number, width)| number.to_le_bytes().into_iter().skip(4 - width));
+        bytes.iter_mut().zip(sent).for_each(|(place, byte)| *place = byte);
         bytes[Self::BYTES - 1] = self.infeasible.into();
         bytes
     }
 
     /// Reads the wire form, unless it holds a NaN or an absurd number.
     pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Option<Self> {
-        let numbers: [f32; NUMBERS] =
-            std::array::from_fn(|index| f32::from_le_bytes(bytes.as_chunks().0[index]));
+        let mut unread = bytes.iter().copied();
+        let numbers = WIDTHS.map(|width| {
+            f32::from_le_bytes(std::array::from_fn(|at| {
+                if at + width < 4 { 0 } else { unread.next().unwrap_or(0) }
+            }))
+        });
         numbers.iter().all(|number| number.abs() <= LARGEST).then(|| Self {
             offset: std::array::from_fn(|index| numbers[index]),
             slope: std::array::from_fn(|index| numbers[3 + index]),
@@ -72,4 +80,10 @@ impl Message {
             infeasible: bytes[Self::BYTES - 1] != 0,
         })
     }
+}
+
+/// The nearest number that needs only its `width` highest bytes.
+fn shortened(number: f32, width: usize) -> f32 {
+    let unit = 1 << (8 * (4 - width));
+    f32::from_bits((number.to_bits() + unit / 2) & !(unit - 1))
 }

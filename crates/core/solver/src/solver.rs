@@ -33,6 +33,11 @@ const LEAST_PART: f64 = 0.1;
 /// The share of the cost tolerance that a deep tree spends on its margin.
 const MARGIN_BUDGET: f64 = 0.4;
 
+/// A deep tree's limit penalties have this share of the gain, and are as wide as this much oscillation would make them.
+/// Soft limits send fewer waves through it, and the margin and the corrected votes make up for their softness.
+const DEEP_GAIN: f64 = 0.25;
+const DEEP_WIDENING: f64 = 0.1;
+
 /// A change of the typical price by more than this factor is a large one.
 const LARGE_PRICE_RATIO: f64 = 1.5;
 
@@ -124,7 +129,7 @@ impl Solver {
     pub fn set_forecast(&mut self, forecast: &Forecast, now: Instant) {
         assert_eq!(forecast.ranges.len(), self.setpoints.len(), "a forecast has one range for each device");
         if let Some(fallback) = self.fallback.take().filter(|_| self.infeasible_reports() > 0) {
-            *self = *fallback;
+            *self = Self { is_deep: self.is_deep, ..*fallback };
         }
         self.fallback = Some(Box::new(self.clone()));
         match self.forecast.replace(forecast.clone()) {
@@ -159,7 +164,7 @@ impl Solver {
         }
     }
 
-    /// Sets whether the tree is so deep that it keeps a margin. That is not saved.
+    /// Sets whether the tree is so deep that it has soft limits and a margin. That is not saved.
     pub fn set_deep(&mut self, is_deep: bool) {
         self.is_deep = is_deep && self.method == Method::Curvature;
     }
@@ -241,8 +246,12 @@ impl Solver {
     }
 
     fn penalties(&self, site: &Site, line: &Line) -> LimitPenalties {
-        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
-        self.limits.penalties(site, line, &self.scales, gain, self.damping.oscillation())
+        let (gain, widening) = match self.method {
+            Method::Plain => (PLAIN_GAIN, 0.0),
+            Method::Curvature if self.is_deep => (DEEP_GAIN, DEEP_WIDENING),
+            Method::Curvature => (1.0, 0.0),
+        };
+        self.limits.penalties(site, line, &self.scales, gain, widening + self.damping.oscillation())
     }
 
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {

@@ -145,6 +145,7 @@ impl Scenarios {
                 Scenario::Sun(_) => self.iterate(at),
             };
             let mut solver = predecessor.filter(|_| has_predecessors).unwrap_or(solver).clone();
+            solver.set_deep(true);
             solver.set_forecast(&forecast, slowed(now));
             Some(Prepared { solver, energy_price: forecast.energy_price, needs_step: true })
         };
