@@ -69,8 +69,8 @@ impl<const N: usize> Damping<N> {
     }
 
     pub fn oscillation(&self) -> f64 {
-        let excess = (self.total_variation - OSCILLATION_THRESHOLD).max(0.0);
-        excess / (excess + HALF_OSCILLATION)
+        let excess = (self.total_variation - (OSCILLATION_THRESHOLD * feederwide_model::knob!("OSCILLATION_THRESHOLD", 1.0))).max(0.0);
+        excess / (excess + (HALF_OSCILLATION * feederwide_model::knob!("HALF_OSCILLATION", 1.0)))
     }
 
     /// The devices' problems, with their proximal terms.
@@ -84,15 +84,15 @@ impl<const N: usize> Damping<N> {
 
     /// The least change of price that may move a device by its rating.
     fn proximal_weight(&self, scale: PriceScale) -> f64 {
-        3.0 * scale.resolution
-            + 0.3 * self.price_deviation
-            + 4.0 * self.oscillation() * scale.typical
+        feederwide_model::knob!("pres", 3.0) * scale.resolution
+            + feederwide_model::knob!("pdev", 0.3) * self.price_deviation
+            + feederwide_model::knob!("posc", 4.0) * self.oscillation() * scale.typical
             + self.premium_share * self.last_premium.norm()
     }
 
     /// The swing of price that the reported slopes allow for, now that the prices stand at `premium`.
     pub fn spread(&self, premium: &SVector<f64, N>, scale: PriceScale) -> f64 {
-        0.02 * scale.typical + self.price_deviation.max((premium - self.mean_premium).norm())
+        feederwide_model::knob!("spread", 0.02) * scale.typical + self.price_deviation.max((premium - self.mean_premium).norm())
     }
 
     /// Takes note of the prices after `elapsed_s`. Returns whether the damping has yet to fade.
@@ -102,12 +102,12 @@ impl<const N: usize> Damping<N> {
         }
         let large = scale.typical.max(self.mean_premium.norm());
         let swing = (premium - self.mean_premium).cap_magnitude(large);
-        let forgotten = share(elapsed_s, DEVIATION_MEMORY_S);
+        let forgotten = share(elapsed_s, (DEVIATION_MEMORY_S * feederwide_model::knob!("DEVIATION_MEMORY_S", 1.0)));
         self.mean_premium += forgotten * swing;
         self.price_deviation =
             (self.price_deviation * (1.0 - forgotten)).max(swing.norm().min(scale.typical));
         let stride = ((premium - self.last_premium).norm() / large).min(1.0);
-        self.total_variation = self.total_variation * (1.0 - share(elapsed_s, VARIATION_MEMORY_S)) + stride;
+        self.total_variation = self.total_variation * (1.0 - share(elapsed_s, (VARIATION_MEMORY_S * feederwide_model::knob!("VARIATION_MEMORY_S", 1.0)))) + stride;
         self.last_premium = *premium;
         self.oscillation() > 0.0
             || (!self.anchors.is_empty() && self.price_deviation > 1.5 * scale.resolution)
@@ -128,7 +128,7 @@ impl<const N: usize> Damping<N> {
             let lag = Vector2::new(setpoint.p, setpoint.q) - *anchor;
             let distortion = 2.0 * proximal_curvature(device, proximal_weight).dot(&lag.abs());
             if distortion > 0.3 * scale.resolution {
-                *anchor += share(elapsed_s, ANCHOR_LAG_S) * lag;
+                *anchor += share(elapsed_s, (ANCHOR_LAG_S * feederwide_model::knob!("ANCHOR_LAG_S", 1.0))) * lag;
                 moving = true;
             }
         }

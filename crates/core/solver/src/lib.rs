@@ -17,6 +17,7 @@
 
 mod damping;
 mod device;
+mod hinges;
 mod limits;
 mod line;
 mod line_end;

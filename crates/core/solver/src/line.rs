@@ -47,6 +47,7 @@ impl Current {
 }
 
 /// `Ψ` to second order: `u_j = own(y_j) + cross u_i` and `y_i = parent(u_i) + crossᵀ y_j`.
+#[derive(Clone, Copy)]
 pub struct TwoPort {
     own: Response,
     parent: Response,
@@ -113,6 +114,9 @@ impl TwoPort {
     pub fn transfer(&self, supply: &Response) -> Matrix3<f64> {
         self.cross * closed_loop(supply.slope * self.parent.slope)
     }
+
+    pub fn parts(&self) -> (Matrix3<f64>, Matrix3<f64>, Matrix3<f64>) { (self.own.slope, self.cross, self.parent.slope) }
+    pub fn sent(&self, demand: &Triple, supply: &Triple) -> Triple { self.parent.at(supply) + self.cross.tr_mul(demand) }
 
     /// Carries this end's demand over the line, as a response to the supply at the parent's.
     pub fn carry_up(&self, demand: &Response) -> Response {

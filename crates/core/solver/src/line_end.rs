@@ -34,7 +34,7 @@ pub struct LineEnd {
     pub received: Option<Message>,
     pub outgoing: Option<Message>,
     /// The neighbour's output at the last solution, where `outgoing` matters most.
-    input: Triple,
+    pub input: Triple,
     /// The scale of the flow on this line.
     size: f64,
 }
@@ -78,7 +78,9 @@ impl LineEnd {
             let attenuated =
                 Triple::x() * change * Side::from(received.scale_data()).price_attenuation;
             let supply = received.response() - Response::constant(attenuated);
+            let hinges = received.hinges;
             *received = Message::new(&supply, &self.input, received.scale_data(), received.infeasible());
+            received.hinges = hinges;
         }
     }
 

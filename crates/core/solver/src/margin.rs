@@ -44,7 +44,7 @@ pub struct Inset {
 impl Margin {
     /// The units that a tree can afford, if one costs `price`. The cap is a smooth one.
     pub fn affordable(cost_tolerance: f64, price: f64) -> f64 {
-        let per_unit = price.max(0.0) / (knob!("budget", BUDGET) * cost_tolerance);
+        let per_unit = price.max(0.0) / (knob!("budget", 0.3) * cost_tolerance);
         (per_unit.powi(4) + knob!("units", MOST_UNITS).powi(-4)).sqrt().sqrt().recip()
     }
 

@@ -19,6 +19,8 @@ pub struct Message {
     scale_data: [f32; SCALE_NUMBERS],
     /// Some limit behind the sender cannot be met.
     infeasible: bool,
+    #[serde(skip)]
+    pub(crate) hinges: crate::hinges::Hinges,
 }
 
 impl Message {
@@ -29,7 +31,7 @@ impl Message {
     pub(crate) fn new(response: &Response, near: &Triple, scale_data: ScaleData, infeasible: bool) -> Self {
         let narrow = |value: f64| if value.is_nan() { 0.0 } else { (value as f32).clamp(-LARGEST, LARGEST) };
         let slope = [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (2, 2)].map(|at| narrow(response.slope[at]));
-        let sloped = Self { offset: [0.0; 3], slope, scale_data: scale_data.map(narrow), infeasible };
+        let sloped = Self { offset: [0.0; 3], slope, scale_data: scale_data.map(narrow), infeasible, hinges: Default::default() };
         let offset = response.at(near) - sloped.response().at(near);
         Self { offset: [offset.x, offset.y, offset.z].map(narrow), ..sloped }
     }
@@ -69,6 +71,7 @@ impl Message {
             offset: std::array::from_fn(|index| numbers[index]),
             slope: std::array::from_fn(|index| numbers[3 + index]),
             scale_data: std::array::from_fn(|index| numbers[9 + index]),
+            hinges: Default::default(),
             infeasible: bytes[Self::BYTES - 1] != 0,
         })
     }

@@ -6,6 +6,7 @@
 //! from its limits the outer two end at their first trial.
 
 use crate::device::{self, DeviceProblem};
+use crate::hinges::{Closed, Hinges, Seen};
 use crate::limits::LimitPenalties;
 use crate::line::TwoPort;
 use crate::response::{Response, Triple};
@@ -57,8 +58,10 @@ pub struct Expansion {
     pub supply: Response,
     /// How that moves with the price in the parent's supply.
     pub by_price: Triple,
+    pub two_port: TwoPort,
 }
 
+#[derive(Clone, Copy)]
 pub struct Subproblem<'a> {
     pub line: &'a Line,
     pub loss_price: f64,
@@ -129,6 +132,56 @@ impl Subproblem<'_> {
         *point = Point { demand, supply, parent_supply: at_parent.at(&demand), injection, ..*point };
     }
 
+    /// The limits that meet here.
+    pub fn seen(&self, point: &Point, expansion: &Expansion, sides: &[(Response, Hinges)]) -> Vec<Seen> {
+        use feederwide_model::knob;
+        let mut seen = Vec::new();
+        let (v, zero) = (point.supply.z, Triple::zeros());
+        let mut own = |corner: crate::hinges::Corner, on_supply, on_demand| seen.push(Seen { corner, excess: corner.touch, on_supply, on_demand, port: usize::MAX, compliance: Default::default(), index: 0 });
+        for limit in [self.penalties.high, self.penalties.low] {
+            if (v - limit.limit) * limit.width.signum() > -knob!("vreach", 0.05) { let (corner, by) = limit.corner(v); own(corner, zero, by * Triple::z()); }
+        }
+        if let Some(limit) = self.penalties.current {
+            let (flow, root) = (point.demand.xy(), v.max(0.25).sqrt());
+            let current = flow.norm() / root;
+            if current - limit.limit > -(knob!("ireach", 0.3) * self.size) && current > 0.1 * limit.limit {
+                let (corner, by) = limit.corner(if current < 0.98 * limit.limit { current } else { point.current });
+                own(corner, (by * flow / flow.norm() / root).push(0.0), -by * current / (2.0 * root * root) * Triple::z());
+            }
+        }
+        for (port, (_, h)) in sides.iter().enumerate() { for i in 0..h.n {
+            let mut s = Seen { corner: h.corner[i], excess: h.offset[i] + h.normal[i].dot(&point.supply), on_supply: zero, on_demand: h.normal[i], port, compliance: h.compliance[i], index: i };
+            if port == 0 {
+                let (_, cross, parent) = expansion.two_port.parts();
+                let gain = crate::response::closed_loop(sides[0].0.slope * parent);
+                s.excess = h.offset[i] + h.normal[i].dot(&expansion.two_port.sent(&point.demand, &point.parent_supply));
+                (s.on_supply, s.on_demand) = (cross * gain * h.normal[i], zero);
+                (0..h.n).for_each(|k| s.compliance[k] -= h.normal[i].dot(&(parent * gain * h.normal[k])));
+            }
+            seen.push(s);
+        }}
+        seen
+    }
+
+    /// Solves against hinged sides, which are left touching at the solution.
+    pub fn solve_hinged(&mut self, load: Response, sides: &mut [(Response, Hinges)], point: &mut Point, rounds: usize) {
+        for round in 0..=rounds {
+            self.above = sides[0].0;
+            self.below = sides[1..].iter().fold(load, |sum, side| sum + side.0);
+            self.solve(point);
+            if round == rounds || !point.is_sane() || sides.iter().all(|side| side.1.n == 0) { break; }
+            let expansion = self.expand(point, 0.0);
+            let seen = self.seen(point, &expansion, sides);
+            if Closed::is_touching(&seen) { break; }
+            let closed = Closed::new(seen, &expansion.supply.slope, &expansion.demand.slope);
+            let t = closed.solve(|_| 0.0);
+            for (port, (linear, hinges)) in sides.iter_mut().enumerate() {
+                let t: Vec<_> = closed.seen.iter().zip(&t).filter(|(s, _)| s.port == port).map(|(_, t)| *t).collect();
+                hinges.touch(linear, &t);
+            }
+        }
+    }
+
     /// The responses about `point`, with slopes that allow for prices moving by `spread`.
     pub fn expand(&self, point: &Point, spread: f64) -> Expansion {
         let (price, v) = (point.supply.xy(), point.supply.z);
@@ -144,6 +197,7 @@ impl Subproblem<'_> {
         Expansion {
             demand_at_parent: two_port.carry_up(&demand),
             demand,
+            two_port,
             supply: two_port.carry_down(&self.above).0,
             by_price: two_port.transfer(&self.above) * Triple::x(),
         }

@@ -8,7 +8,7 @@ use feederwide_model::Line;
 
 /// The share of its estimated `kappa` that a line requires of the true one, in return for shifting its tangent. More
 /// makes the bound tighter where the estimated flows are wrong, and leaves fewer prices feasible.
-const MIN_KAPPA_SHARE: f64 = 0.1;
+
 
 /// The same for the uncapped bound. Without their upper voltage limits, the devices would want quite different flows.
 const UNCAPPED_MIN_KAPPA_SHARE: f64 = 0.5;
@@ -24,7 +24,7 @@ pub struct Part<'a> {
 impl<'a> Part<'a> {
     /// The bus alone, in the bound from the solver's multipliers.
     pub fn main(own: &Frozen<'a>) -> Self {
-        Self::new(*own, MIN_KAPPA_SHARE)
+        Self::new(*own, feederwide_model::knob!("kshare", 0.1))
     }
 
     /// The bus alone, in the bound without upper voltage limits.
