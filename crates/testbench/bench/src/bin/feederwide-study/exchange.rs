@@ -10,6 +10,9 @@ use std::time::Duration;
 /// What a hop costs on a long path of `field` links.
 pub const HOP: Duration = Duration::from_millis(70);
 
+/// From this diameter on, a controller on `field` links takes its tree to be deep.
+const DEEP_DIAMETER: usize = 200;
+
 /// How messages are held up, and whether buses wait for them.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Timing {
@@ -86,6 +89,7 @@ impl<'a> Exchange<'a> {
         self.last_sent.iter_mut().flatten().for_each(|last_sent| *last_sent = None);
         self.stalled_until = self.hop + self.timing.stall;
         for (solver, bus) in self.solvers.iter_mut().zip(self.tree.buses.clone()) {
+            solver.set_deep(self.tree.diameter >= DEEP_DIAMETER);
             solver.set_forecast(&self.case.forecast_at(session, bus), now);
         }
     }
