@@ -32,6 +32,7 @@ const LEAST_PART: f64 = 0.1;
 
 /// The share of the cost tolerance that a deep tree spends on its margin.
 const MARGIN_BUDGET: f64 = 0.4;
+const LEAST_CHARGED_UNITS: f64 = 0.1;
 
 /// A deep tree's limit penalties have this share of the gain, and are as wide as this much oscillation would make them.
 /// Soft limits send fewer waves through it, and the margin and the corrected votes make up for their softness.
@@ -273,9 +274,12 @@ impl Solver {
             self.point = Point::flat(flat);
         }
         let Point { demand, supply, current, .. } = self.point;
+        // Soft corners spend the cost tolerance too, so their gap is charged to the units of margin.
+        let surcharge = penalties.complementarity_gap(supply.z, current)
+            / self.scales.inset().units.max(LEAST_CHARGED_UNITS);
         self.outlay = Outlay {
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
-            margin_price: penalties.margin_price(supply.z, current),
+            margin_price: penalties.margin_price(supply.z, current) + surcharge,
         };
         let expansion =
             problem.expand(&self.point, self.damping.spread(&self.premium(step), self.scales.prices));

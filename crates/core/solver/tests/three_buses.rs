@@ -77,7 +77,7 @@ fn a_deep_tree_keeps_clear_of_a_rating_within_its_budget() {
 
 /// What the middle bus votes for, if its child has voted to inject `more` than its iterate and needs `v` to fall by `fall`.
 fn corrected(rating: f64, more: f64, fall: f64) -> (Solver, Power, Estimate) {
-    let (sites, [_, middle, last]) = settled(rating, false);
+    let (sites, [_, middle, last]) = settled(rating, true);
     let flow = Power { p: last.estimate().inflow.p - more, ..last.estimate().inflow };
     let gradient = Some(([flow.p, flow.q, 0.0].into(), Default::default()));
     let vote = |_, v: f64| Some(SubtreeVote { flow, v_range: [0.0, v - fall], gradient });

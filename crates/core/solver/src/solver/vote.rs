@@ -7,7 +7,7 @@
 //! - **for its setpoints,** each subtree is a fixed load that needs the voltage within a range. The bus's devices thus make
 //!   up for the errors of those further out;
 //! - **for its multipliers,** each subtree is the gradient of its lower bound, in which the multipliers are fixed. The bus's
-//!   own then maximise the bound that is still to be had.
+//!   own then maximise the bound that is still to be had. Only a deep tree does this, since elsewhere they have time to settle.
 //!
 //! The source's side has yet to vote, so its response stands in both. If the votes agree with the iterate, nothing changes.
 //! Neither solution is kept, and the certificate takes them on trust no more than it does the iterate.
@@ -58,11 +58,13 @@ impl Solver {
             below: Response::constant(frozen),
             ..for_multipliers
         };
-        let [primal, dual] = [for_setpoints, for_multipliers].map(|problem| {
+        let solve = |problem: Subproblem| {
             let mut point = self.point;
             problem.solve(&mut point);
             if point.is_sane() { point } else { self.point }
-        });
+        };
+        let primal = solve(for_setpoints);
+        let dual = if self.is_deep { solve(for_multipliers) } else { self.point };
 
         let setpoints = devices.iter().map(|device| device.setpoint(&primal.supply.xy())).collect();
         let supply = dual.supply.xy().push(primal.supply.z);
