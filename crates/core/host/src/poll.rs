@@ -1,10 +1,12 @@
 //! Polling one bus's controller or supervisor, and carrying out what it asks for.
 
 use crate::bus::{Bus, Running, Supervising};
+use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
-use crate::{Asker, Host, Now, Output, Tap};
-use feederwide_controller::{Action, Address, Slot};
+use crate::{Asker, Host, Now, Output, Record, Tap};
+use feederwide_controller::{Action, Address, Slot, Ticket};
+use feederwide_failover::Forward;
 use feederwide_model::{Instant, Train};
 use feederwide_supervisor::Output as Supervised;
 
@@ -45,22 +47,21 @@ impl<T: Tap> Host<T> {
     }
 
     fn carry_out(&mut self, place: usize, action: Action, now: Instant, out: &mut Vec<Output>) {
-        if let Action::Save { slot, record, .. } = &action {
-            self.copy(place, *slot, record, now);
-        }
         let bus = &mut self.buses[place];
         let from = bus.config.site.bus;
         match action {
             Action::Transmit { port, host, datagram, copies, gap } => {
                 let address = Address { to: bus.config.site.neighbours[port], from };
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
+                if bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
+                    let forward = Forward { host, datagram: datagram.clone() };
+                    self.send_round(place, address.to, forward, now, out);
+                }
                 out.push(Output::ToBus { address, host, datagram, train });
             }
             Action::Save { ticket, slot, record } => {
-                let write = bus.write(slot, record.into(), &mut self.disk, now, out);
-                let saves = &mut bus.running.as_mut().expect("it has just been polled").saves;
-                self.saving.extend(saves.is_empty().then_some(place));
-                saves.push_back((write, ticket));
+                self.copy(place, slot, &record, now);
+                self.write(place, (slot, record.into()), Some(ticket), now, out);
             }
             Action::Command { ticket, order, already_released } => {
                 if let Some(Supervising { supervisor, .. }) = &mut bus.supervising {
@@ -82,18 +83,35 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Has a controller's record copied to the shard's other candidates. That of a bus on the shard's border leaves with
-    /// the next step, and so before the vote that it may hold.
+    /// Writes one of a controller's records.
+    pub(crate) fn write(
+        &mut self,
+        place: usize,
+        (slot, record): (Slot, Record),
+        ticket: Option<Ticket>,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let bus = &mut self.buses[place];
+        let number = self.disk.write(bus.config.site.bus, slot, record.clone(), now, out);
+        if !bus.records.has_pending() {
+            self.saving.push(place);
+        }
+        bus.records.push(PendingWrite { number, slot, record, ticket });
+    }
+
+    /// Has a controller's record copied to the shard's other candidates. That of the centre, or of a bus on the shard's
+    /// border, leaves with the next step, and so before the decision or vote that it may hold.
     pub(crate) fn copy(&mut self, place: usize, slot: Slot, record: &[u8], now: Instant) {
         let Bus { config, shard, running: Some(running), .. } = &self.buses[place] else { return };
         if self.shards[*shard].guard != Guard::Standbys {
             return;
         }
-        let is_inside = |&other| self.place_of(other).is_some_and(|place| self.buses[place].shard == *shard);
-        let is_border = !config.site.neighbours.iter().all(is_inside);
+        let is_border = !config.site.neighbours.iter().all(|&other| self.is_in_shard(other, *shard));
+        let is_urgent = is_border || running.controller.is_centre();
         let copy = running.controller.standby_copy(slot, record);
-        self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_border, now);
-        if is_border {
+        self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_urgent, now);
+        if is_urgent {
             self.review_due = now;
         }
     }

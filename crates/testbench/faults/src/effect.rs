@@ -44,13 +44,27 @@ pub enum Effect {
         sync_s: f64,
     },
     /// The bus's host has a bundle from before a change to the bus. It reloads when the fault begins, and when it ends.
-    OldBundle {},
+    OldBundle {
+        /// What has changed since.
+        #[serde(default)]
+        change: Change,
+    },
     /// Nothing crosses the bus's links.
     Cut {
         /// Only the link to this neighbour, if given.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         neighbour: Option<BusId>,
         /// Which way nothing crosses.
+        #[serde(default)]
+        direction: Direction,
+    },
+    /// Nothing passes between the bus's home and one other machine. Both still reach all the rest. It needs standbys, and
+    /// only the start of a session can set it off.
+    CutPath {
+        /// The other machine. By default it is drawn from those that have a bus next to one of the home's.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        machine: Option<usize>,
+        /// Which way nothing passes.
         #[serde(default)]
         direction: Direction,
     },
@@ -101,6 +115,19 @@ pub enum DiskDamage {
     Old,
     /// Nothing is there.
     Empty,
+}
+
+/// A change to one bus.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Its upper voltage limit was a little higher.
+    #[default]
+    Limit,
+    /// Its devices had other ratings, and were listed in the opposite order.
+    Device,
+    /// The switch to its last neighbour has been closed. Before that, its tree was smaller and may have had another centre.
+    Switch,
 }
 
 /// The way across a link, seen from the bus that a fault hits.

@@ -2,40 +2,58 @@
 //!
 //! The clocks of a paused virtual machine stand still, so its centre can wake long after the deadline and believe that
 //! there is time left. So can the other buses on that machine. They therefore pass the decision on as a *proposal*, and
-//! do not act on it. The first bus on another machine is a *witness*, and judges by its own clock:
+//! do not act on it. The first bus on another machine is a *timekeeper*, and judges by its own clock:
 //!
 //! ```text
-//! witness | relay   centre   relay | witness        one machine between the bars
-//!    <----|--proposal--+--proposal-|---->           a witness that is in time takes it as the commit,
-//!    -----|---commit-->+<--commit--|-----           and the wave goes on outward without waiting
+//! timekeeper | relay   centre   relay | timekeeper     one machine between the bars
+//!       <----|--proposal--+--proposal-|---->           one that is in time takes it as the commit,
+//!       -----|---commit-->+<--commit--|-----           and the wave goes on outward without waiting
 //! ```
 //!
-//! One witness that takes it is enough, and the commit then reaches the others however late. So a refusal decides
-//! nothing by itself, and the outcome cannot split. Only when *every* witness has refused, for good, does the centre
-//! give the session up. It has failed, unless a witness has restarted and may have forgotten that it took the proposal.
+//! One timekeeper that takes it is enough, and the commit then reaches the others however late. So a refusal decides
+//! nothing by itself, and the outcome cannot split. Only when *every* timekeeper has refused, for good, does the centre
+//! give the session up. It has failed, unless a timekeeper has restarted and may have forgotten that it took the proposal.
+//!
+//! The same timekeepers let a session outlive the centre's machine. The buses of the centre's *shard* die with it, so they
+//! never take a proposal, whatever their clocks and however often they have restarted. If the buses just outside have
+//! all stayed up and know of no commit, there is none, and the centre's next incarnation may decide again.
 
 use super::Agreement;
+use crate::peer::Peer;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
-use feederwide_model::{Fingerprint, Instant, Port};
+use feederwide_model::{BusId, Fingerprint, Instant, Port};
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Decision {
     pub commit: Commit,
     pub tree: Fingerprint,
-    /// This bus's vote in it.
-    pub vote: VoteId,
+    /// This bus's vote in it, if it has been told which.
+    pub vote: Option<VoteId>,
     /// The port that it came over; `None` at the centre.
     pub from: Option<Port>,
+    /// Whether this bus is in the centre's shard, and the tree reaches beyond that.
+    pub is_inside: bool,
 }
 
 impl<P: Payload> Agreement<P> {
     /// Names the machine whose clocks this bus uses. Without a name, as on a tree that has no other machine, any
-    /// neighbour is a witness.
+    /// neighbour is a timekeeper.
     pub fn set_machine(&mut self, machine: Option<MachineId>) {
         self.machine = machine;
+    }
+
+    /// Names the neighbours that are in this bus's shard, before the first poll. They must have been so for its former
+    /// incarnations too, in any session that is still open.
+    pub fn set_shard(&mut self, neighbours: &[BusId]) {
+        self.peers.iter_mut().for_each(|peer| peer.is_in_shard = neighbours.contains(&peer.bus));
+    }
+
+    /// Whether the tree reaches beyond this bus's shard.
+    pub(super) fn has_border(&self) -> bool {
+        self.peers.iter().any(Peer::leads_to_border)
     }
 
     /// Takes, relays or refuses what the neighbours propose.
@@ -43,7 +61,7 @@ impl<P: Payload> Agreement<P> {
         // Until it has caught up, a bus knows neither the session's age nor whether the buses beyond it have the commit.
         let Some(watermark) = self.watermark else { return };
         for port in 0..self.peers.len() {
-            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine })) =
+            let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine, is_for_relay })) =
                 self.peers[port].verdict
             else {
                 continue;
@@ -56,9 +74,10 @@ impl<P: Payload> Agreement<P> {
             let shares_clock = machine.is_some() && machine == self.machine;
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
-            if let Some(vote) = vote.filter(|_| shares_clock) {
+            if is_for_relay || (vote.is_some() && shares_clock) {
                 if commit.session > self.outcomes.forgotten {
-                    self.decision.get_or_insert(Decision { commit, tree, vote, from: Some(port) });
+                    let (from, is_inside) = (Some(port), is_for_relay);
+                    self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
                 }
             } else if !self.open_sessions.is_in_time(commit.session, now) {
                 self.peers[port].refused =
@@ -108,7 +127,7 @@ impl<P: Payload> Agreement<P> {
 
     /// What to tell the neighbour on `port` of a decision that is not a commit yet.
     pub(super) fn verdict(&self, port: Port) -> Option<Verdict> {
-        let Some(Decision { commit, tree, vote, .. }) =
+        let Some(Decision { commit, tree, vote, is_inside, .. }) =
             self.open_decision().filter(|open| open.from != Some(port))
         else {
             let refused = self.peers[port]
@@ -116,8 +135,9 @@ impl<P: Payload> Agreement<P> {
                 .filter(|refusal| refusal.commit.session > self.outcomes.over_up_to());
             return refused.map(Verdict::Refused);
         };
-        let chosen = self.votes.find(commit.session, vote).and_then(|own| self.cited(own, port));
-        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine }))
+        let chosen = vote.and_then(|id| self.cited(self.votes.find(commit.session, id)?, port));
+        let is_for_relay = is_inside && self.peers[port].is_in_shard;
+        Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine: self.machine, is_for_relay }))
     }
 
     /// Whether a decision that came over `port` may yet be taken. A new incarnation there could not be told for sure.
