@@ -19,6 +19,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Penalties that move outwards](wall-retreat.md): proving the cost when many voltages lie close to a limit.
 - [Deep networks](deep-networks.md): attempts to save a round trip in trees that are hundreds of hops deep.
 - [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
+- [Corrected votes](corrected-votes.md): each bus makes up for the votes behind it. Why not hinges, and why not network equivalents.
 - [Margins](margins.md): spending some of the cost tolerance to be within the limits sooner.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, which treat each phase separately.
 - [Deep and cold unbalanced feeders](deep-unbalanced.md): hinges, short messages and soft limits, to fit the deadline.

@@ -26,7 +26,7 @@ the tolerance on limits it also went to 102. So the proof of the cost and that o
 | four times the weight, on currents too | 104, 204 | 89, 192 | 53, 25 |
 
 A needs the true flow in every message. It halves the time of some sessions, but it is feedback with a long delay, and networks with linear costs then fail. B needs two more numbers.
-**C at twice the weight is kept, in deep trees only,** because it sends nothing and helps where the setpoints are only a little late. On 120 more noon sessions it had 118
+**C at twice the weight was kept at first, in deep trees only,** because it sends nothing and helps where the setpoints are only a little late. On 120 more noon sessions it had 118
 in time against 115, the same as B. In `sim` on three networks of 12,000 buses, with [scenarios](scenarios.md):
 
 | | without | with |
@@ -34,6 +34,34 @@ in time against 115, the same as B. In `sim` on three networks of 12,000 buses, 
 | noon on `radio` | 19 of 45 | 25 of 45 |
 | noon on `field`, worst of 57 | 52.9 s | 46.6 s |
 | the family, diameter 500 to 600 | 96 of 122 | 94 of 122 |
+
+## One margin for both formulations
+[Deep unbalanced feeders](deep-unbalanced.md) needed B, and two kinds of margin are one too many. So C is gone. Every message now carries the sums over its sender's side, in both
+directions, and each bus works out the margin for itself. The source's scale no longer travels either, and a new energy price changes the tolerance at once. The method of these
+measurements is in [the entry on corrected votes](corrected-votes.md#how-it-was-measured). At `056725f`, `K_soft` is C's weight and `K_budget` is B's share of the tolerance.
+
+| warm sessions in time, mean hops | twins, of 176 | long feeders, of 94 |
+| --- | --- | --- |
+| C | 149, 138 | 60, 263 |
+| B with 0.4 | 146, 141 | 62, 239 |
+| B with 0.7 | 144, 153 | 66, 218 |
+
+By itself that is no gain. With corrected votes, on the 39 slowest members, no margin missed 56 sessions, C 57, B with 0.15 missed 55, and B with 0.3 missed 50. A balanced tree spends 0.4.
+The price is that its setpoints cost that much more, and that it sends about a fifth more messages while the margin moves. The four further numbers made a message 69 bytes in place of 53, and a small,
+deep network at noon then carried 528 kB a link in place of 450. With three bytes for each number of scale and the soft limits below, it is 60 bytes and 482 kB.
+
+**Soft limits.** Once votes enforce the limits, the solver can treat them more gently. On members that had played no part so far, with cold sessions counted too:
+
+| limit penalties | sessions missed, of 566 |
+| --- | --- |
+| as in a shallow tree | 97 |
+| a quarter of the gain | 93 |
+| and twice as wide | 83 |
+| and four times as wide | 75 |
+| **and three times as wide, added to the widening by oscillation** | **80** |
+
+Four times would let a limit come to rest at half its tolerance. **Three times went wrong at first:** on member 50068, a chain with a flat voltage profile, the soft corners and the margin together
+cost 1.3%, and all six sessions failed. The corners' complementarity gap is now charged to the margin, which shrinks to make room, and the five warm sessions are proved.
 
 ## One allowance for a subtree
 Member 1017 of the [family](test-networks.md) never proved four of its six sessions. A limit's *complementarity gap* is its multiplier times the

@@ -78,6 +78,32 @@ Those provisional forecasts only repeat the last session, so they foretell nothi
 
 The sweep's networks are too small to have scenarios between sessions. With the threshold of depth set to zero, 1,500 seeds found nothing.
 
+## Spikes, and prices for a cold start
+A price that rose by a factor of 10 or 60 failed, even from the scenario at three times the price. Plots showed nodal prices of ±10⁶ in the first ten hops. Each bus had followed its neighbours' slopes over the
+whole jump, and so expected flows many times what the devices have. The cure is an exact symmetry: multiplying every cost by a factor multiplies every price by it, and moves no flow. So over a large jump a bus
+[scales its iterate](../docs/solver.md#8-a-new-forecast). That is wrong only in the devices' own costs, which each bus corrects at once and within their ranges.
+
+On six networks of 4,000 buses, each with four jumps by a factor of 10 or 60, measured as for [corrected votes](corrected-votes.md#how-it-was-measured):
+
+| | in time, of 24 | mean hops |
+| --- | --- | --- |
+| before | 21 | 134 |
+| corrected votes and scaling, with scenarios about a *usual* price that outlasts a spike | 23 | 51 |
+| and a scenario at 12 times that price | 24 | 32 |
+
+The prices are now 0, 0.5, 1, 2.5 and 15 times the usual one, so there are no more scenarios than before.
+
+The scenarios of a cold tree had prices of zero, and so its lines had no curvature. With scaling, any guess will do. On the 43 cold sessions of family members with a diameter of 280 to 499:
+
+| cold scenarios | in time | mean hops |
+| --- | --- | --- |
+| none | 25 | 393 |
+| with prices of zero | 26 | 371 |
+| with a loss price only | 26 | 378 |
+| **with both prices** | **31** | **307** |
+| and batteries that can move | 32 | 299 |
+| with both prices, and five amounts of sun or load in place of two | 30 | 330 |
+
 ## Wrong guesses
 - **That more amounts of sun would serve a cold start better.** With a scenario at 80% sun, 7 of 12 cold starts were in time. Without load that is more than any real feeder
   exports, so its limits bind hard, and sunny districts chose it. Without it the five that had failed took 38 to 48 s.

@@ -32,6 +32,7 @@ const LEAST_PART: f64 = 0.1;
 
 /// The share of the cost tolerance that a deep tree spends on its margin.
 const MARGIN_BUDGET: f64 = 0.4;
+/// The gap of the soft corners is spread over at least this many units of it.
 const LEAST_CHARGED_UNITS: f64 = 0.1;
 
 /// A deep tree's limit penalties have this share of the gain, and are as wide as this much oscillation would make them.

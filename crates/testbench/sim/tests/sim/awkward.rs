@@ -42,6 +42,13 @@ fn voltage_limits_share_one_allowance() {
     assert_eq!(verdicts(&checked(&case, &Options::default())), [Applied; 6]);
 }
 
+/// A deep chain with a flat voltage profile. Its soft corners and its margin each fitted the cost tolerance, but not together.
+#[test]
+fn soft_corners_and_the_margin_share_one_budget() {
+    let case = Member::numbered(50068).build().unwrap();
+    assert_eq!(verdicts(&checked(&case, &Options::default()))[2..], [Applied; 4]);
+}
+
 #[test]
 fn an_infeasible_session_names_a_limit_and_does_not_spoil_the_next() {
     let case = with_second_session(sunny(200, 15, 3), |conditions| {
