@@ -4,7 +4,7 @@ use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, bail};
 use feederwide_node::mqtt::{Broker, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
-use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, QoS};
+use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS};
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::pin::pin;
@@ -106,7 +106,11 @@ impl<'a> Delivery<'a> {
             for standby in standbys.into_iter().filter(|&it| matches!(outcomes[it], Outcome::Saved(_))) {
                 let topic = batch.id.topic.of(&self.fleet.hosts[standby].name);
                 // One that finds the queue full is asked the next time.
-                let _ = client.try_publish(topic, QoS::AtMostOnce, false, batch.bodies[standby].clone());
+                let _ = client.try_publish(
+                    topic,
+                    batch.bodies[standby].clone(),
+                    PublishOptions::new(QoS::AtMostOnce),
+                );
             }
         }
         self.ask_standbys_at = Some(Instant::now() + ASK_STANDBYS_EVERY);
@@ -116,7 +120,8 @@ impl<'a> Delivery<'a> {
         client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?;
         for batch in self.batches {
             for (name, body) in self.fleet.names().zip(&batch.bodies) {
-                client.try_publish(batch.id.topic.of(name), QoS::AtLeastOnce, true, body.clone())?;
+                let options = PublishOptions::new(QoS::AtLeastOnce).retain(true);
+                client.try_publish(batch.id.topic.of(name), body.clone(), options)?;
             }
         }
         self.unconfirmed = self.batches.len() * self.fleet.hosts.len();
