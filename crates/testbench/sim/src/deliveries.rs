@@ -3,6 +3,7 @@
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Effect, ScheduledFault};
+use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
 use std::ops::Range;
 use std::time::Duration;
@@ -74,7 +75,18 @@ impl Deliveries {
         self.scheduled_faults[bus].iter().any(is_of_a_clock)
     }
 
-    fn issued(&self, session: Session) -> Instant {
+    /// Whether some wall clock was wrong during the session that was `issued` then.
+    pub fn has_wrong_wall_clock(&self, issued: Instant) -> bool {
+        let mut faults = self.scheduled_faults.iter().flatten();
+        faults.any(|scheduled| {
+            let began = self.issued(scheduled.session) + scheduled.after;
+            matches!(scheduled.effect, Effect::WallClock { .. })
+                && began < issued + DEADLINE
+                && scheduled.lasts.is_none_or(|lasts| issued < began + lasts)
+        })
+    }
+
+    pub fn issued(&self, session: Session) -> Instant {
         Instant::default() + self.period * (session.0 - 1)
     }
 

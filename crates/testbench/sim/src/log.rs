@@ -1,9 +1,9 @@
 //! What the hosts tell the outside world.
 
-use crate::host::IterateDigest;
+use crate::machine::IterateDigest;
 use feederwide_controller::{Event, Order};
 use feederwide_grid::Case;
-use feederwide_model::{HostId, Instant, Port, Session};
+use feederwide_model::{Epoch, HostId, Instant, Port, Session};
 use feederwide_plant::Mode;
 use feederwide_record::{ChargeRow, Recorder, Sink, What};
 use std::io;
@@ -35,6 +35,7 @@ pub(crate) enum HostEvent {
     LeaseGained {
         shard: HostId,
         host: HostId,
+        epoch: Epoch,
     },
     Observation(Observation),
 }
@@ -56,7 +57,7 @@ pub(crate) enum Observation {
 pub(crate) enum Outage {
     Kill,
     Pause,
-    /// Its machine's lease has ended.
+    /// Its machine's lease has ended, or a neighbour follows a higher epoch.
     Lease,
 }
 

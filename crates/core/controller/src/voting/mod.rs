@@ -6,6 +6,7 @@ mod report;
 
 pub(crate) use objection::Objection;
 
+use crate::devices::Driving;
 use crate::formulation::{Summary, Vote};
 use crate::iteration::Iteration;
 use crate::pace::{Pace, Urgency};
@@ -15,7 +16,7 @@ use crate::tree_wide::Digest;
 use crate::{Action, Order, Slot};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
-    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, VoteRef,
+    Agreement, Assessment, Boot, CostGap, Outcomes, Output, Receipt, Request, Timing, Verdict, VoteRef,
 };
 use feederwide_certificate::{Certificate, LATE};
 use feederwide_link::{Lane, Link, SILENCE, Update};
@@ -46,18 +47,26 @@ pub(crate) struct Basis<'a> {
     pub is_provisional: bool,
 }
 
+/// What must be the same in all the votes of a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Premises {
+    digest: Digest,
+    /// Of all the devices behind the vote.
+    driving: Driving,
+}
+
 /// What the buses vote on.
 #[derive(Clone, Debug)]
 pub(crate) struct Dispatch;
 
 impl agreement::Payload for Dispatch {
-    type Summary = (Digest, Summary);
+    type Summary = (Premises, Summary);
     type Setpoints = Plan;
     type Obstacle = Objection;
 }
 
-pub(crate) type Message = agreement::Message<(Digest, Summary), Objection>;
-pub(crate) type Record = agreement::Record<(Digest, Summary), Plan, Objection>;
+pub(crate) type Message = agreement::Message<(Premises, Summary), Objection>;
+pub(crate) type Record = agreement::Record<(Premises, Summary), Plan, Objection>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Voting {
@@ -81,8 +90,6 @@ pub(crate) struct Voting {
 struct VotePeer {
     /// The hops to the farthest bus beyond the neighbour, as it says.
     height: u16,
-    /// The sessions up to this one are over, as it says.
-    over_up_to: Session,
     silent: bool,
     /// Its newest message, and when that came, until the agreement may hear it.
     held_back: Option<Box<(Message, Timing, Instant)>>,
@@ -104,13 +111,21 @@ struct UrgentPart {
     has_recovery_reply: bool,
     outcomes: Outcomes<Objection>,
     chosen: Option<VoteRef>,
+    verdict: Option<Verdict>,
     released: Session,
 }
 
 impl UrgentPart {
     fn of(message: &Message) -> Self {
-        let Message { caught_up, outcomes, chosen, released, .. } = *message;
-        Self { caught_up, has_recovery_reply: message.recovery_reply.is_some(), outcomes, chosen, released }
+        let Message { caught_up, outcomes, chosen, verdict, released, .. } = *message;
+        Self {
+            caught_up,
+            has_recovery_reply: message.recovery_reply.is_some(),
+            outcomes,
+            chosen,
+            verdict,
+            released,
+        }
     }
 }
 
@@ -150,15 +165,10 @@ impl Voting {
         if let Some(subtree) = message.subtree {
             self.peers[port].height = subtree.height;
         }
-        self.peers[port].over_up_to = message.outcomes.over_up_to();
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
         self.peers[port].held_back = Some(Box::new((message, timing.aged(update.age), now)));
         true
-    }
-
-    pub fn over_up_to(&self, port: Port) -> Session {
-        self.peers[port].over_up_to
     }
 
     pub fn held_back_on(&self, port: Port) -> Option<&Message> {
@@ -271,17 +281,6 @@ impl Voting {
         wake.into_iter().chain(self.late_at()).min()
     }
 
-    /// What is left of [`advance`](Self::advance) for an incarnation that has stood down.
-    pub fn report_doubts(&mut self, site: &Site, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        let mut outputs = Vec::new();
-        let wake = self.agreement.poll_displaced(now, &mut outputs);
-        for output in outputs {
-            let Output::Report(event) = output else { unreachable!("a displaced bus only reports") };
-            out.push(Action::Report(report::event(event, site, None)));
-        }
-        wake
-    }
-
     /// When the session becomes [`LATE`], unless it is over or has done so.
     fn late_at(&self) -> Option<Instant> {
         let is_awaited = self.late_session != self.agreement.session() && !self.agreement.is_session_over();
@@ -387,7 +386,7 @@ fn applied_plan(record: &Record) -> Option<(Session, Plan)> {
 fn assess(
     iteration: &Iteration,
     (Basis { digest, safe_but_unproved, is_provisional, .. }, tree): (Basis, Fingerprint),
-    request: Request<(Digest, Summary)>,
+    request: Request<(Premises, Summary)>,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
     let Some(problem) =
@@ -397,9 +396,13 @@ fn assess(
     };
     // Votes on other parameters or trees prove nothing together. The neighbours' announcements say which differs.
     let digest = digest.on(tree);
-    if request.heard.iter().any(|(_, (theirs, _))| *theirs != digest) {
+    if request.heard.iter().any(|(_, (theirs, _))| theirs.digest != digest) {
         return Assessment::NotReady;
     }
+    let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
+    let Some(driving) = sides.try_fold(iteration.driving(), Driving::join) else {
+        return Assessment::Blocked(Objection::PartlyAdvisory);
+    };
     let solver = iteration.solver();
     let injections =
         problem.injections(solver.setpoints(), solver.sensitivity().filter(|_| request.age >= LATE));
@@ -412,7 +415,7 @@ fn assess(
         heard: request.heard.iter().map(|(port, (_, summary))| (*port, summary)).collect(),
     };
     let verdict = match request.towards {
-        Some(port) => own.summarise(port).map(|summary| Some((digest, summary))),
+        Some(port) => own.summarise(port).map(|summary| Some((Premises { digest, driving }, summary))),
         None => own.conclude().map(|proved| {
             *certificate = Some(proved);
             None

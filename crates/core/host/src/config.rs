@@ -1,0 +1,114 @@
+//! What a host is told, and how it takes a new bundle while it runs.
+
+use crate::bus::Bus;
+use crate::schedule::Schedule;
+use crate::shard::{Shard, clock_epoch};
+use crate::{Host, Now, Output, Tap};
+use feederwide_controller::{ClockId, LinkKeys, Method};
+use feederwide_failover::{Failover, Group};
+use feederwide_model::{BusId, DeviceTiming, HostId, Session, Site};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// All that a host is told when it is provisioned.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// What its controllers have in common.
+    pub settings: Settings,
+    /// The buses that it can run.
+    pub buses: Vec<BusConfig>,
+    /// Its number and its groups. A host that is in no group runs its buses on its own authority.
+    pub failover: feederwide_failover::Config,
+}
+
+/// What all of a host's buses have in common. [A controller's configuration](feederwide_controller::Config) says more.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Settings {
+    /// The solver.
+    pub method: Method,
+    /// Whether to commit setpoints that are proved safe, if time runs out before their cost is proved.
+    pub safe_but_unproved: bool,
+    /// What each link can carry in each direction, if that is limited.
+    pub link_rate_bit_s: Option<u64>,
+    /// If given, sessions above this are refused and forgotten.
+    pub session_limit: Option<Session>,
+    /// The name of the host's wall clock.
+    pub clock: ClockId,
+    /// The timings of the devices, unless the host only advises.
+    pub devices: Option<DeviceTiming>,
+}
+
+/// One bus that a host can run.
+#[derive(Clone, Debug)]
+pub struct BusConfig {
+    /// The bus.
+    pub site: Site,
+    /// One for each port.
+    pub keys: Vec<LinkKeys>,
+    /// The host that it was provisioned on, which names its shard.
+    pub home: HostId,
+}
+
+impl<T: Tap> Host<T> {
+    /// Takes a new configuration.
+    ///
+    /// Leases are kept in the groups that are the same. Only the controllers whose sites or settings differ start anew.
+    /// The others carry on, with their setpoints.
+    pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
+        let Config { settings, mut buses, failover } = config;
+        let mut former: BTreeMap<BusId, Bus> =
+            self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
+        buses.sort_by_key(|bus| bus.site.bus);
+        for config in buses {
+            let bus = match former.remove(&config.site.bus) {
+                Some(bus) => bus.reconfigured(config, settings == self.settings),
+                None => Bus::new(config, BTreeMap::new()),
+            };
+            self.buses.push(bus);
+        }
+
+        self.settings = settings;
+        self.regroup(&failover.groups, out);
+        if failover.host == self.number {
+            self.failover.reconfigure(failover, now.instant);
+        } else {
+            self.number = failover.host;
+            let nonce = u64::from_le_bytes(self.entropy.draw());
+            self.failover = Failover::boot(failover, nonce, clock_epoch(now), now.instant);
+        }
+        // The buses' places have changed.
+        (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
+        (self.review_due, self.has_boots_pending) = (now.instant, true);
+    }
+
+    /// Divides the buses into their shards.
+    fn regroup(&mut self, groups: &[Group], out: &mut Vec<Output>) {
+        let mut former = std::mem::take(&mut self.shards);
+        for home in BTreeSet::from_iter(self.buses.iter().map(|bus| bus.config.home)) {
+            let places: Vec<_> =
+                (0..self.buses.len()).filter(|&place| self.buses[place].config.home == home).collect();
+            places.iter().for_each(|&place| self.buses[place].shard = self.shards.len());
+            let group = groups.iter().find(|group| group.home == home);
+            self.shards.push(Shard::new(
+                home,
+                group,
+                places,
+                former.extract_if(.., |shard| shard.home == home).next(),
+            ));
+        }
+        out.extend(
+            former.iter().filter(|shard| shard.epoch().is_some()).map(|shard| Output::Stopped(shard.home)),
+        );
+    }
+}
+
+impl Bus {
+    fn reconfigured(mut self, config: BusConfig, has_same_settings: bool) -> Self {
+        if !(has_same_settings && config.site == self.config.site && config.home == self.config.home) {
+            self.stop();
+        }
+        if let Some(running) = &mut self.running {
+            config.keys.iter().enumerate().for_each(|(port, &keys)| running.controller.set_keys(port, keys));
+        }
+        Self { config, ..self }
+    }
+}
