@@ -1,19 +1,27 @@
 //! What a bus remembers of one neighbour.
 
 use crate::timing::{PathDelay, Start};
-use crate::{Commit, Link, Message, OfferedVote, Reason, RecoveryReply, Subtree, Verdict};
-use feederwide_model::{BusId, Session};
+use crate::{
+    Commit, Link, Message, OfferedVote, Outcomes, Reason, RecoveryReply, Subtree, Verdict, Versions, VoteRef,
+};
+use feederwide_model::{BusId, SessionId as Session};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Peer<S, O> {
     pub bus: BusId,
     pub link: Link,
+    /// Whether it is in this bus's shard, and so always runs on the same machine.
+    pub is_in_shard: bool,
     /// Whether it has caught up in its current incarnation.
     pub caught_up: bool,
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: Session,
     pub subtree: Option<Subtree>,
+    /// Its `side` is the one that came with the `subtree`.
+    pub versions: Versions,
+    /// Its outcomes and the vote that they choose, as long as some belong to another tree than this bus's.
+    pub foreign: Option<(Outcomes<O>, Option<VoteRef>)>,
     /// Its answer, kept only while this bus is catching up.
     pub recovery_reply: Option<RecoveryReply>,
     /// The earliest boot in its subtree, kept only while this bus is catching up.
@@ -44,9 +52,12 @@ impl<S, O: Copy> Peer<S, O> {
         Self {
             bus,
             link: Link::default(),
+            is_in_shard: false,
             caught_up: false,
             restarted_in: Session(0),
             subtree: None,
+            versions: Versions::default(),
+            foreign: None,
             recovery_reply: None,
             oldest_boot: None,
             restarted_since: Session(0),
@@ -76,6 +87,18 @@ impl<S, O: Copy> Peer<S, O> {
         self.oldest_boot = self.oldest_boot.into_iter().chain(oldest_boot).min();
         let answers = [self.recovery_reply, newer].into_iter().flatten();
         self.recovery_reply = answers.max_by_key(|answer| answer.unknown_up_to.is_some());
+    }
+
+    /// Whether there is a bus of another shard on its side.
+    pub fn leads_to_border(&self) -> bool {
+        !self.is_in_shard || self.subtree.is_some_and(|subtree| subtree.has_border)
+    }
+
+    /// By its answer, the highest watermark among the first buses on its side that are in another shard.
+    pub fn border_watermark(&self) -> Session {
+        let watermark =
+            |reply: RecoveryReply| if self.is_in_shard { Some(reply.border) } else { reply.watermark };
+        self.recovery_reply.and_then(watermark).unwrap_or(Session(u64::MAX))
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.

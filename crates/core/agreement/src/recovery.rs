@@ -15,7 +15,7 @@
 
 use crate::Outcomes;
 use crate::timing::Start;
-use feederwide_model::{Instant, Session};
+use feederwide_model::{Instant, SessionId as Session};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub struct RecoveryReply {
     pub unknown_up_to: Option<Session>,
     /// The sender's own watermark, if it has caught up.
     pub watermark: Option<Session>,
+    /// For a receiver in the same shard: the highest watermark among the buses just outside that.
+    pub border: Session,
 }
 
 impl RecoveryReply {
@@ -39,10 +41,9 @@ impl RecoveryReply {
         let from_survivor =
             other.clone().filter(|reply| reply.unknown_up_to.is_some()).min_by_key(|reply| reply.voted);
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, Session::max);
-        Self {
-            watermark: None,
-            ..from_survivor.unwrap_or(Self { voted: on_disks, unknown_up_to: None, watermark: None })
-        }
+        let (voted, unknown_up_to) =
+            from_survivor.map_or((on_disks, None), |reply| (reply.voted, reply.unknown_up_to));
+        Self { voted, unknown_up_to, watermark: None, border: Session(u64::MAX) }
     }
 }
 
@@ -52,6 +53,8 @@ pub(crate) struct Watermark {
     /// The newest session in which, by the answers, a former incarnation's vote may count.
     voted: Session,
     forgettable: Session,
+    /// See [`RecoveryReply::border`].
+    border: Session,
     /// The newest session that the answers cannot speak for; `None` for all.
     unknown_up_to: Option<Session>,
     oldest_boot: Start,
@@ -59,12 +62,18 @@ pub(crate) struct Watermark {
 
 impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: Session, replies: &[RecoveryReply], oldest_boot: Start) -> Self {
+    pub fn new(saved_vote: Session, replies: &[RecoveryReply], border: Session, oldest_boot: Start) -> Self {
         let RecoveryReply { voted, unknown_up_to, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let unrecalled =
             replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
-        Self { voted, forgettable: unrecalled.min(voted), unknown_up_to, oldest_boot }
+        Self {
+            voted,
+            forgettable: unrecalled.min(voted),
+            border: border.min(voted),
+            unknown_up_to,
+            oldest_boot,
+        }
     }
 
     /// Every bus of the tree has started its present incarnation at this time or later.
@@ -75,6 +84,11 @@ impl Watermark {
     /// Notes that the age of `session` is known, so that it began after some bus's boot.
     pub fn anchor(&mut self, session: Session) {
         self.unknown_up_to.get_or_insert(Session(session.0.saturating_sub(1)));
+    }
+
+    /// Whether a former incarnation's vote in `session` may count.
+    pub fn may_have_voted_in(self, session: Session) -> bool {
+        session <= self.voted
     }
 
     /// Whether `session` is newer than the last restart of the whole tree.
@@ -101,12 +115,19 @@ impl Watermark {
         self.forgettable
     }
 
+    /// The same at a centre whose decisions become commits only outside its shard. Whatever has become of the buses
+    /// inside, those just outside recall every decision that they took in a session above their own watermarks.
+    pub fn forgettable_beyond_shard(self) -> Session {
+        self.forgettable.min(self.border)
+    }
+
     /// The answer to a neighbour, from a bus whose own newest vote, or that neighbour's, was in `voted`.
     pub fn reply(self, voted: Session) -> RecoveryReply {
         RecoveryReply {
             voted: self.voted.max(voted),
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted),
+            border: self.border,
         }
     }
 }
@@ -125,32 +146,14 @@ pub(crate) struct Past {
     pub answers: RecoveryReply,
     /// The newest session of which every bus says that it began before its boot.
     pub tree_restarted_since: Session,
-    /// `None` unless a second copy of this bus is known of.
-    pub sole: Option<Sole>,
-}
-
-/// How far a bus that runs twice is sure that no higher copy has voted. One that is yet to catch up will hear all that
-/// the neighbours know. Only neighbours on other hosts can tell: those on the same host belong to the same copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Sole {
-    /// None had caught up by this time.
-    pub until: Instant,
-    /// A neighbour that still accepted this copy knew that the sessions up to this one were over.
-    pub up_to: Session,
-}
-
-impl Sole {
-    /// What two neighbours' words come to.
-    pub fn merge(self, other: Self) -> Self {
-        Self { until: self.until.max(other.until), up_to: self.up_to.max(other.up_to) }
-    }
+    /// If a second copy of this bus may be running: the time until which none has.
+    pub sole: Option<Instant>,
 }
 
 impl Past {
-    /// Whether no second copy of this bus can have voted, unknown to this one, in `session` before its `deadline`.
-    pub fn was_sole_in(self, session: Session, deadline: Instant) -> bool {
-        self.sole
-            .is_none_or(|sole| self.watermark.is_some() && (session <= sole.up_to || deadline <= sole.until))
+    /// Whether no second copy of this bus can have voted, unknown to this one, before this `deadline`.
+    pub fn was_sole_until(self, deadline: Instant) -> bool {
+        self.sole.is_none_or(|until| self.watermark.is_some() && deadline <= until)
     }
 
     /// Whether some bus has stayed up since `session` was `issued`, so that the watermark speaks for it.

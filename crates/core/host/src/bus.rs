@@ -100,7 +100,6 @@ impl Bus {
             link_rate_bit_s: settings.link_rate_bit_s,
             epoch,
             host,
-            session_limit: settings.session_limit,
         };
         let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let mut controller =

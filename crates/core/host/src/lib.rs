@@ -11,12 +11,14 @@
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
+//! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `disk` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
 mod bus;
 mod config;
 mod disk;
+mod forward;
 mod host;
 mod interface;
 mod poll;

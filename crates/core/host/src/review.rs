@@ -14,6 +14,7 @@ const HANDBACK_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
+        out.append(&mut self.forwards);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
         self.review_due = self.failover.poll(now.instant, &mut actions);

@@ -155,7 +155,6 @@ impl<'a> Placement<'a> {
                 method: options.method,
                 safe_but_unproved: options.safe_but_unproved,
                 link_rate_bit_s: rate_bit_s,
-                session_limit: None,
                 clock: ClockId::of_host(&host.to_string()),
                 devices: Some(options.devices.timing),
             },

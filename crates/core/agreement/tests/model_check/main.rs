@@ -11,7 +11,10 @@ mod world;
 
 use history::Promise;
 use properties::{PROMISES, broken_promise};
-use scenario::{Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, PAIR, STAR_OF_4, Scenario};
+use scenario::{
+    Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, JOINED_PAIRS, MOVED_BUS, MOVED_CENTRE, MOVED_COORDINATOR, PAIR,
+    REFITTED_CHAIN, REFITTED_PAIR, SPLIT_CHAIN, STAR_OF_4, Scenario,
+};
 use stateright::{Checker, Model};
 use world::Step;
 
@@ -91,7 +94,29 @@ keeps_every_promise! {
     a_pause_and_a_lost_disk: CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1, lossy_disks: true };
     a_relay_and_a_lost_disk: CHAIN_OF_4 { machine: 0b0111, restarts: 1, lossy_disks: true };
     a_relay_in_overlapping_sessions: CHAIN_OF_3 { machine: 0b011, sessions: 2 };
+    a_lost_shard_round_the_centre: CHAIN_OF_5 { shard: 0b01110, restarts: 1, lossy_disks: true, takeovers: true };
+    a_lost_shard_with_a_dead_end: CHAIN_OF_4 { shard: 0b0111, history: 1, restarts: 1, lossy_disks: true };
+    a_lost_shard_at_the_deadline: CHAIN_OF_3 { shard: 0b011, restarts: 1, lossy_disks: true, deadline: true, slow_disks: true };
+    a_lost_shard_and_another_restart: CHAIN_OF_3 { shard: 0b011, restarts: 2, lossy_disks: true };
+    a_lost_shard_in_two_sessions: CHAIN_OF_3 { shard: 0b011, sessions: 2, restarts: 1, lossy_disks: true };
+    a_lost_shard_and_a_pause: CHAIN_OF_3 { shard: 0b011, machine: 0b011, pause: true, restarts: 1, lossy_disks: true };
+    a_lost_shard_beside_the_centre: CHAIN_OF_4 { shard: 0b1100, restarts: 1, lossy_disks: true };
+    a_tree_in_one_shard: CHAIN_OF_3 { shard: 0b111, restarts: 1, lossy_disks: true };
+    a_shard_whose_centre_moves: MOVED_CENTRE { shard: 0b011, changed_in: 1, restarts: 1 };
     two_lost_disks: CHAIN_OF_3 { restarts: 2, lossy_disks: true };
+    change_of_devices_in_a_session: REFITTED_CHAIN { history: 1, deadline: true };
+    change_of_devices_after_its_forecast: REFITTED_CHAIN { history: 1, changed_in: 2, deadline: true };
+    change_of_devices_between_overlapping_sessions: REFITTED_PAIR { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    change_of_devices_and_a_lost_disk: REFITTED_PAIR { history: 1, restarts: 1, lossy_disks: true, deadline: true };
+    change_of_devices_with_everything_slow: REFITTED_PAIR { history: 1, slow_disks: true, slow_devices: true, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_the_centre: MOVED_CENTRE { history: 1 };
+    change_that_moves_a_bus_to_another_tree: MOVED_BUS { history: 1, deadline: true };
+    change_that_moves_a_bus_after_its_forecast: MOVED_BUS { history: 1, changed_in: 2, deadline: true };
+    change_that_moves_a_centre_to_another_tree: MOVED_COORDINATOR { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees: JOINED_PAIRS { history: 1 };
+    change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 
     #[ignore = "deep"]
     deep_two_lost_disks_at_the_deadline: CHAIN_OF_3 { restarts: 2, lossy_disks: true, deadline: true };
@@ -114,11 +139,27 @@ keeps_every_promise! {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
     #[ignore = "deep"]
+    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_moves_a_bus_and_a_restart: MOVED_BUS { history: 1, restarts: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
+    #[ignore = "deep"]
     deep_a_paused_relay: CHAIN_OF_4 { machine: 0b0111, pause: true };
     #[ignore = "deep"]
     deep_a_relay_and_two_lost_disks: CHAIN_OF_4 { machine: 0b0111, restarts: 2, lossy_disks: true };
     #[ignore = "deep"]
     deep_a_pause_and_two_lost_disks: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
+    deep_a_lost_shard_with_a_relay_and_another_restart: CHAIN_OF_4 { shard: 0b0111, restarts: 2, lossy_disks: true };
+    #[ignore = "deep"]
+    deep_a_lost_shard_and_another_restart_at_the_deadline: CHAIN_OF_3 {
+        shard: 0b011, restarts: 2, lossy_disks: true, deadline: true
+    };
     #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]
@@ -143,7 +184,13 @@ finds_the_bug! {
     };
     finds_missing_ages: NoAges breaks FailedForGood on PAIR { history: 1, deadline: true };
     finds_untagged_votes: UntaggedVotes breaks NothingStale on PAIR { sessions: 2 };
+    finds_untagged_failures: UntaggedFailures breaks FailedForGood on REFITTED_CHAIN { history: 1, sessions: 2, changed_in: 3, deadline: true };
+    finds_untagged_commits: UntaggedCommits breaks Certified on MOVED_BUS { history: 1 };
     finds_a_witness_that_shares_the_clock: SharedClock breaks FailedForGood on CHAIN_OF_3 { machine: 0b011, pause: true };
+    finds_a_witness_in_the_centres_shard: WitnessInShard breaks DecidedOnce on CHAIN_OF_3 {
+        shard: 0b011, restarts: 1, lossy_disks: true
+    };
+    finds_a_forgetful_witness: ForgetfulWitness breaks DecidedOnce on CHAIN_OF_4 { shard: 0b0111, restarts: 2, lossy_disks: true };
     finds_a_stale_refusal: StaleRefusal breaks FailedForGood on CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1 };
     finds_an_age_that_is_never_sent: AgeIsNoNews breaks Recovers on PAIR { restarts: 1 };
 }

@@ -196,16 +196,9 @@ impl Bundle {
         &self,
         devices: Option<DeviceTiming>,
     ) -> Result<feederwide_host::Config, BundleError> {
-        let NodeConfig { solver: method, safe_but_unproved, session_limit, .. } = self.config;
+        let NodeConfig { solver: method, safe_but_unproved, .. } = self.config;
         let (rate_bit_s, clock) = (self.config.links.rate_bit_s, ClockId::of_host(&self.config.name));
-        let settings = Settings {
-            method,
-            safe_but_unproved,
-            link_rate_bit_s: rate_bit_s,
-            session_limit,
-            clock,
-            devices,
-        };
+        let settings = Settings { method, safe_but_unproved, link_rate_bit_s: rate_bit_s, clock, devices };
         let shard_of = self.part.shard_of();
         let bus = |site: &Site| {
             Ok(BusConfig { site: site.clone(), keys: self.keys.of(site)?, home: shard_of[&site.bus] })

@@ -6,12 +6,12 @@
 use super::wire::{End, Impairment};
 use super::{HANDLING, Machine, Wire};
 use crate::engine::{EventQueue, Input, Origin};
-use crate::log::Outage;
+use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 use feederwide_controller::EventKind;
 use feederwide_faults::{Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Instant, Session};
+use feederwide_model::{BusId, HostId, Instant, Session};
 use rand::Rng;
 use std::time::Duration;
 
@@ -47,6 +47,7 @@ pub(super) struct Conditions {
     pub disk_full: bool,
     pub sync: Duration,
     pub recording: bool,
+    has_cut_path: bool,
 }
 
 impl Faults {
@@ -127,6 +128,12 @@ impl Faults {
         wire.channel.set_loss(loss);
     }
 
+    /// Whether nothing that this machine sends reaches `host`.
+    pub fn is_cut_from(&self, host: HostId) -> bool {
+        let cut = Effect::CutPath { machine: Some(host.0 as usize), direction: Direction::Out };
+        self.now.has_cut_path && self.active().any(|scheduled| scheduled.effect == cut)
+    }
+
     /// Once the recording has ended, delivers it all again, some time after `earliest`.
     pub fn replay(
         &mut self,
@@ -175,6 +182,7 @@ impl Faults {
                 Effect::DiskFull {} => all.disk_full = true,
                 Effect::DiskSlow { sync_s } => all.sync = all.sync.max(Duration::from_secs_f64(sync_s)),
                 Effect::Replay {} => all.recording = true,
+                Effect::CutPath { .. } => all.has_cut_path = true,
                 Effect::ClockStep { .. }
                 | Effect::Duplicate {}
                 | Effect::Cut { .. }
@@ -225,7 +233,7 @@ impl Machine {
         let scheduled = self.faults.scheduled(index);
         match scheduled.effect {
             Effect::Kill { disk } => self.kill(disk),
-            Effect::ClockStep { by_s } => self.clock.step(by_s, now),
+            Effect::ClockStep { by_s } => self.step_clock(by_s, now, queue),
             _ => {}
         }
         if let Some(lasts) = scheduled.lasts {
@@ -239,6 +247,13 @@ impl Machine {
         self.faults.replay(now + self.world.links.min_delay(), &mut self.random, &mut self.origin, queue);
         if self.process.is_none() && !self.faults.now.dead {
             self.boot(now, queue);
+        }
+    }
+
+    fn step_clock(&mut self, by_s: f64, now: Instant, queue: &mut EventQueue) {
+        self.clock.step(by_s, now);
+        for place in (0..self.buses.len()).filter(|&place| by_s < 0.0 && self.buses[place].outage.is_none()) {
+            self.log(place, now, HostEvent::ClockStopped(Duration::from_secs_f64(-by_s)), queue);
         }
     }
 
