@@ -1,62 +1,68 @@
-//! Any bytes into one end of a link: as they are from a stranger, and properly tagged from a neighbour gone bad.
+//! Any bytes into one end of a link: as they are from a stranger, and properly sealed from a neighbour gone bad.
 
 #![no_main]
 
 use arbitrary::Arbitrary;
-use feederwide_fuzz::KEY;
-use feederwide_link::{Address, Identity, Key, LANES, Link, Received, addressee};
+use feederwide_fuzz::{KEY, data_key, hello_key, sealed};
+use feederwide_link::{Address, Identity, Key, KeyExchange, LANES, Link, Received, WIRE_VERSION, addressee};
 use feederwide_model::{BusId, Instant};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 /// One byte of epoch, and the name.
 const THEIR_INCARNATION: [u8; 17] = [9; 17];
+const THEIR_KEY: Key = Key([5; 32]);
 /// To bus 1, from bus 2.
-const INBOUND: [u8; 2] = [1, 2];
+const HELLO_HEADER: [u8; 3] = [WIRE_VERSION << 4, 1, 2];
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
     Stranger(&'a [u8]),
     Hello(&'a [u8]),
-    Data(&'a [u8]),
+    Data { sequence: u64, body: &'a [u8] },
     Offer { lane: u8, latency_budget_ms: u8 },
     Wait { millis: u16 },
 }
 
-fn sealed(kind: u8, body: &[u8], context: &[u8]) -> Vec<u8> {
-    feederwide_fuzz::sealed(&[&[kind][..], &INBOUND, body].concat(), context)
-}
-
 fn hello(body: &[u8]) -> Vec<u8> {
-    sealed(0x30, body, b"\x05hello")
+    sealed(hello_key(), &HELLO_HEADER, body)
 }
 
-/// Answers the link's first hello, and returns the context of the key for data.
-fn shake_hands(link: &mut Link, now: Instant) -> Vec<u8> {
-    let first = link.poll(now).expect("a link begins with a hello").datagram;
-    // After the incarnation come a byte each of host and attempt, and four of stamp. At the end are two absent options,
-    // a flag and the tag.
-    let (incarnation, challenge) = (&first[4..21], &first[27..first.len() - 11]);
-    let head = [&[0][..], &THEIR_INCARNATION, &[0, 1], &[0; 4], &[0]].concat();
-    let answer = [&head[..], &[1], challenge, &[0; 4], &[1], incarnation, &[0]].concat();
-    assert!(matches!(link.receive(&hello(&answer), now), Some(Received::NewIncarnation(_))));
-    [&b"\x04data"[..], &INBOUND, &THEIR_INCARNATION, incarnation].concat()
+fn data(sequence: u64, body: &[u8]) -> Vec<u8> {
+    let header = postcard::to_allocvec(&(WIRE_VERSION << 4 | 1, 1u8, 2u8, sequence)).unwrap();
+    sealed(data_key(THEIR_KEY), &header, body)
 }
+
+/// An end whose first hello has been answered.
+static JOINED: LazyLock<Link> = LazyLock::new(|| {
+    let (now, address) = (Instant::default(), Address { from: BusId(1), to: BusId(2) });
+    let mut link = Link::new(address, KEY.into(), Some(2_000_000), Identity::default(), now);
+    let first = link.poll(now).expect("a link begins with a hello").datagram;
+    let first = hello_key().open(&first[..3], &first[3..]).expect("it is authentic");
+    // After the incarnation come a byte each of host and attempt, and four of stamp.
+    let (incarnation, request) = (&first[1..18], &first[24..72]);
+    let mut exchange = KeyExchange::new(Key([1; 32]), KEY.into(), 2, 1);
+    let reply = exchange.reply(postcard::from_bytes(request).unwrap(), THEIR_KEY);
+    let head = [&[0][..], &THEIR_INCARNATION, &[0, 1], &[0; 4], &[0; 48]].concat();
+    let echo = [&[1], &request[..8], &[0; 4], &postcard::to_allocvec(&reply).unwrap()].concat();
+    let answer = hello(&[&head, &echo, &[1][..], incarnation].concat());
+    assert!(matches!(link.receive(&answer, &mut Vec::new(), now), Some(Received::NewIncarnation(_))));
+    link.clone().receive(&data(1, b"\0\0\0\0\x01\x20\0\x01\0"), &mut Vec::new(), now).expect("data is read");
+    link
+});
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
-    let mut now = Instant::default();
-    let address = Address { from: BusId(1), to: BusId(2) };
-    let mut link = Link::new(address, Key(KEY).into(), Some(2_000_000), Identity::default(), now);
-    let context = shake_hands(&mut link, now);
+    let (mut now, mut link, room) = (Instant::default(), JOINED.clone(), &mut Vec::new());
     for step in steps {
         match step {
             Step::Stranger(bytes) => {
                 let before = (link.wake(), link.status(now).counters.received);
                 addressee(bytes);
-                assert_eq!(link.receive(bytes, now), None);
+                assert_eq!(link.receive(bytes, room, now), None);
                 assert_eq!((link.wake(), link.status(now).counters.received), before);
             }
-            Step::Hello(body) => drop(link.receive(&hello(body), now)),
-            Step::Data(body) => drop(link.receive(&sealed(0x31, body, &context), now)),
+            Step::Hello(body) => drop(link.receive(&hello(body), room, now)),
+            Step::Data { sequence, body } => drop(link.receive(&data(sequence, body), room, now)),
             Step::Offer { lane, latency_budget_ms } => {
                 link.offer(
                     usize::from(lane) % LANES,

@@ -22,8 +22,7 @@ libfuzzer_sys::fuzz_target!(|attack: Attack| {
     let (mut controller, mut held) = (arrivals[0].controller.clone(), Duration::ZERO);
     for (arrival, (hold_s, edits)) in arrivals.iter().zip(&attack.tampering) {
         held += Duration::from_secs(hold_s.unwrap_or(0).into());
-        let (head, body) = arrival.datagram[..arrival.datagram.len() - 8].split_at(3);
-        let datagram = sealed(&[head, &edited(body, edits)].concat(), &arrival.context);
+        let datagram = sealed(arrival.key, &arrival.header, &edited(&arrival.body, edits));
         controller.on_datagram(arrival.at + held, arrival.port, &datagram);
         settle(&mut controller, arrival.at + held);
         controller.status(arrival.at + held);

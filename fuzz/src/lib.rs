@@ -1,6 +1,6 @@
 //! What the targets share: an honest session to start from, and the means to tamper with it.
 //!
-//! Tags and checksums are rebuilt here from `docs/wire-format.md` alone, which checks that page too.
+//! Datagrams and checksums are rebuilt here from `docs/wire-format.md`, which checks that page too.
 
 mod session;
 mod text;
@@ -9,14 +9,24 @@ pub use session::{Arrival, BUSES, SESSION, config, forecast, settle};
 pub use text::{Folder, SEED, TextEdit, retold, scratch};
 
 use arbitrary::Arbitrary;
+use feederwide_link::Key;
 
 /// The key of every link.
-pub const KEY: [u8; 32] = [7; 32];
+pub const KEY: Key = Key([7; 32]);
 
-/// Appends the tag under the key for `context`.
-pub fn sealed(signed: &[u8], context: &[u8]) -> Vec<u8> {
-    let key = blake3::keyed_hash(&KEY, context);
-    [signed, &blake3::keyed_hash(key.as_bytes(), signed).as_bytes()[..8]].concat()
+/// `body` behind `header`, under `key`.
+pub fn sealed(key: Key, header: &[u8], body: &[u8]) -> Vec<u8> {
+    key.seal([header, body].concat(), header.len())
+}
+
+/// The key of hellos.
+pub fn hello_key() -> Key {
+    KEY.derive(&"hello")
+}
+
+/// The key of the data of an end whose key exchange hands out `fetched`.
+pub fn data_key(fetched: Key) -> Key {
+    KEY.derive(&("data", fetched.0))
 }
 
 /// Replaces `removed` bytes at `offset` with others.

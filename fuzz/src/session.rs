@@ -1,7 +1,7 @@
 //! Four honest buses from their boot through two sessions, recorded once.
 
-use crate::KEY;
-use feederwide_controller::{Action, Config, Controller, ForecastKind, ForecastRecord, Key, Method, Order, Slot};
+use crate::{KEY, data_key, hello_key};
+use feederwide_controller::{Action, Config, Controller, ForecastKind, ForecastRecord, Key, Method, Order, Slot, WIRE_VERSION};
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line, Port, Power, Session, Site,
     tolerance,
@@ -13,6 +13,7 @@ use std::time::Duration;
 /// The length of the chain.
 pub const BUSES: usize = 4;
 const RANGE: DeviceRange = DeviceRange { p_ref: 0.0, p_min: -0.1, p_max: 0.15 };
+const ENTROPY: [u8; 16] = [0; 16];
 const S_MAX_MVA: f64 = 0.2;
 
 /// The recording.
@@ -32,9 +33,10 @@ pub struct Arrival {
     pub controller: Controller,
     pub at: Instant,
     pub port: Port,
-    pub datagram: Vec<u8>,
-    /// What its key was derived for.
-    pub context: Vec<u8>,
+    pub header: Vec<u8>,
+    /// Decrypted.
+    pub body: Vec<u8>,
+    pub key: Key,
 }
 
 pub fn config(bus: usize) -> Config {
@@ -45,7 +47,7 @@ pub fn config(bus: usize) -> Config {
     let neighbours: Vec<_> = adjacent.into_iter().flatten().map(|other| BusId(other as u64)).collect();
     let line = (bus > 0).then_some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(2.0) });
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
-    let keys = vec![Key(KEY).into(); neighbours.len()];
+    let keys = vec![KEY.into(); neighbours.len()];
     let site = Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, devices: vec![battery], wiring: None };
     Config { site, method: Method::Curvature, safe_but_unproved: false, keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0) }
 }
@@ -96,7 +98,7 @@ fn unix_time(now: Instant) -> feederwide_model::UnixTime {
 fn record() -> Recording {
     let mut now = Instant::default();
     let mut buses: [_; BUSES] =
-        std::array::from_fn(|bus| Controller::boot(config(bus), Vec::new(), [0; 16], now));
+        std::array::from_fn(|bus| Controller::boot(config(bus), Vec::new(), ENTROPY, now));
     buses.iter_mut().for_each(|bus| bus.set_wall_clock(now, Default::default(), unix_time(now)));
     let (mut recording, mut incarnations) = (Recording::default(), [[[0; 17]; BUSES]; BUSES]);
     let sites = Vec::from_iter((0..BUSES).map(|bus| config(bus).site));
@@ -140,12 +142,17 @@ impl Recording {
         let (to, from) = (usize::from(datagram[1]), usize::from(datagram[2]));
         let (controller, port) = (buses[to].clone(), usize::from(to > 0 && from > to));
         buses[to].on_datagram(at, port, &datagram);
-        if datagram[0] == 0x30 {
-            incarnations[from][to].copy_from_slice(&datagram[4..21]);
+        if datagram[0] == WIRE_VERSION << 4 {
+            let hello = hello_key().open(&datagram[..3], &datagram[3..]).expect("it is authentic");
+            incarnations[from][to].copy_from_slice(&hello[1..18]);
         } else {
-            let context = [b"\x04data", &datagram[1..3], &incarnations[from][to], &incarnations[to][from]].concat();
-            assert_eq!(crate::sealed(&datagram[..datagram.len() - 8], &context), datagram);
-            self.arrivals[to].push(Arrival { controller, at, port, datagram, context });
+            // What only the sender knows: its secret for this link, and from that its key for the receiver.
+            let seed = Key(blake3::derive_key("feederwide 3 incarnation", &ENTROPY));
+            let key = data_key(seed.derive(&("link", to, from)).derive(&("key", incarnations[to][from])));
+            let sequence_bytes = 1 + datagram[3..].iter().take_while(|&&byte| byte >= 0x80).count();
+            let (header, sealed) = datagram.split_at(3 + sequence_bytes);
+            let body = key.open(header, sealed).expect("it is authentic");
+            self.arrivals[to].push(Arrival { controller, at, port, header: header.to_vec(), body, key });
         }
         to
     }

@@ -5,7 +5,7 @@ use crate::peer::{Arrival, LeaseNews, Peer};
 use crate::replication::Inbox;
 use crate::wire::{self, Body, Forward, HostState, Message, Stamp};
 use crate::{Group, Lease, RecordKey};
-use feederwide_link::LinkKeys;
+use feederwide_link::{Key, LinkKeys};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -90,6 +90,8 @@ pub struct Failover {
     pub(crate) peers: Vec<Peer>,
     pub(crate) takeovers: u64,
     pub(crate) rejected: u64,
+    /// The seed of the next new peer's secret.
+    secret: Key,
     rate_bit_s: Option<u64>,
     revisions: BTreeMap<HostId, u32>,
     has_working_disk: bool,
@@ -124,20 +126,27 @@ impl Shard {
     pub fn home(&self) -> HostId {
         self.member.group().home
     }
+
+    fn has_candidate(&self, host: HostId) -> bool {
+        self.member.group().rank_of(host).is_some()
+    }
 }
 
 impl Failover {
-    /// Starts a process. `nonce` must be random.
+    /// Starts a process. `seed` must be random.
     ///
     /// `clock_epoch` is the wall clock in milliseconds. Epochs are never below it, which keeps them rising when a whole
     /// group has restarted and forgotten them. A wrong clock costs only another try; see [`outbid`](Self::outbid).
-    pub fn boot(config: Config, nonce: u64, clock_epoch: Epoch, now: Instant) -> Self {
+    pub fn boot(config: Config, seed: [u8; 32], clock_epoch: Epoch, now: Instant) -> Self {
+        let Key(name) = Key(seed).derive(&"nonce");
+        let nonce = u64::from_le_bytes(std::array::from_fn(|index| name[index]));
         let mut failover = Self {
             own: Process { host: config.host, nonce },
             shards: Vec::new(),
             peers: Vec::new(),
             takeovers: 0,
             rejected: 0,
+            secret: Key(seed),
             rate_bit_s: None,
             revisions: BTreeMap::new(),
             has_working_disk: true,
@@ -167,7 +176,10 @@ impl Failover {
         }
         for (other, keys) in keys {
             let kept = peers.extract_if(.., |peer| peer.host == other).next();
-            let mut peer = kept.unwrap_or_else(|| Peer::new(host, other, keys, now));
+            let mut peer = kept.unwrap_or_else(|| {
+                self.secret = self.secret.derive(&"next");
+                Peer::new(host, other, keys, self.secret.derive(&"peer"), now)
+            });
             peer.set_keys(host, keys);
             shards.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
             self.peers.push(peer);
@@ -310,15 +322,11 @@ impl Failover {
     fn hear_copies(&mut self, place: usize, message: Message, now: Instant) {
         let peer = &mut self.peers[place];
         message.acks.iter().for_each(|&batch| peer.outbox.acknowledge(batch));
-        if !message.fragments.is_empty() {
-            peer.owe_ack(message.batch, now);
-        }
-        for fragment in message.fragments {
+        for fragment in peer.open_copies(&message, now) {
             let shard = fragment.shard;
             let is_standing_by = |own: &&mut Shard| {
-                let are_candidates =
-                    [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
-                own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
+                let are_candidates = own.has_candidate(self.own.host) && own.has_candidate(peer.host);
+                own.home() == shard && own.running.is_none() && are_candidates
             };
             let record =
                 self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment, now));
@@ -442,6 +450,8 @@ impl Failover {
             grants: shared()
                 .filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?)))
                 .collect(),
+            shares_records: shared()
+                .any(|shard| shard.has_candidate(to) && shard.has_candidate(self.own.host)),
         };
         let is_claiming = shared().any(|shard| shard.member.is_claiming(now));
         let is_successor =

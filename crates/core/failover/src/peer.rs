@@ -1,9 +1,9 @@
 //! What a host knows of one other host that shares a group with it, and when to send to it.
 
 use crate::lease::{Claim, Grant, Process};
-use crate::replication::Outbox;
+use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wire::{Body, Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
-use feederwide_link::LinkKeys;
+use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES};
 use feederwide_model::{HEADER_BYTES, HostId, Instant};
 use std::time::Duration;
 
@@ -25,6 +25,9 @@ const FRESH_FOR: Duration = Duration::from_secs(6);
 /// Acknowledgements are sent early when this many are owed, so that they always fit a datagram.
 const ACKS_PER_MESSAGE: usize = 24;
 
+/// What fragments take beyond their own bytes: two lengths and a tag.
+const COPIES_OVERHEAD_BYTES: usize = 3 + TAG_BYTES;
+
 /// The rate to keep to where none is configured.
 const ASSUMED_RATE_BIT_S: u64 = 20_000_000;
 
@@ -38,6 +41,7 @@ pub(crate) struct Peer {
     pub heard_other_copy_at: Option<Instant>,
     pub inbound: Direction,
     pub outbound: Direction,
+    secrecy: Secrecy,
     /// The newest stamp from its present process.
     stamp: Option<Stamp>,
     heard_at: Option<Instant>,
@@ -69,10 +73,12 @@ pub(crate) struct LeaseNews {
     pub state: HostState,
     pub claims: Vec<(HostId, Claim)>,
     pub grants: Vec<(HostId, Grant)>,
+    /// Whether there is a shard that both can run.
+    pub shares_records: bool,
 }
 
 impl Peer {
-    pub fn new(own: HostId, host: HostId, keys: LinkKeys, now: Instant) -> Self {
+    pub fn new(own: HostId, host: HostId, keys: LinkKeys, secret: Key, now: Instant) -> Self {
         Self {
             host,
             outbox: Outbox::default(),
@@ -80,6 +86,7 @@ impl Peer {
             heard_other_copy_at: None,
             inbound: Direction::new(host, own, keys),
             outbound: Direction::new(own, host, keys),
+            secrecy: Secrecy::new(KeyExchange::new(secret, keys, own.0.into(), host.0.into())),
             stamp: None,
             heard_at: None,
             up_since: None,
@@ -93,6 +100,7 @@ impl Peer {
     pub fn set_keys(&mut self, own: HostId, keys: LinkKeys) {
         (self.inbound, self.outbound) =
             (Direction::new(self.host, own, keys), Direction::new(own, self.host, keys));
+        self.secrecy.set_keys(keys);
     }
 
     /// Its present process, once that has been heard.
@@ -134,7 +142,9 @@ impl Peer {
             }
             if !is_same_process {
                 (self.heard_at, self.acks) = (None, Vec::new());
+                self.secrecy.ask_again();
             }
+            self.secrecy.hear(message);
         }
         match (is_fresh, is_newest) {
             (false, _) => Arrival::Stale,
@@ -157,7 +167,22 @@ impl Peer {
         self.heard_at.is_some_and(|heard_at| now < heard_at + FRESH_FOR)
     }
 
-    pub fn owe_ack(&mut self, batch: u32, now: Instant) {
+    /// The fragments in a message that is not stale. They will be acknowledged.
+    pub fn open_copies(&mut self, message: &Message, now: Instant) -> Vec<Fragment> {
+        if message.copies.is_empty() {
+            return Vec::new();
+        }
+        let fragments = self.secrecy.open(&message.copies);
+        if fragments.is_some() {
+            self.owe_ack(message.batch, now);
+        } else if self.stamp == Some(message.stamp) {
+            // Only the newest message tells which key is in use.
+            self.secrecy.ask_again();
+        }
+        fragments.unwrap_or_default()
+    }
+
+    fn owe_ack(&mut self, batch: u32, now: Instant) {
         if self.acks.len() < ACKS_PER_MESSAGE && !self.acks.contains(&batch) {
             self.acks.push(batch);
         }
@@ -177,17 +202,20 @@ impl Peer {
 
     /// The next datagram, filled up with copies of records. Returns also whether it has any.
     pub fn compose(&mut self, stamp: Stamp, leases: LeaseNews) -> (Vec<u8>, bool) {
-        let (LeaseNews { state, claims, grants }, now) = (leases, stamp.at);
+        let (LeaseNews { state, claims, grants, shares_records }, now) = (leases, stamp.at);
         let (echo, acks) = (self.stamp, std::mem::take(&mut self.acks));
-        let mut message =
-            Message { stamp, echo, state, claims, grants, acks, batch: u32::MAX, fragments: Vec::new() };
-        let room = MAX_DATAGRAM_BYTES.saturating_sub(self.outbound.overhead() + encoded_len(&message) + 1);
+        let request = if shares_records { self.secrecy.request() } else { None };
+        let (reply, batch, copies) = (self.secrecy.reply, u32::MAX, Vec::new());
+        let mut message = Message { stamp, echo, state, claims, grants, acks, batch, request, reply, copies };
+        let room = MAX_DATAGRAM_BYTES
+            .saturating_sub(self.outbound.overhead() + encoded_len(&message) + COPIES_OVERHEAD_BYTES);
         if !self.takes_copies(now) {
             self.outbox.clear();
         }
-        (message.batch, message.fragments) = self.outbox.next_batch(room, now);
+        let (batch, fragments) = self.outbox.next_batch(room, now);
+        (message.batch, message.copies) = (batch, self.secrecy.seal(&fragments));
         self.due = if self.outbox.has_unsent() { now } else { now + self.heartbeat(now) };
-        let has_records = !message.fragments.is_empty();
+        let has_records = !message.copies.is_empty();
         (self.outbound.seal(&Body::Message(message)), has_records)
     }
 
@@ -209,5 +237,73 @@ impl Peer {
         );
         self.free_at = now + gap * copies.into();
         gap
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{BusId, Epoch};
+
+    const RECORD: &[u8] = b"a customer's load";
+
+    /// A process of host 0 or 1, as the other host's peer.
+    struct Process {
+        nonce: u8,
+        peer: Peer,
+    }
+
+    impl Process {
+        fn new(host: u32, nonce: u8) -> Self {
+            let (keys, secret) = (Key([7; 32]).into(), Key([nonce; 32]));
+            Self { nonce, peer: Peer::new(HostId(host), HostId(1 - host), keys, secret, Instant::default()) }
+        }
+
+        /// Sends a message, with a record if it may. Returns whether it had one, and whether that was read.
+        fn send(&mut self, to: &mut Self, now: &mut Instant) -> (bool, bool) {
+            *now = *now + Duration::from_millis(100);
+            self.peer.outbox.push(HostId(0), (BusId(1), 0), (Epoch(1), 0), RECORD.into());
+            let (state, claims, grants) = Default::default();
+            let news = LeaseNews { state, claims, grants, shares_records: true };
+            let (datagram, has_record) =
+                self.peer.compose(Stamp { nonce: self.nonce.into(), at: *now }, news);
+            let Some(Body::Message(message)) = to.peer.inbound.open(&datagram) else {
+                panic!("it is authentic")
+            };
+            let shows_record = message.copies.windows(RECORD.len()).any(|bytes| bytes == RECORD);
+            assert!(!shows_record, "the shared key is enough to read a record");
+            to.peer.receive(&message, to.nonce.into(), *now);
+            (has_record, !to.peer.open_copies(&message, *now).is_empty())
+        }
+    }
+
+    fn exchange(a: &mut Process, b: &mut Process, now: &mut Instant) -> [(bool, bool); 2] {
+        [a.send(b, now), b.send(a, now)]
+    }
+
+    #[test]
+    fn every_copy_can_be_read_from_the_first_on_whichever_end_has_restarted() {
+        let (mut now, mut ends) = (Instant::default(), [Process::new(0, 1), Process::new(1, 2)]);
+        for (nonce, host) in (3..).zip([0, 1, 1, 0]) {
+            now = now + FRESH_FOR;
+            ends[host as usize] = Process::new(host, nonce);
+            let [a, b] = &mut ends;
+            let sent = [(); 3].map(|()| exchange(a, b, &mut now));
+            assert!(
+                sent.as_flattened().iter().all(|(has_record, is_read)| has_record == is_read),
+                "{sent:?}"
+            );
+            assert_eq!(sent[2], [(true, true); 2]);
+        }
+    }
+
+    #[test]
+    fn a_host_gets_a_key_again_after_a_second_copy_has_taken_its_place() {
+        let (mut now, mut holder) = (Instant::default(), Process::new(0, 1));
+        let mut copies = [Process::new(1, 2), Process::new(1, 3)];
+        for copy in [0, 1, 0] {
+            let sent = [(); 3].map(|()| exchange(&mut holder, &mut copies[copy], &mut now));
+            assert_eq!(sent[2], [(true, true); 2]);
+        }
     }
 }

@@ -1,15 +1,12 @@
 //! The datagram between two hosts, as set out in `docs/wire-format.md`.
 
 use crate::lease::{Claim, Grant};
-use crate::replication::Fragment;
-use feederwide_link::{Key, LinkKeys, WIRE_VERSION};
+use feederwide_link::{KeyReply, KeyRequest, LinkKeys, TAG_BYTES, WIRE_VERSION};
 use feederwide_model::{HostId, Instant};
 use serde::{Deserialize, Serialize};
 
 /// The first byte, which tells these datagrams from those of links on the same socket.
 const KIND: u8 = WIRE_VERSION << 4 | 8;
-
-const TAG_BYTES: usize = 8;
 
 /// The longest datagram that is sent.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1200;
@@ -41,7 +38,7 @@ pub(crate) enum Body {
     Forward(Forward),
 }
 
-/// A link's datagram, which a standby is to pass on. The link's own tag protects it from end to end.
+/// A link's datagram, which a standby is to pass on. The link's own key protects it from end to end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forward {
     /// The host that it is for; `None` for every host that may run its addressee.
@@ -63,9 +60,14 @@ pub(crate) struct Message {
     pub grants: Vec<(HostId, Grant)>,
     /// The `batch` numbers that have arrived from that process since the last message.
     pub acks: Vec<u32>,
-    /// Numbers the messages that have `fragments`.
+    /// Numbers the messages that have `copies`.
     pub batch: u32,
-    pub fragments: Vec<Fragment>,
+    /// While the sender lacks the key of the receiver's copies.
+    pub request: Option<KeyRequest>,
+    /// To the request in the receiver's newest message.
+    pub reply: Option<KeyReply>,
+    /// Nothing, or fragments of records, sealed under the key in the last `reply`.
+    pub copies: Vec<u8>,
 }
 
 /// The keys for one direction between two hosts.
@@ -77,8 +79,7 @@ pub(crate) struct Direction {
 
 impl Direction {
     pub fn new(from: HostId, to: HostId, keys: LinkKeys) -> Self {
-        let derive = |key: Key| Key(blake3::derive_key("feederwide failover datagram", &key.0));
-        let keys = LinkKeys { current: derive(keys.current), also_accepted: keys.also_accepted.map(derive) };
+        let keys = keys.derive(&"hosts");
         Self { header: encode(&(KIND, from, to), Vec::new()), keys }
     }
 
@@ -90,18 +91,13 @@ impl Direction {
     pub fn seal(&self, body: &Body) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(128);
         datagram.extend(&self.header);
-        let mut datagram = encode(body, datagram);
-        datagram.extend(tag(self.keys.current, &datagram).to_le_bytes());
-        datagram
+        self.keys.current.seal(encode(body, datagram), self.header.len())
     }
 
-    /// The body, if the datagram is authentic. Tags are compared as one word, so in constant time.
+    /// The body, if the datagram is authentic.
     pub fn open(&self, datagram: &[u8]) -> Option<Body> {
-        let (signed, claimed) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        let mut keys = std::iter::once(self.keys.current).chain(self.keys.also_accepted);
-        let body = signed.strip_prefix(&self.header[..])?;
-        keys.find(|&key| tag(key, signed) == u64::from_le_bytes(*claimed))?;
-        postcard::from_bytes(body).ok()
+        let sealed = datagram.strip_prefix(&self.header[..])?;
+        postcard::from_bytes(&self.keys.open(&self.header, sealed)?).ok()
     }
 }
 
@@ -116,11 +112,6 @@ pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
         .expect("plain data has a size")
 }
 
-fn encode(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize, out: Vec<u8>) -> Vec<u8> {
     postcard::to_extend(value, out).expect("plain data always serialises")
-}
-
-fn tag(key: Key, bytes: &[u8]) -> u64 {
-    let hash = blake3::keyed_hash(&key.0, bytes);
-    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }

@@ -27,7 +27,7 @@ impl Fleet {
         let boot = |&host: &HostId| {
             let keys = ids.iter().filter(|&&other| other != host).map(|&other| (other, keys)).collect();
             let config = Config { host, groups: Group::plan(&ids), keys, ..Config::default() };
-            Some(Failover::boot(config, host.0.into(), Epoch(1), now))
+            Some(Failover::boot(config, [host.0 as u8; 32], Epoch(1), now))
         };
         let (hosts, rng) = (ids.iter().map(boot).collect(), ChaCha8Rng::seed_from_u64(1));
         Self { hosts, delay, now, in_flight: VecDeque::new(), stops: 0, rng }

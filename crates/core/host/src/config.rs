@@ -71,8 +71,7 @@ impl<T: Tap> Host<T> {
             self.failover.reconfigure(failover, now.instant);
         } else {
             self.number = failover.host;
-            let nonce = u64::from_le_bytes(self.entropy.draw());
-            self.failover = Failover::boot(failover, nonce, clock_epoch(now), now.instant);
+            self.failover = Failover::boot(failover, self.entropy.draw(), clock_epoch(now), now.instant);
         }
         // The buses' places have changed.
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());

@@ -1,15 +1,18 @@
 //! Finds the neighbour's present incarnation, and fences off its former ones, without trusting any disk.
 //!
-//! Each end has a challenge. It accepts a new incarnation of its neighbour only from a hello that echoes its *current*
-//! challenge, and then changes the challenge. So a replayed hello is never accepted.
+//! Each end has a [request](crate::noise) for the other's key. It accepts a new incarnation of its neighbour only from a
+//! hello with the reply to its *current* request, which that uses up. So a replayed hello is never accepted.
 //!
 //! ```text
 //! restarted end                                its neighbour
-//!   join(incarnation b, challenge 1)        ->
-//!                                           <-  join(incarnation a, challenge 7, echo 1)      b accepts a
-//!   join(incarnation b, echo 7, accepted a) ->                                                a accepts b
-//!                                           <-  data, under a key for (a, b)
+//!   join(incarnation b, request 1)          ->
+//!                                           <-  join(incarnation a, request 7, reply 1)       b accepts a
+//!   join(incarnation b, reply 7, accepted a) ->                                               a accepts b
+//!                                           <-  data, under a's key for b
 //! ```
+//!
+//! An end hands out its key for an incarnation only until that has accepted it, and sends data only from then on. So
+//! whoever steals the link's key can never fetch a key under which anything has been sent.
 //!
 //! Two incarnations of a bus can be alive at once, as when a frozen machine is replaced and then wakes up. All
 //! neighbours must prefer the same one, so incarnations are ordered by their epochs, and an end never accepts one that
@@ -21,10 +24,12 @@
 //!                                           <-  answer(accepted b)                            z is displaced
 //! ```
 
-use crate::keys::{Key, Tag};
+use crate::keys::{Key, LinkKeys};
+use crate::noise::{KeyExchange, KeyRequest};
 use crate::timing::Stamp;
-use crate::wire::{Address, Hello, Incarnation, Purpose, put};
+use crate::wire::{Address, Echo, Hello, Incarnation, Purpose};
 use feederwide_model::{Epoch, HostId, Instant};
+use std::cmp::Ordering;
 use std::time::Duration;
 
 /// The least time between two hellos. On a link that is up it is a retry's, which bounds what replays can provoke.
@@ -45,12 +50,9 @@ pub struct Identity {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Handshake {
-    /// The seed of this incarnation's challenges.
-    secret: Key,
+    exchange: KeyExchange,
     incarnation: Incarnation,
     host: HostId,
-    /// How many incarnations of the neighbour have been accepted.
-    accepted_count: u64,
     accepted: Option<Incarnation>,
     /// Whether the accepted incarnation has accepted this one.
     mutual: bool,
@@ -63,7 +65,7 @@ pub(crate) struct Handshake {
     /// Its answer to an incarnation that it will not accept.
     answer: Outgoing,
     /// The tags of the last few hellos, to drop their other copies unverified.
-    recent: [Tag; 4],
+    recent: [u64; 4],
 }
 
 /// A hello that is to be sent.
@@ -72,9 +74,18 @@ struct Outgoing {
     due: Option<Instant>,
     sent_at: Instant,
     quiet_until: Instant,
-    echo: Option<(u64, Stamp)>,
+    heard: Option<Heard>,
     /// The host of the hello that it replies to, if it does.
     to: Option<HostId>,
+}
+
+/// What is needed of a hello to echo it.
+#[derive(Clone, Copy, Debug)]
+struct Heard {
+    incarnation: Incarnation,
+    request: KeyRequest,
+    lag: Stamp,
+    has_accepted_us: bool,
 }
 
 impl Outgoing {
@@ -89,25 +100,23 @@ pub(crate) struct Accepted {
     pub host: HostId,
     pub lag_in: Stamp,
     pub lag_out: Stamp,
+    /// The keys of the data that it sends, and of the data that it is sent.
+    pub key_in: Key,
+    pub key_out: Key,
 }
 
 impl Handshake {
-    pub fn new(address: Address, identity: Identity, now: Instant) -> Self {
-        let derive = |context, bus| {
-            let mut seed = Vec::new();
-            put(&mut seed, &(identity.entropy, address.from, bus));
-            blake3::derive_key(context, &seed)
-        };
+    pub fn new(address: Address, keys: LinkKeys, identity: Identity, now: Instant) -> Self {
+        let seed = Key(blake3::derive_key("feederwide 3 incarnation", &identity.entropy));
         // The name breaks ties between equal epochs, so it must be the same on all of the bus's links.
-        let name = derive("feederwide 2 incarnation name", address.from);
+        let Key(name) = seed.derive(&("name", address.from));
         Self {
-            secret: Key(derive("feederwide 2 link challenges", address.to)),
+            exchange: KeyExchange::new(seed.derive(&("link", address)), keys, address.from.0, address.to.0),
             incarnation: Incarnation {
                 epoch: identity.epoch,
                 name: std::array::from_fn(|index| name[index]),
             },
             host: identity.host,
-            accepted_count: 0,
             accepted: None,
             mutual: false,
             rival: None,
@@ -119,8 +128,8 @@ impl Handshake {
         }
     }
 
-    pub fn incarnation(&self) -> Incarnation {
-        self.incarnation
+    pub fn set_keys(&mut self, keys: LinkKeys) {
+        self.exchange.set_keys(keys);
     }
 
     /// Whether data may be sent.
@@ -132,43 +141,45 @@ impl Handshake {
         self.rival
     }
 
-    pub fn is_copy(&self, tag: Tag) -> bool {
+    pub fn is_copy(&self, tag: u64) -> bool {
         self.recent.contains(&tag)
     }
 
     /// Takes an authentic hello, which may still be a replay.
-    pub fn hear(&mut self, hello: &Hello, tag: Tag, now: Instant) -> Option<Accepted> {
+    pub fn hear(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Accepted> {
         self.recent.rotate_right(1);
         self.recent[0] = tag;
         let lag_in = Stamp::at(now).lag_behind(hello.stamp);
-        let echo = Some((hello.challenge, lag_in));
-        // Only a hello that echoes the current challenge is known not to be a replay from before the last acceptance.
-        let lag_out = hello.echo.filter(|echo| echo.0 == self.challenge()).map(|echo| echo.1);
-        let higher = hello.accepted.filter(|accepted| lag_out.is_some() && *accepted > self.incarnation);
+        let (incarnation, host) = (hello.incarnation, hello.host);
+        let has_accepted_us = hello.accepted == Some(self.incarnation);
+        let heard = Some(Heard { incarnation, request: hello.request, lag: lag_in, has_accepted_us });
+        // Only a hello that echoes the current request is known not to be a replay from before the last acceptance.
+        let echo = hello.echo.filter(|echo| echo.request_id == self.exchange.request().id());
+        let higher = hello.accepted.filter(|accepted| echo.is_some() && *accepted > self.incarnation);
         self.rival = self.rival.max(higher.map(|higher| higher.epoch));
         if hello.purpose == Purpose::Answer || self.rival.is_some() {
             return None;
         }
-        if Some(hello.incarnation) < self.accepted {
-            self.answer.echo = echo;
-            self.answer.reply_to(hello.host, now);
+        if Some(incarnation) < self.accepted {
+            self.answer.heard = heard;
+            self.answer.reply_to(host, now);
             return None;
         }
 
-        self.own.echo = echo;
-        let lag_out = lag_out.filter(|_| self.accepted != Some(hello.incarnation));
-        if lag_out.is_some() {
-            assert!(Some(hello.incarnation) > self.accepted, "a former incarnation is never accepted again");
-            (self.accepted, self.mutual, self.retry) = (Some(hello.incarnation), false, FIRST_RETRY);
-            self.accepted_count += 1;
+        self.own.heard = heard;
+        let accepted = echo.filter(|_| Some(incarnation) > self.accepted).and_then(|echo| {
+            let (key_in, key_out) = (self.exchange.take(&echo.reply?)?, self.exchange.key_for(&incarnation));
+            Some(Accepted { incarnation, host, lag_in, lag_out: echo.lag, key_in, key_out })
+        });
+        if accepted.is_some() {
+            (self.accepted, self.mutual, self.retry) = (Some(incarnation), false, FIRST_RETRY);
         }
-        if self.accepted == Some(hello.incarnation) && hello.accepted == Some(self.incarnation) {
+        if self.accepted == Some(incarnation) && has_accepted_us {
             self.confirm();
         } else {
-            self.own.reply_to(hello.host, now);
+            self.own.reply_to(host, now);
         }
-        let (incarnation, host) = (hello.incarnation, hello.host);
-        lag_out.map(|lag_out| Accepted { incarnation, host, lag_in, lag_out })
+        accepted
     }
 
     /// The accepted incarnation has shown that it accepts this one.
@@ -199,14 +210,54 @@ impl Handshake {
             (if is_unanswered { Purpose::Inquiry } else { Purpose::Join }, &mut self.own)
         };
         outgoing.sent_at = now;
-        let (echo, to) = (outgoing.echo, outgoing.to.take());
+        let (heard, to) = (outgoing.heard, outgoing.to.take());
         self.attempt = self.attempt.wrapping_add(1);
         let Self { incarnation, host, attempt, accepted, .. } = *self;
-        let (stamp, challenge) = (Stamp::at(now), self.challenge());
-        (Hello { purpose, incarnation, host, attempt, stamp, challenge, echo, accepted }, to)
+        let (request, echo) = (self.exchange.request(), heard.map(|heard| self.echo(heard)));
+        (Hello { purpose, incarnation, host, attempt, stamp: Stamp::at(now), request, echo, accepted }, to)
     }
 
-    fn challenge(&self) -> u64 {
-        self.secret.tag(&self.accepted_count.to_le_bytes())
+    fn echo(&mut self, heard: Heard) -> Echo {
+        let may_have_key = match Some(heard.incarnation).cmp(&self.accepted) {
+            Ordering::Less => false,
+            Ordering::Equal => !self.mutual,
+            Ordering::Greater => true,
+        };
+        let key = (may_have_key && !heard.has_accepted_us).then(|| self.exchange.key_for(&heard.incarnation));
+        let reply = key.and_then(|key| self.exchange.reply(heard.request, key));
+        Echo { request_id: heard.request.id(), lag: heard.lag, reply }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::BusId;
+
+    const NOW: Instant = Instant::from_micros(0);
+
+    fn end(from: u64, entropy: u8) -> Handshake {
+        let identity =
+            Identity { epoch: Epoch(entropy.into()), entropy: [entropy; 16], ..Identity::default() };
+        Handshake::new(Address { from: BusId(from), to: BusId(1 - from) }, Key([7; 32]).into(), identity, NOW)
+    }
+
+    fn shake_hands(a: &mut Handshake, b: &mut Handshake) {
+        while !(a.is_mutual() && b.is_mutual()) {
+            b.hear(&a.next_hello(NOW).0, 0, NOW);
+            a.hear(&b.next_hello(NOW).0, 0, NOW);
+        }
+    }
+
+    /// The thief has the link's key, so it can read the names in recorded hellos and make requests of its own.
+    #[test]
+    fn no_key_that_data_has_gone_under_is_handed_out_again() {
+        let (mut victim, mut former, mut present) = (end(0, 1), end(1, 1), end(1, 2));
+        shake_hands(&mut victim, &mut former);
+        shake_hands(&mut victim, &mut present);
+        for incarnation in [former.incarnation, present.incarnation] {
+            victim.hear(&Hello { incarnation, ..end(1, 9).next_hello(NOW).0 }, 0, NOW);
+            assert_eq!(victim.next_hello(NOW).0.echo.map(|echo| echo.reply), Some(None));
+        }
     }
 }

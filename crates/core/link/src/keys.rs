@@ -1,11 +1,17 @@
-//! The secret that two adjacent buses share, and nobody else.
+//! The secret that two parties share, and how datagrams are encrypted.
+//!
+//! The cipher is AES-SIV (RFC 5297). It takes no nonce: the tag of the whole datagram is also the cipher's starting
+//! value. So a restored or cloned machine, which repeats its keys and counters, gives away only that two datagrams are
+//! identical. With a counter as the nonce it would give away their contents.
 
+use aes_siv::KeyInit;
+use aes_siv::siv::Aes128Siv;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
-/// One link's secret. It is written as 64 hexadecimal digits, and `Debug` never shows it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// A secret. It is written as 64 hexadecimal digits, and `Debug` never shows it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Key(pub [u8; 32]);
 
@@ -16,7 +22,7 @@ pub struct Key(pub [u8; 32]);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LinkKeys {
-    /// Authenticates what this end sends, and is accepted from the other end.
+    /// Protects what this end sends, and is accepted from the other end.
     pub current: Key,
     /// A second key to accept from the other end, during a rotation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -30,31 +36,51 @@ impl From<Key> for LinkKeys {
 }
 
 impl LinkKeys {
-    /// Keys for one purpose alone: nothing tagged under them is valid for any other `context`.
-    pub(crate) fn derive(&self, context: &[u8]) -> Self {
-        let derive = |key: Key| Key(*blake3::keyed_hash(&key.0, context).as_bytes());
-        Self { current: derive(self.current), also_accepted: self.also_accepted.map(derive) }
+    /// Keys for one purpose alone: nothing sealed under them is valid for any other `context`.
+    pub fn derive(&self, context: &impl Serialize) -> Self {
+        let also_accepted = self.also_accepted.map(|key| key.derive(context));
+        Self { current: self.current.derive(context), also_accepted }
     }
 
-    /// Appends the tag of everything in `datagram`.
-    pub(crate) fn seal(&self, datagram: &mut Vec<u8>) {
-        let tag = self.current.tag(datagram);
-        datagram.extend(tag.to_le_bytes());
+    /// Undoes [`Key::seal`] under either key.
+    pub fn open(&self, header: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        self.iter().find_map(|key| key.open(header, sealed))
     }
 
-    /// Whether `tag` is right for `signed`. Tags are compared as one word, so in constant time.
-    pub(crate) fn verify(&self, signed: &[u8], tag: Tag) -> bool {
-        self.current.tag(signed) == tag || self.also_accepted.is_some_and(|key| key.tag(signed) == tag)
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Key> {
+        std::iter::once(self.current).chain(self.also_accepted)
     }
 }
 
-/// The first 64 bits of a keyed BLAKE3 hash.
-pub(crate) type Tag = u64;
+/// What sealing adds to a datagram.
+pub const TAG_BYTES: usize = 16;
 
 impl Key {
-    pub(crate) fn tag(&self, bytes: &[u8]) -> Tag {
-        let hash = blake3::keyed_hash(&self.0, bytes);
-        Tag::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    /// Keyed BLAKE3 of the postcard form of `context`.
+    pub fn derive(&self, context: &impl Serialize) -> Self {
+        let context = postcard::to_allocvec(context).expect("plain data always serialises");
+        Self(blake3::keyed_hash(&self.0, &context).into())
+    }
+
+    /// Encrypts what follows the header, and appends a tag of both.
+    pub fn seal(&self, mut datagram: Vec<u8>, header_bytes: usize) -> Vec<u8> {
+        let (header, body) = datagram.split_at_mut(header_bytes);
+        let tag = self.cipher().encrypt_inout_detached([header], body.into());
+        datagram.extend(tag.expect("one header is not too many"));
+        datagram
+    }
+
+    /// The body, if it and its `header` are authentic. `sealed` is all that follows the header.
+    pub fn open(&self, header: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        let (body, tag) = sealed.split_last_chunk::<TAG_BYTES>()?;
+        let mut body = body.to_vec();
+        self.cipher().decrypt_inout_detached([header], body.as_mut_slice().into(), tag.into()).ok()?;
+        Some(body)
+    }
+
+    /// Made for each datagram. A kept one would save a tenth of the time, and take 416 bytes.
+    fn cipher(&self) -> Aes128Siv {
+        Aes128Siv::new((&self.0).into())
     }
 }
 

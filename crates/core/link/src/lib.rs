@@ -1,4 +1,4 @@
-//! One authenticated link between adjacent buses, over which the newest state wins.
+//! One encrypted link between adjacent buses, over which the newest state wins.
 //!
 //! A link carries a few *lanes*. Each holds one value, which is repeated until the neighbour's present incarnation has
 //! acknowledged it or a newer value has replaced it. Nothing queues, so a late or lost datagram holds nothing up.
@@ -6,9 +6,9 @@
 //!
 //! | module | concern |
 //! | --- | --- |
-//! | `wire`, `keys`, `replay` | the layout of a datagram, its tag, and taking it only once |
+//! | `wire`, `keys`, `replay` | the layout of a datagram, its encryption, and taking it only once |
+//! | `noise` | fetching the key that the other end sends under |
 //! | `handshake` | which incarnation of the neighbour is the present one |
-//! | `probe` | whether the neighbour still accepts this one |
 //! | `lane` | versions, acknowledgements and retries |
 //! | `timing`, `pacing` | how long datagrams take, and so how many copies to send |
 //! | `pairing`, `link` | all of that joined, for two incarnations and then for good |
@@ -17,6 +17,7 @@ mod handshake;
 mod keys;
 mod lane;
 mod link;
+mod noise;
 mod pacing;
 mod pairing;
 mod replay;
@@ -25,9 +26,10 @@ mod timing;
 mod wire;
 
 pub use handshake::Identity;
-pub use keys::{BadKey, Key, LinkKeys};
+pub use keys::{BadKey, Key, LinkKeys, TAG_BYTES};
 pub use lane::{LANES, Lane};
 pub use link::{Link, Neighbour, Received, SILENCE, Transmission, Update};
+pub use noise::{KeyExchange, KeyReply, KeyRequest};
 pub use status::{Counters, LinkStatus};
 pub use timing::OneWayDelay;
 pub use wire::{Address, MAX_VALUE_BYTES, WIRE_VERSION, addressee, version_of};

@@ -4,8 +4,8 @@ use crate::handshake::{FIRST_RETRY, Handshake, Identity};
 use crate::keys::LinkKeys;
 use crate::lane::{LANES, Lane, Outbox};
 use crate::pacing::{self, ACK_LATENCY_BUDGET, Rate};
-use crate::pairing::{PairKeys, Pairing};
-use crate::wire::{Address, Body, Data, Envelope, Hello, MAX_VALUE_BYTES, Purpose, Value};
+use crate::pairing::Pairing;
+use crate::wire::{Address, Data, Envelope, Hello, Kind, MAX_VALUE_BYTES, Purpose, Value};
 use crate::{Counters, LinkStatus, OneWayDelay};
 use feederwide_model::{Epoch, HEADER_BYTES, HostId, Instant, MAX_PAYLOAD_BYTES};
 use std::time::Duration;
@@ -122,7 +122,7 @@ impl Link {
             counters: Counters::default(),
             pairing: None,
             outboxes: Default::default(),
-            handshake: Handshake::new(address, identity, now),
+            handshake: Handshake::new(address, keys, identity, now),
             keys,
         }
     }
@@ -130,13 +130,9 @@ impl Link {
     /// Replaces the keys without interrupting the link.
     pub fn set_keys(&mut self, keys: LinkKeys) {
         self.keys = keys;
+        self.handshake.set_keys(keys);
         if let Some(pairing) = &mut self.pairing {
-            pairing.keys = PairKeys::new(
-                &keys,
-                self.address,
-                self.handshake.incarnation(),
-                pairing.keys.their_incarnation,
-            );
+            pairing.keys.rotate(&keys);
         }
     }
 
@@ -149,47 +145,66 @@ impl Link {
     }
 
     /// Takes any bytes at all. What is not authentic and new is counted, and has no other effect.
-    pub fn receive<'a>(&mut self, datagram: &'a [u8], now: Instant) -> Option<Received<'a>> {
+    ///
+    /// The datagram is decrypted into `body`.
+    pub fn receive<'a>(
+        &mut self,
+        datagram: &[u8],
+        body: &'a mut Vec<u8>,
+        now: Instant,
+    ) -> Option<Received<'a>> {
         let envelope =
-            Envelope::open(datagram).filter(|envelope| envelope.address == self.address.reversed());
-        let Some(envelope) = envelope else {
-            self.counters.malformed += 1;
-            return None;
-        };
-        if !self.admit(&envelope) {
-            return None;
-        }
-        self.notice_stall(now);
-        let received = match &envelope.body {
-            Body::Hello(hello) => self.take_hello(hello, envelope.tag, now),
-            Body::Data(data) => self.take_data(data, now),
+            Envelope::read(datagram).filter(|envelope| envelope.address == self.address.reversed());
+        let Some(envelope) = envelope else { return self.refuse_malformed() };
+        *body = self.open(&envelope)?;
+        let received = match envelope.kind {
+            Kind::Hello { tag } => {
+                let Some(hello) = Hello::decode(body) else { return self.refuse_malformed() };
+                self.note_arrival(now);
+                self.take_hello(&hello, tag, now)
+            }
+            Kind::Data { sequence } => {
+                let Some(data) = Data::decode(sequence, body) else { return self.refuse_malformed() };
+                self.note_arrival(now);
+                self.take_data(&data, now)
+            }
         };
         self.schedule();
         received
     }
 
-    /// Copies are dropped before any hashing, since on a busy link they are most of the traffic.
-    fn admit(&mut self, envelope: &Envelope) -> bool {
-        let Envelope { signed, tag, .. } = *envelope;
-        let authentic = match (&envelope.body, &self.pairing) {
-            (Body::Hello(_), _) => {
-                (!self.handshake.is_copy(tag)).then(|| self.hello_keys().verify(signed, tag))
-            }
-            (Body::Data(data), Some(pairing)) if self.rival().is_none() => {
-                pairing.window.is_new(data.sequence).then(|| pairing.keys.inbound.verify(signed, tag))
-            }
-            (Body::Data(_), _) => Some(false),
+    /// Copies are dropped before any decryption, since on a busy link they are most of the traffic.
+    fn open(&mut self, envelope: &Envelope) -> Option<Vec<u8>> {
+        let pairing = self.pairing.as_ref().filter(|_| self.rival().is_none());
+        let is_copy = match envelope.kind {
+            Kind::Hello { tag } => self.handshake.is_copy(tag),
+            Kind::Data { sequence } => pairing.is_some_and(|pairing| !pairing.window.is_new(sequence)),
         };
-        match authentic {
-            None => self.counters.duplicate += 1,
-            Some(false) => self.counters.unauthentic += 1,
-            Some(true) => self.counters.received += 1,
+        if is_copy {
+            self.counters.duplicate += 1;
+            return None;
         }
-        authentic == Some(true)
+        let keys = match envelope.kind {
+            Kind::Hello { .. } => Some(self.hello_keys()),
+            Kind::Data { .. } => pairing.map(|pairing| pairing.keys.inbound),
+        };
+        let body = keys.and_then(|keys| keys.open(envelope.header, envelope.sealed));
+        self.counters.unauthentic += u64::from(body.is_none());
+        body
+    }
+
+    fn refuse_malformed(&mut self) -> Option<Received<'static>> {
+        self.count_malformed();
+        None
+    }
+
+    fn note_arrival(&mut self, now: Instant) {
+        self.counters.received += 1;
+        self.notice_stall(now);
     }
 
     fn hello_keys(&self) -> LinkKeys {
-        self.keys.derive(b"\x05hello")
+        self.keys.derive(&"hello")
     }
 
     fn take_hello(&mut self, hello: &Hello, tag: u64, now: Instant) -> Option<Received<'static>> {
@@ -204,9 +219,7 @@ impl Link {
             self.suspect_until = now;
         }
         let accepted = accepted?;
-        let keys =
-            PairKeys::new(&self.keys, self.address, self.handshake.incarnation(), accepted.incarnation);
-        self.pairing = Some(Pairing::new(keys, &accepted, now));
+        self.pairing = Some(Pairing::new(&self.keys, &accepted, now));
         self.outboxes.iter_mut().for_each(|outbox| outbox.start_over(now));
         Some(Received::NewIncarnation(Neighbour { epoch: accepted.incarnation.epoch, host: accepted.host }))
     }
@@ -284,9 +297,7 @@ impl Link {
         if hello.purpose == Purpose::Inquiry {
             self.suspect_until = now + SUSPICION;
         }
-        let mut datagram = hello.encode(self.address);
-        self.hello_keys().seal(&mut datagram);
-        (datagram, host)
+        (hello.seal(self.address, self.hello_keys().current), host)
     }
 
     fn next_data(&mut self, now: Instant) -> Option<(Vec<u8>, u16)> {

@@ -1,7 +1,8 @@
 //! The layout of a datagram, as set out in `docs/wire-format.md`. Integers are postcard's varints unless fixed.
 
-use crate::keys::Tag;
+use crate::keys::{Key, TAG_BYTES};
 use crate::lane::{LANES, Lane, Version};
+use crate::noise::{KeyReply, KeyRequest};
 use crate::timing::{Report, Stamp};
 use feederwide_model::{BusId, Epoch, HostId};
 use serde::{Deserialize, Serialize};
@@ -56,19 +57,21 @@ pub(crate) struct Incarnation {
     pub name: [u8; 16],
 }
 
-/// A datagram taken apart, but not yet authenticated.
+/// A datagram as far as it can be read without a key.
 pub(crate) struct Envelope<'a> {
     pub address: Address,
-    pub body: Body<'a>,
-    /// Everything before the tag.
-    pub signed: &'a [u8],
-    pub tag: Tag,
+    pub kind: Kind,
+    /// The bytes that are in clear.
+    pub header: &'a [u8],
+    /// The encrypted body, and the tag.
+    pub sealed: &'a [u8],
 }
 
-#[derive(Debug, PartialEq)]
-pub(crate) enum Body<'a> {
-    Hello(Hello),
-    Data(Data<'a>),
+/// With what tells a datagram from the copies of others, so that copies are dropped without being decrypted.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Kind {
+    Hello { tag: u64 },
+    Data { sequence: u64 },
 }
 
 /// A step of the handshake.
@@ -81,12 +84,21 @@ pub(crate) struct Hello {
     /// Counts the hellos of this incarnation, so that a repeat is not taken for a copy.
     pub attempt: u32,
     pub stamp: Stamp,
-    /// To be echoed by an incarnation that wants to be accepted.
-    pub challenge: u64,
-    /// The receiver's challenge, and the lag of the hello that brought it.
-    pub echo: Option<(u64, Stamp)>,
+    /// To be answered by an incarnation that wants to be accepted.
+    pub request: KeyRequest,
+    pub echo: Option<Echo>,
     /// The incarnation of the receiver that the sender has accepted.
     pub accepted: Option<Incarnation>,
+}
+
+/// Shows that a hello is no older than the receiver's present request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub request_id: [u8; 8],
+    /// Of the hello that brought the request.
+    pub lag: Stamp,
+    /// Unless the receiver has the sender's key already, or must not get it.
+    pub reply: Option<KeyReply>,
 }
 
 /// What a hello is for.
@@ -125,36 +137,42 @@ pub(crate) struct Value<'a> {
 }
 
 impl<'a> Envelope<'a> {
-    pub fn open(datagram: &'a [u8]) -> Option<Self> {
-        let (signed, tag) = datagram.split_last_chunk()?;
-        let mut rest = signed;
-        let (kind, address): (u8, Address) = take(&mut rest)?;
-        let body = match kind {
-            HELLO => Body::Hello(take(&mut rest).filter(|_| rest.is_empty())?),
-            DATA => Body::Data(Data::decode(rest)?),
+    pub fn read(datagram: &'a [u8]) -> Option<Self> {
+        let mut sealed = datagram;
+        let (kind, address): (u8, Address) = take(&mut sealed)?;
+        let kind = match kind {
+            HELLO => Kind::Hello { tag: u64::from_le_bytes(*sealed.last_chunk()?) },
+            DATA => Kind::Data { sequence: take(&mut sealed)? },
             _ => return None,
         };
-        Some(Self { address, body, signed, tag: Tag::from_le_bytes(*tag) })
+        let header = &datagram[..datagram.len() - sealed.len()];
+        (sealed.len() >= TAG_BYTES).then_some(Self { address, kind, header, sealed })
     }
 }
 
 impl Hello {
-    /// The datagram, less its tag.
-    pub fn encode(&self, address: Address) -> Vec<u8> {
-        let mut out = Vec::with_capacity(112);
-        put(&mut out, &(HELLO, address, self));
-        out
+    pub fn seal(&self, address: Address, key: Key) -> Vec<u8> {
+        let mut out = Vec::with_capacity(256);
+        put(&mut out, &(HELLO, address));
+        let header_bytes = out.len();
+        put(&mut out, self);
+        key.seal(out, header_bytes)
+    }
+
+    pub fn decode(mut body: &[u8]) -> Option<Self> {
+        take(&mut body).filter(|_| body.is_empty())
     }
 }
 
 impl<'a> Data<'a> {
     /// Roughly what a datagram weighs beyond its value, for choosing its number of copies.
-    pub const TYPICAL_OVERHEAD_BYTES: usize = 30;
+    pub const TYPICAL_OVERHEAD_BYTES: usize = 22 + TAG_BYTES;
 
-    /// The datagram, less its tag.
-    pub fn encode(&self, address: Address) -> Vec<u8> {
-        let mut out = Vec::with_capacity(56 + self.value.map_or(0, |value| value.bytes.len()));
-        put(&mut out, &(DATA, address, self.sequence, self.stamp, self.copies, self.flags()));
+    pub fn seal(&self, address: Address, key: Key) -> Vec<u8> {
+        let mut out = Vec::with_capacity(64 + self.value.map_or(0, |value| value.bytes.len()));
+        put(&mut out, &(DATA, address, self.sequence));
+        let header_bytes = out.len();
+        put(&mut out, &(self.stamp, self.copies, self.flags()));
         for version in self.acks.iter().flatten() {
             put(&mut out, version);
         }
@@ -165,7 +183,7 @@ impl<'a> Data<'a> {
             put(&mut out, &(value.lane as u8, value.version, value.waited_ms));
             out.extend(value.bytes);
         }
-        out
+        key.seal(out, header_bytes)
     }
 
     fn flags(&self) -> u16 {
@@ -176,8 +194,8 @@ impl<'a> Data<'a> {
             | flag(URGENT, self.urgent)
     }
 
-    fn decode(mut rest: &'a [u8]) -> Option<Self> {
-        let (sequence, stamp, copies, flags): (u64, Stamp, u8, u16) = take(&mut rest)?;
+    pub fn decode(sequence: u64, mut rest: &'a [u8]) -> Option<Self> {
+        let (stamp, copies, flags): (Stamp, u8, u16) = take(&mut rest)?;
         let mut acks = [None; LANES];
         for lane in (0..LANES).filter(|&lane| flags & ACKNOWLEDGES[lane] != 0) {
             acks[lane] = Some(take(&mut rest)?);
@@ -201,7 +219,7 @@ impl<'a> Value<'a> {
     }
 }
 
-pub(crate) fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
     *out = postcard::to_extend(value, std::mem::take(out)).expect("plain data always serialises");
 }
 
@@ -215,6 +233,7 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
 mod tests {
     use super::*;
 
+    const KEY: Key = Key([7; 32]);
     const ADDRESS: Address = Address { to: BusId(300), from: BusId(7) };
 
     fn data(bytes: &[u8]) -> Data<'_> {
@@ -227,11 +246,13 @@ mod tests {
     /// The example in `docs/wire-format.md`. If this changes, so must the version.
     #[test]
     fn a_data_datagram_has_the_documented_bytes() {
-        let mut datagram = data(b"hi").encode(ADDRESS);
-        assert_eq!(hex::encode(&datagram), "31ac02070501020304282a0901c801036869");
-        datagram.extend([0; 8]);
-        assert_eq!(addressee(&datagram), Some(ADDRESS));
-        assert_eq!(Envelope::open(&datagram).unwrap().body, Body::Data(data(b"hi")));
+        let datagram = data(b"hi").seal(ADDRESS, KEY);
+        let Envelope { address, kind, header, sealed } = Envelope::read(&datagram).unwrap();
+        assert_eq!((address, kind), (ADDRESS, Kind::Data { sequence: 5 }));
+        let body = KEY.open(header, sealed).unwrap();
+        assert_eq!([header, &body].map(hex::encode), ["31ac020705", "01020304282a0901c801036869"]);
+        assert_eq!(hex::encode(sealed), "bbd83ab49a0f3857f990ab01606482063e63d872e15f86d04a57c4dbca");
+        assert_eq!(Data::decode(5, &body), Some(data(b"hi")));
     }
 
     #[test]
@@ -245,6 +266,6 @@ mod tests {
             ..data(&[])
         };
         let address = Address { to: BusId(u64::MAX), from: BusId(u64::MAX) };
-        assert!(longest.encode(address).len() + size_of::<Tag>() <= 1200 - 32);
+        assert!(longest.seal(address, KEY).len() <= 1200 - 40);
     }
 }

@@ -126,7 +126,7 @@ impl Controller {
     /// Takes any bytes that claim to come over `port`. Returns the neighbour's new incarnation, if they made it accept one.
     pub fn on_datagram(&mut self, now: Instant, port: Port, datagram: &[u8]) -> Option<Neighbour> {
         let link = &mut self.links[port];
-        let is_readable = match link.receive(datagram, now) {
+        let is_readable = match link.receive(datagram, &mut Vec::new(), now) {
             None => true,
             Some(Received::NewIncarnation(neighbour)) => {
                 self.voting.on_new_incarnation(port);

@@ -11,9 +11,11 @@
 
 mod inbox;
 mod outbox;
+mod secrecy;
 
 pub(crate) use inbox::Inbox;
 pub(crate) use outbox::Outbox;
+pub(crate) use secrecy::Secrecy;
 
 use feederwide_model::{BusId, Epoch, HostId};
 use serde::{Deserialize, Serialize};

@@ -52,6 +52,47 @@ fn replays_bring_back_no_former_incarnation_and_none_of_its_values() {
 }
 
 #[test]
+fn no_datagram_shows_its_value() {
+    let mut pair = Pair::settled(Profile::Lan);
+    pair.offer(0, 0, b"a customer's load", URGENT);
+    pair.run(millis(1));
+    assert_eq!(pair.values(1), [b"a customer's load"]);
+    assert!(!pair.ends[0].tap.concat().windows(8).any(|bytes| bytes == b"customer"));
+}
+
+/// A snapshot of a running machine repeats its keys and its sequence numbers. If it repeated the key stream too, values
+/// that are partly alike would be partly alike on the wire.
+#[test]
+fn two_clones_of_an_end_share_no_key_stream() {
+    let pair = Pair::settled(Profile::Lan);
+    let [first, second] = [0, 1].map(|last| {
+        let mut clone = pair.ends[0].link.clone();
+        clone.offer(0, &[&[0; 64][..], &[last]].concat(), URGENT, pair.clock(0));
+        clone.poll(pair.clock(0)).unwrap().datagram
+    });
+    assert!(first.iter().zip(&second).filter(|(a, b)| a == b).count() < 16);
+}
+
+#[test]
+fn an_end_that_restarts_at_any_step_of_a_rotation_rejoins() {
+    let new = Key([9; 32]);
+    let steps = [
+        KEY.into(),
+        LinkKeys { current: KEY, also_accepted: Some(new) },
+        LinkKeys { current: new, also_accepted: Some(KEY) },
+        new.into(),
+    ];
+    for (restarted, other) in steps.windows(2).flat_map(|two| [(two[0], two[1]), (two[1], two[0])]) {
+        let mut pair = Pair::settled(Profile::Lan);
+        pair.ends[1].link.set_keys(other);
+        pair.restart(0, restarted);
+        (0..2).for_each(|end| pair.offer(end, 0, b"value", URGENT));
+        pair.run(millis(100));
+        (0..2).for_each(|end| assert_eq!(pair.values(end), [b"value"]));
+    }
+}
+
+#[test]
 fn an_end_with_another_key_is_never_heard() {
     let mut pair = Pair::settled(Profile::Lan);
     pair.restart(0, Key([8; 32]).into());

@@ -102,7 +102,7 @@ impl Pair {
     pub fn deliver(&mut self, end: usize, datagram: &[u8]) {
         let (at, now) = (self.now, self.clock(end));
         let end = &mut self.ends[end];
-        match end.link.receive(datagram, now) {
+        match end.link.receive(datagram, &mut Vec::new(), now) {
             Some(Received::NewIncarnation(_)) => end.incarnations_seen += 1,
             Some(Received::Update(news)) => {
                 end.deliveries.push(Delivery { at, bytes: news.bytes.to_vec(), age: news.age });
