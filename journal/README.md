@@ -32,6 +32,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Votes](votes.md): why there are no rounds of voting.
 - [The commit](commit.md): how late the decision may be made.
 - [The transport](transport.md): sending copies of a datagram to shorten its delay.
+- [Encryption](encryption.md): a Noise handshake and a cipher without nonces, and what they cost.
 - [Tree-wide parameters](tree-wide-parameters.md): making sure that all buses use the same prices and settings.
 
 ## Forecasts and sessions

@@ -106,8 +106,8 @@ A link end keeps the epoch that it has accepted in memory only. If it restarts, 
 heard of its successor. Saving the epoch would narrow that to a lost disk, but not close it: only a majority can, which
 standbys have. [The guarantees](../docs/guarantees.md#two-copies-of-a-node) list this and the other cases that remain.
 
-## Why not Noise
-Our handshake has had no outside review, so we considered replacing it with one from the Noise Protocol Framework. We measured `Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s` from
+## Why not Noise, at first
+Links have since been [encrypted with it](encryption.md). Our handshake had no outside review, so we considered replacing it with one from the Noise Protocol Framework. We measured `Noise_NNpsk0_25519_ChaChaPoly_BLAKE2s` from
 `snow` 0.10.3 with its default primitives, in a release build, as the best of 15 runs on a busy machine.
 
 | | ours | Noise |
