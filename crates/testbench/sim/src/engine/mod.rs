@@ -1,8 +1,8 @@
 //! Conservative parallel discrete-event simulation, without a global clock.
 //!
 //! The actors are cut into regions. Nothing crosses a link in less than the *lookahead*, so a region may run up
-//! to the least time that the regions next to it have reached, plus the lookahead (Chandy, Misra and Bryant). A
-//! region that can move is a task for any idle thread. No thread waits at a barrier, so one that the operating
+//! to the least time that the regions next to it have reached, plus the lookahead (Chandy, Misra and Bryant). Each
+//! thread takes a few adjacent regions at a time; see [`tiles`]. No thread waits at a barrier, so one that the operating
 //! system sets aside holds up only its surroundings, and those only bit by bit.
 //!
 //! Every actor sees its events in the order of [`Event`], whatever the regions and threads. So one seed gives one
@@ -10,9 +10,11 @@
 
 mod event;
 mod region;
+mod tiles;
 
 pub(crate) use event::{Event, Input, Origin};
 pub(crate) use region::EventQueue;
+pub(crate) use tiles::BUSES_PER_TILE;
 
 use crate::Work;
 use crate::log::Entry;
@@ -22,9 +24,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use region::Region;
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
+use tiles::Waiting;
 
 pub(crate) struct Engine {
     cells: Vec<Cell>,
@@ -41,9 +44,15 @@ struct Cell {
     inbox: Mutex<Vec<Event>>,
     /// The microsecond before which it has handled every event, and posted all that those caused.
     reached: AtomicU64,
-    /// Whether a task for it exists.
-    claimed: AtomicBool,
     adjacent: Vec<usize>,
+    /// How many buses have their homes in it.
+    buses: usize,
+}
+
+impl Cell {
+    fn reached(&self) -> Instant {
+        Instant::from_micros(self.reached.load(Acquire))
+    }
 }
 
 impl Engine {
@@ -59,10 +68,10 @@ impl Engine {
             let adjacent: BTreeSet<usize> = regions.filter(|&other| other != index).collect();
             let first = region_of.partition_point(|&region| region < index);
             Cell {
+                buses: actors.iter().map(Machine::home_buses).sum(),
                 region: Mutex::new(Region::new(first as u32, actors)),
                 inbox: Mutex::default(),
                 reached: AtomicU64::new(0),
-                claimed: AtomicBool::new(false),
                 adjacent: adjacent.into_iter().collect(),
             }
         });
@@ -97,7 +106,8 @@ impl Engine {
         if let [only] = &mut self.cells[..] {
             only.region.get_mut().run(end);
         } else {
-            rayon::scope(|scope| (0..self.cells.len()).for_each(|index| self.start(index, end, scope)));
+            let waiting = Mutex::new(Waiting::new(&self.cells, end));
+            rayon::scope(|scope| self.work_on(&waiting, end, scope));
         }
         self.now = end;
         let mut log = Vec::new();
@@ -108,35 +118,51 @@ impl Engine {
         log
     }
 
-    /// Makes a task for a region, if it can move and has none.
-    fn start<'a>(&'a self, index: usize, end: Instant, scope: &rayon::Scope<'a>) {
-        let cell = &self.cells[index];
-        if !cell.claimed.load(SeqCst) && self.horizon(cell, end).is_some() && !cell.claimed.swap(true, SeqCst)
-        {
-            scope.spawn(move |scope| {
-                self.advance(cell, end);
-                // The claim is given up before looking again, so that no neighbour's progress goes unnoticed.
-                cell.claimed.store(false, SeqCst);
-                cell.adjacent.iter().chain([&index]).for_each(|&next| self.start(next, end, scope));
-            });
+    /// Takes one tile after another, and calls for help while there are idle threads.
+    ///
+    /// It stops when it finds none. Whoever holds up the rest looks again after giving its tile back.
+    fn work_on<'a>(&'a self, shared: &'a Mutex<Waiting>, end: Instant, scope: &rayon::Scope<'a>) {
+        let mut tile = Vec::new();
+        loop {
+            let mut waiting = shared.lock();
+            waiting.give_back(&self.cells, tile);
+            tile = waiting.take(&self.cells, |cell| self.horizon(cell, end).is_some());
+            if tile.is_empty() {
+                waiting.workers -= 1;
+                return;
+            }
+            let wants_help = waiting.workers < rayon::current_num_threads();
+            waiting.workers += usize::from(wants_help);
+            drop(waiting);
+            if wants_help {
+                scope.spawn(move |scope| self.work_on(shared, end, scope));
+            }
+            self.advance(&tile, end);
         }
     }
 
-    fn advance(&self, cell: &Cell, end: Instant) {
-        // The horizon is read first: all that is due before it is in the inbox by then.
-        let Some(horizon) = self.horizon(cell, end) else { return };
-        let mut region = cell.region.lock();
-        cell.inbox.lock().drain(..).for_each(|event| region.queue.post(event));
-        region.run(horizon);
-        self.post(&mut region.queue);
-        cell.reached.store(horizon.as_micros(), SeqCst);
+    /// Moves the regions of a tile as far as they can go.
+    fn advance(&self, tile: &[usize], end: Instant) {
+        let cells = tile.iter().map(|&index| &self.cells[index]);
+        let mut regions = Vec::from_iter(cells.map(|cell| (cell, cell.region.lock())));
+        let mut has_moved = true;
+        while std::mem::take(&mut has_moved) {
+            for (cell, region) in &mut regions {
+                // The horizon is read first: all that is due before it is in the inbox by then.
+                let Some(horizon) = self.horizon(cell, end) else { continue };
+                cell.inbox.lock().drain(..).for_each(|event| region.queue.post(event));
+                region.run(horizon);
+                self.post(&mut region.queue);
+                cell.reached.store(horizon.as_micros(), Release);
+                has_moved = true;
+            }
+        }
     }
 
     /// How far a region may safely run, if that is further than it has.
     fn horizon(&self, cell: &Cell, end: Instant) -> Option<Instant> {
-        let reached = |cell: &Cell| Instant::from_micros(cell.reached.load(SeqCst));
-        let horizons = cell.adjacent.iter().map(|&other| reached(&self.cells[other]) + self.lookahead);
-        Some(horizons.fold(end, Instant::min)).filter(|&horizon| horizon > reached(cell))
+        let behind = cell.adjacent.iter().map(|&other| self.cells[other].reached()).fold(end, Instant::min);
+        Some(end.min(behind + self.lookahead)).filter(|&horizon| horizon > cell.reached())
     }
 
     fn post(&self, queue: &mut EventQueue) {

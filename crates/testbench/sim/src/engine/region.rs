@@ -1,4 +1,4 @@
-//! The machines of a few dozen buses, which one thread at a time moves through virtual time.
+//! The machines of a few buses, which one thread at a time moves through virtual time.
 
 use super::Event;
 use crate::Work;

@@ -148,6 +148,10 @@ impl Machine {
         &self.wires
     }
 
+    pub fn home_buses(&self) -> usize {
+        self.config.buses.iter().filter(|bus| bus.home == self.config.failover.host).count()
+    }
+
     /// The machines that it can cause events for.
     pub fn peers(&self) -> impl Iterator<Item = u32> {
         self.wires.iter().flat_map(|wire| &wire.ends).map(|end| end.host.0)
