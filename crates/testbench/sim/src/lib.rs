@@ -1,7 +1,7 @@
 //! The shipped hosts in deterministic virtual time.
 //!
 //! ```text
-//! Options --> simulation --> engine (regions, threads) --> machine (clock, disk, links, devices, faults) --> Host
+//! Options --> simulation --> engine (tiles, threads)   --> machine (clock, disk, links, devices, faults) --> Host
 //!                 |
 //!                 `-- log --> observer (record, outcomes, watch), plant
 //! ```

@@ -4,7 +4,7 @@
 //! that a fault can hit one bus, and a machine in a fault script is a set of those. They have no witnesses, since the
 //! simulator never starts a second copy of one.
 
-use crate::engine::{BUSES_PER_TILE, Engine};
+use crate::engine::Engine;
 use crate::machine::{Bus, End, Equipment, HANDLING, Machine, SavedIterates, Wire, World};
 use crate::{Error, Faults, Options};
 use feederwide_channel::Channel;
@@ -17,9 +17,6 @@ use feederwide_model::{Fingerprint, HostId};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeSet;
-
-/// News is taken to cross a region in one hop, so smaller ones can get further apart in time. But each step of one has a cost.
-const BUSES_PER_REGION: usize = 8;
 
 /// Separate streams of random numbers.
 #[derive(Clone, Copy)]
@@ -63,24 +60,9 @@ struct Plan {
 /// The engine of a run, with all its machines and their faults.
 pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
     let placement = Placement::new(case, options)?;
-    // Without a least delay, regions could only creep. One region jumps from each event to the next.
-    let min_delay = options.links.min_delay();
-    let buses_per_region = if min_delay.is_zero() || case.sites().len() <= BUSES_PER_TILE {
-        usize::MAX
-    } else {
-        BUSES_PER_REGION
-    };
-    let (mut regions, mut held) = (Vec::<Vec<Machine>>::new(), usize::MAX);
-    for (host, plan) in (0..).map(HostId).zip(&placement.machines) {
-        if held >= buses_per_region {
-            regions.push(Vec::new());
-            held = 0;
-        }
-        let machine = placement.machine(host, plan);
-        held += machine.home_buses();
-        regions.last_mut().expect("one was just made").push(machine);
-    }
-    Ok(Engine::new(regions, min_delay + HANDLING))
+    let machines =
+        (0..).map(HostId).zip(&placement.machines).map(|(host, plan)| placement.machine(host, plan));
+    Ok(Engine::new(machines, options.links.min_delay() + HANDLING))
 }
 
 impl<'a> Placement<'a> {

@@ -1,8 +1,10 @@
 //! Things that are due to happen at a machine, and the one order in which they do.
 
-use super::EventQueue;
+use crate::Work;
+use crate::log::Entry;
 use crate::machine::Visit;
 use feederwide_controller::ForecastRecord;
+use feederwide_host::Output;
 use feederwide_model::Instant;
 use std::cmp::Ordering;
 
@@ -13,7 +15,7 @@ pub(crate) struct Event {
     /// The actor it is for.
     pub actor: u32,
     /// The actor that caused it, and how many events that actor had caused before. Together they break ties in a
-    /// way that does not depend on threads or regions.
+    /// way that does not depend on threads or tiles.
     pub cause: (u32, u64),
     pub input: Input,
 }
@@ -38,6 +40,16 @@ pub(crate) enum Input {
     FaultEnds(usize),
 }
 
+/// Where machines put all that they cause.
+#[derive(Default)]
+pub(crate) struct EventQueue {
+    pub posted: Vec<Event>,
+    pub log: Vec<Entry>,
+    pub work: Work,
+    /// Room for a host's outputs, kept to save allocations.
+    pub outputs: Vec<Output>,
+}
+
 /// An actor as the cause of events.
 pub(crate) struct Origin {
     pub actor: u32,
@@ -51,7 +63,7 @@ impl Origin {
 
     pub fn post(&mut self, at: Instant, to: u32, input: Input, queue: &mut EventQueue) {
         self.caused += 1;
-        queue.post(Event { at, actor: to, cause: (self.actor, self.caused), input });
+        queue.posted.push(Event { at, actor: to, cause: (self.actor, self.caused), input });
     }
 
     /// Posts an event to the actor itself.

@@ -1,7 +1,7 @@
 //! How faults begin and end at a machine.
 //!
 //! Every fault belongs to one bus or one machine, and is set off by the clock or by that bus's own events, so faults
-//! need no contact between regions.
+//! need no contact between threads.
 
 use super::wire::{End, Impairment};
 use super::{HANDLING, Machine, Wire};
