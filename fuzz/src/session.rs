@@ -147,7 +147,7 @@ impl Recording {
             incarnations[from][to].copy_from_slice(&hello[1..18]);
         } else {
             // What only the sender knows: its secret for this link, and from that its key for the receiver.
-            let seed = Key(blake3::derive_key("feederwide 3 incarnation", &ENTROPY));
+            let seed = Key(blake3::derive_key("feederwide 3 incarnation", &ENTROPY)).derive(&config(from).epoch);
             let key = data_key(seed.derive(&("link", to, from)).derive(&("key", incarnations[to][from])));
             let sequence_bytes = 1 + datagram[3..].iter().take_while(|&&byte| byte >= 0x80).count();
             let (header, sealed) = datagram.split_at(3 + sequence_bytes);

@@ -107,7 +107,9 @@ pub(crate) struct Accepted {
 
 impl Handshake {
     pub fn new(address: Address, keys: LinkKeys, identity: Identity, now: Instant) -> Self {
-        let seed = Key(blake3::derive_key("feederwide 3 incarnation", &identity.entropy));
+        // Clones of a machine draw the same entropy, but the controllers that they start get different epochs.
+        let seed =
+            Key(blake3::derive_key("feederwide 3 incarnation", &identity.entropy)).derive(&identity.epoch);
         // The name breaks ties between equal epochs, so it must be the same on all of the bus's links.
         let Key(name) = seed.derive(&("name", address.from));
         Self {

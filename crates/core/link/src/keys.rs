@@ -65,7 +65,7 @@ impl Key {
     /// Encrypts what follows the header, and appends a tag of both.
     pub fn seal(&self, mut datagram: Vec<u8>, header_bytes: usize) -> Vec<u8> {
         let (header, body) = datagram.split_at_mut(header_bytes);
-        let tag = self.cipher().encrypt_inout_detached([header], body.into());
+        let tag = self.cipher().encrypt_in_place_detached([header], body);
         datagram.extend(tag.expect("one header is not too many"));
         datagram
     }
@@ -74,11 +74,11 @@ impl Key {
     pub fn open(&self, header: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let (body, tag) = sealed.split_last_chunk::<TAG_BYTES>()?;
         let mut body = body.to_vec();
-        self.cipher().decrypt_inout_detached([header], body.as_mut_slice().into(), tag.into()).ok()?;
+        self.cipher().decrypt_in_place_detached([header], &mut body, tag.into()).ok()?;
         Some(body)
     }
 
-    /// Made for each datagram. A kept one would save a tenth of the time, and take 416 bytes.
+    /// Made for each datagram. A kept one would save a quarter of the time, but take 768 bytes for each direction.
     fn cipher(&self) -> Aes128Siv {
         Aes128Siv::new((&self.0).into())
     }
