@@ -50,7 +50,7 @@ pub struct Identity {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Handshake {
-    exchange: KeyExchange,
+    exchange: Box<KeyExchange>,
     incarnation: Incarnation,
     host: HostId,
     accepted: Option<Incarnation>,
@@ -69,12 +69,12 @@ pub(crate) struct Handshake {
 }
 
 /// A hello that is to be sent.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Outgoing {
     due: Option<Instant>,
     sent_at: Instant,
     quiet_until: Instant,
-    heard: Option<Heard>,
+    heard: Option<Box<Heard>>,
     /// The host of the hello that it replies to, if it does.
     to: Option<HostId>,
 }
@@ -113,7 +113,12 @@ impl Handshake {
         // The name breaks ties between equal epochs, so it must be the same on all of the bus's links.
         let Key(name) = seed.derive(&("name", address.from));
         Self {
-            exchange: KeyExchange::new(seed.derive(&("link", address)), keys, address.from.0, address.to.0),
+            exchange: Box::new(KeyExchange::new(
+                seed.derive(&("link", address)),
+                keys,
+                address.from.0,
+                address.to.0,
+            )),
             incarnation: Incarnation {
                 epoch: identity.epoch,
                 name: std::array::from_fn(|index| name[index]),
@@ -154,7 +159,8 @@ impl Handshake {
         let lag_in = Stamp::at(now).lag_behind(hello.stamp);
         let (incarnation, host) = (hello.incarnation, hello.host);
         let has_accepted_us = hello.accepted == Some(self.incarnation);
-        let heard = Some(Heard { incarnation, request: hello.request, lag: lag_in, has_accepted_us });
+        let heard =
+            Some(Box::new(Heard { incarnation, request: hello.request, lag: lag_in, has_accepted_us }));
         // Only a hello that echoes the current request is known not to be a replay from before the last acceptance.
         let echo = hello.echo.filter(|echo| echo.request_id == self.exchange.request().id());
         let higher = hello.accepted.filter(|accepted| echo.is_some() && *accepted > self.incarnation);
@@ -212,7 +218,7 @@ impl Handshake {
             (if is_unanswered { Purpose::Inquiry } else { Purpose::Join }, &mut self.own)
         };
         outgoing.sent_at = now;
-        let (heard, to) = (outgoing.heard, outgoing.to.take());
+        let (heard, to) = (outgoing.heard.as_deref().copied(), outgoing.to.take());
         self.attempt = self.attempt.wrapping_add(1);
         let Self { incarnation, host, attempt, accepted, .. } = *self;
         let (request, echo) = (self.exchange.request(), heard.map(|heard| self.echo(heard)));

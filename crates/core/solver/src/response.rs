@@ -39,6 +39,7 @@ impl Response {
     }
 
     /// The response to a further input when `other` is already connected: solves `out = self(other(out) + in)`.
+    #[inline]
     pub fn loaded_with(&self, other: &Self) -> Self {
         let gain = closed_loop(self.slope * other.slope);
         Self { offset: gain * self.at(&other.offset), slope: gain * self.slope }
@@ -52,6 +53,7 @@ impl Response {
 }
 
 /// `(I - open_loop)⁻¹`. Only a neighbour that breaks the sign rules can make that singular; it is then ignored.
+#[inline]
 pub fn closed_loop(open_loop: Matrix3<f64>) -> Matrix3<f64> {
     (Matrix3::identity() - open_loop).try_inverse().unwrap_or_else(Matrix3::identity)
 }

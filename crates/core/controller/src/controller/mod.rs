@@ -55,6 +55,8 @@ pub struct Config {
 pub struct Controller {
     site: Site,
     links: Vec<Link>,
+    /// The highest of the links' rivals.
+    rival: Option<Epoch>,
     iteration: Iteration,
     voting: Voting,
     tree_wide: TreeWide,
@@ -106,6 +108,7 @@ impl Controller {
         Self {
             site,
             links,
+            rival: None,
             iteration,
             voting,
             tree_wide,
@@ -127,7 +130,10 @@ impl Controller {
     pub fn on_datagram(&mut self, now: Instant, port: Port, datagram: &[u8]) -> Option<Neighbour> {
         let link = &mut self.links[port];
         let is_readable = match link.receive(datagram, &mut Vec::new(), now) {
-            None => true,
+            None => {
+                self.rival = self.rival.max(link.rival());
+                return None;
+            }
             Some(Received::NewIncarnation(neighbour)) => {
                 self.voting.on_new_incarnation(port);
                 self.tree_wide.on_new_incarnation(port, now);
@@ -155,7 +161,7 @@ impl Controller {
 
     /// The highest epoch that a neighbour has accepted in this incarnation's place. Once there is one, it does nothing more.
     pub fn rival(&self) -> Option<Epoch> {
-        self.links.iter().filter_map(Link::rival).max()
+        self.rival
     }
 
     /// For a host that knows of a second copy: until when its lease shows that it was the only one. From the first call

@@ -56,6 +56,8 @@ pub(crate) struct Scenarios {
     sampling: Option<Sampling>,
     /// When the iterates may next take a step.
     rested_at: Instant,
+    /// When the first of them wants one. It is kept here, so that a poll with nothing to do need not look at them all.
+    step_wanted: Option<Instant>,
 }
 
 #[derive(Clone, Debug)]
@@ -95,6 +97,7 @@ impl Scenarios {
             last_positive_price: 0.0,
             sampling: None,
             rested_at: now,
+            step_wanted: None,
         }
     }
 
@@ -105,7 +108,10 @@ impl Scenarios {
 
     /// Frees the iterates.
     pub fn clear(&mut self) {
-        (self.base, self.iterates, self.sampling) = (None, Vec::new(), None);
+        if self.base.is_none() {
+            return;
+        }
+        (self.base, self.iterates, self.sampling, self.step_wanted) = (None, Vec::new(), None, None);
         self.peers.iter_mut().for_each(|peer| peer.due = None);
     }
 
@@ -149,6 +155,7 @@ impl Scenarios {
             Some(Prepared { solver, energy_price: forecast.energy_price, needs_step: true })
         };
         self.iterates = SCENARIOS.iter().enumerate().map(prepare).collect();
+        self.find_step_wanted();
         (self.base, self.provisional, self.sampling) = (Some(base), provisional.cloned(), None);
         self.peers.resize_with(site.neighbours.len(), ScenarioPeer::default);
         for port in 0..self.peers.len() {
@@ -221,7 +228,7 @@ impl Scenarios {
             for (prepared, message) in self.iterates.iter_mut().zip(batch.messages) {
                 if let (Some(prepared), Some(message)) = (prepared, message) {
                     prepared.solver.hear(port, message);
-                    prepared.needs_step = true;
+                    (prepared.needs_step, self.step_wanted) = (true, Some(Instant::default()));
                 }
             }
         } else {
@@ -253,8 +260,11 @@ impl Scenarios {
     }
 
     fn step_due(&self) -> Option<Instant> {
-        let wanted = self.iterates.iter().flatten().filter_map(Prepared::step_wanted).min()?;
-        Some(wanted.max(self.rested_at))
+        Some(self.step_wanted?.max(self.rested_at))
+    }
+
+    fn find_step_wanted(&mut self) {
+        self.step_wanted = self.iterates.iter().flatten().filter_map(Prepared::step_wanted).min();
     }
 
     fn step(&mut self, site: &Site, links: &[Link], session: Session, now: Instant) {
@@ -264,6 +274,7 @@ impl Scenarios {
                 prepared.needs_step = false;
             }
         }
+        self.find_step_wanted();
         let mut rest = Duration::from_millis(1);
         for (port, (peer, link)) in self.peers.iter_mut().zip(links).enumerate() {
             let pace = Pace::of(link);
