@@ -1,11 +1,12 @@
 //! One bus that a host can run: its records, and its controller and supervisor while they run.
 
 use crate::disk::Disk;
+use crate::doubt::Doubts;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, ForecastError, ForecastRecord, Forecasts, Slot, Ticket,
 };
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{BusId, Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,6 +30,7 @@ pub(crate) struct Running {
     pub controller: Controller,
     pub epoch: Epoch,
     pub is_caught_up: bool,
+    pub doubts: Doubts,
     /// Its saves that are not durable yet, each with the number of its write.
     pub saves: VecDeque<(u64, Ticket)>,
 }
@@ -91,7 +93,7 @@ impl Bus {
 
     /// Starts a controller from the records, and gives it the held forecasts.
     pub fn boot(&mut self, settings: &Settings, incarnation: Incarnation, now: Now, tap: &mut impl Tap) {
-        let Incarnation { host, epoch, entropy } = incarnation;
+        let Incarnation { host, epoch, entropy, same_shard } = incarnation;
         let config = feederwide_controller::Config {
             site: self.config.site.clone(),
             method: settings.method,
@@ -100,6 +102,7 @@ impl Bus {
             link_rate_bit_s: settings.link_rate_bit_s,
             epoch,
             host,
+            same_shard,
         };
         let saved = self.records.iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let mut controller =
@@ -111,7 +114,13 @@ impl Bus {
             });
             supervisor.probe();
         }
-        self.running = Some(Running { controller, epoch, is_caught_up: false, saves: VecDeque::new() });
+        self.running = Some(Running {
+            controller,
+            epoch,
+            is_caught_up: false,
+            doubts: Doubts::default(),
+            saves: VecDeque::new(),
+        });
         for record in self.held.clone().iter() {
             // The controller refuses one that is outdated, and nobody is waiting for that answer.
             let _ = self.give(record.clone(), settings, now, tap);
@@ -138,4 +147,6 @@ pub(crate) struct Incarnation {
     pub host: HostId,
     pub epoch: Epoch,
     pub entropy: [u8; 16],
+    /// Its neighbours in the same shard.
+    pub same_shard: Vec<BusId>,
 }

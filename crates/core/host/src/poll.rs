@@ -18,8 +18,8 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
-        let shard = &self.shards[bus.shard];
-        let Running { controller, is_caught_up, .. } =
+        let shard = &mut self.shards[bus.shard];
+        let Running { controller, is_caught_up, doubts, .. } =
             bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
         if let Some(rival) = controller.rival() {
             let (shard, had_caught_up) = (bus.shard, *is_caught_up);
@@ -33,6 +33,9 @@ impl<T: Tap> Host<T> {
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
         let timer = controller.poll(now.instant, &mut actions);
         self.tap.polled(&bus.config.site, controller, &mut actions);
+        if doubts.sift(&mut actions, shard.confirmed_at()) {
+            shard.awaiting_lease.insert(place);
+        }
         if !*is_caught_up && controller.is_caught_up() {
             *is_caught_up = true;
             self.schedule.mark(Task::Supervisor(place));
@@ -53,13 +56,8 @@ impl<T: Tap> Host<T> {
                 let address = Address { to: bus.config.site.neighbours[port], from };
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 if bus.running.as_ref().is_some_and(|running| running.controller.suspects_path(port, now)) {
-                    self.send_round(
-                        place,
-                        address.to,
-                        Forward { host, datagram: datagram.clone() },
-                        now,
-                        out,
-                    );
+                    let forward = Forward { host, datagram: datagram.clone() };
+                    self.send_round(place, address.to, forward, now, out);
                 }
                 out.push(Output::ToBus { address, host, datagram, train });
             }
@@ -89,17 +87,18 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Has a controller's record copied to the shard's other candidates. That of a bus on the shard's border leaves with
-    /// the next step, and so before the vote that it may hold.
+    /// Has a controller's record copied to the shard's other candidates. That of the centre, or of a bus on the shard's
+    /// border, leaves with the next step, and so before the decision or vote that it may hold.
     pub(crate) fn copy(&mut self, place: usize, slot: Slot, record: &[u8], now: Instant) {
         let Bus { config, shard, running: Some(running), .. } = &self.buses[place] else { return };
         if self.shards[*shard].guard != Guard::Standbys {
             return;
         }
         let is_border = !config.site.neighbours.iter().all(|&other| self.is_in_shard(other, *shard));
+        let is_urgent = is_border || running.controller.is_centre();
         let copy = running.controller.standby_copy(slot, record);
-        self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_border, now);
-        if is_border {
+        self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_urgent, now);
+        if is_urgent {
             self.review_due = now;
         }
     }

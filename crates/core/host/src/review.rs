@@ -88,7 +88,10 @@ impl<T: Tap> Host<T> {
         let has_stopped = shard.stop_unless_under(lease);
         if shard.set_lease(lease, now.instant) {
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
-            awaiting.into_iter().for_each(|place| self.schedule.mark(Task::Supervisor(place)));
+            for place in awaiting {
+                self.schedule.mark(Task::Controller(place));
+                self.schedule.mark(Task::Supervisor(place));
+            }
             if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
                 shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
             }
@@ -112,7 +115,10 @@ impl<T: Tap> Host<T> {
             self.has_boots_pending = true;
             return;
         }
-        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw() };
+        let (shard, mut same_shard) = (bus.shard, bus.config.site.neighbours.clone());
+        same_shard.retain(|&other| self.is_in_shard(other, shard));
+        let incarnation = Incarnation { host: self.number, epoch, entropy: self.entropy.draw(), same_shard };
+        let bus = &mut self.buses[place];
         bus.boot(&self.settings, incarnation, now, &mut self.tap);
         self.schedule.mark(Task::Controller(place));
         for (slot, record) in bus.records.clone() {

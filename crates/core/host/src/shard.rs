@@ -21,7 +21,7 @@ pub(crate) struct Shard {
     pub home: HostId,
     /// Its buses, by their places among the host's.
     pub places: Vec<usize>,
-    /// The places of those whose supervisors wait for the lease to be renewed.
+    /// The places of those whose supervisors or controllers wait for the lease to be renewed.
     pub awaiting_lease: BTreeSet<usize>,
     pub guard: Guard,
     state: State,

@@ -1,6 +1,6 @@
 //! Scripts drawn from a seed.
 
-use crate::{Delivery, Direction, DiskDamage, Effect, Fault, Layout, Script, Trigger, Who};
+use crate::{Change, Delivery, Direction, DiskDamage, Effect, Fault, Layout, Script, Trigger, Who};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Session, Site};
 use rand::seq::IndexedRandom;
@@ -17,6 +17,12 @@ const DEVICE_FAULT_SHARE: f64 = 0.5;
 
 /// The share in which virtual machines are paused too.
 const PAUSED_MACHINE_SHARE: f64 = 0.4;
+
+/// A smaller error of a wall clock is not corrected, and the promises allow for what that can do.
+const LEAST_WALL_ERROR_S: f64 = 5.0;
+
+/// The share in which hosts get old bundles too, for each kind of change.
+const OLD_BUNDLE_SHARE: f64 = 0.3;
 
 /// With standbys, the share of sessions in which a path between two machines is cut.
 const CUT_PATH_SHARE: f64 = 0.2;
@@ -47,6 +53,15 @@ impl Script {
                 let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
                 (0..draw.random.random_range(0..=1))
                     .for_each(|_| draw.pause_machine(Session(session), left_s));
+            }
+        }
+        for change in [Change::Limit, Change::Device, Change::Switch] {
+            if draw.random.random_bool(OLD_BUNDLE_SHARE) {
+                for session in 1..=faulty {
+                    let left_s = layout.period.as_secs_f64() * f64::from(faulty + 1 - session);
+                    (0..draw.random.random_range(0..=2))
+                        .for_each(|_| draw.old_bundle(change, Session(session), left_s));
+                }
             }
         }
         if layout.has_standbys {
@@ -122,7 +137,8 @@ impl Draw<'_> {
         }
         let stormy_s = 0.99 * self.layout.period.as_secs_f64() * f64::from(faulty);
         let after_s = self.log_uniform(1e-3 * stormy_s, stormy_s);
-        let ahead_s = self.log_uniform(5.0, 1e5) * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
+        let ahead_s = self.log_uniform(LEAST_WALL_ERROR_S, 1e5)
+            * if clocks == 2 { -1.0 } else { self.pick(&[1.0, -1.0]) };
         self.faults.push(Fault {
             every: None,
             session: Some(Session(1)),
@@ -180,7 +196,7 @@ impl Draw<'_> {
             effects.push((Effect::Cut { neighbour: None, direction: Direction::In }, for_s));
         }
         let is_wrong = |fault: &Fault| matches!(fault.effect, Effect::WallClock { .. });
-        if self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
+        if for_s >= LEAST_WALL_ERROR_S && self.layout.sites.len() > 1 && !self.faults.iter().any(is_wrong) {
             effects.push((Effect::WallClock { ahead_s: -for_s }, left_s - after_s));
         }
         self.faults.extend(effects.into_iter().map(|(effect, for_s)| Fault {
@@ -193,6 +209,27 @@ impl Draw<'_> {
             who: who.clone(),
             effect,
         }));
+    }
+
+    /// Has some hosts reload twice: at any time, or just as their bus votes or releases.
+    fn old_bundle(&mut self, change: Change, session: Session, left_s: f64) {
+        use Trigger::{Converged, Release, Start};
+        let on = self.pick(&[Start, Start, Converged, Release]);
+        let on = if left_s > 2.0 * DEADLINE.as_secs_f64() { on } else { Start };
+        let left_s = 0.99 * if on == Start { left_s } else { left_s - DEADLINE.as_secs_f64() };
+        let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
+        let for_s = Some(self.log_uniform(0.01, 500.0).min(left_s - after_s));
+        let (who, effect) = (self.who(), Effect::OldBundle { change });
+        self.faults.push(Fault {
+            session: Some(session),
+            every: None,
+            on,
+            after_s,
+            spread_s: 0.0,
+            for_s,
+            who,
+            effect,
+        });
     }
 
     /// In some sessions, cuts the path between two machines for anything up to the rest of the `faulty` ones.

@@ -14,11 +14,12 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
-    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Method, Phase, Slot, Status, Ticket,
+    Action, DeviceCondition, ForecastKind, ForecastRecord, Forecasts, LinkKeys, Method, Phase, Slot, Status,
+    Ticket,
 };
 use feederwide_agreement::Arrival;
 use feederwide_link::{Address, Identity, Link, Neighbour, Received, Transmission};
-use feederwide_model::{Epoch, HostId, Instant, Port, Session, SessionId, Site};
+use feederwide_model::{BusId, Epoch, HostId, Instant, Port, Session, SessionId, Site};
 use intake::Undated;
 use saved::{Saved, SavedIterate};
 use std::collections::VecDeque;
@@ -45,6 +46,8 @@ pub struct Config {
     pub epoch: Epoch,
     /// The host that it runs on. Its neighbours name that host in each [`Action::Transmit`] for it.
     pub host: HostId,
+    /// The neighbours that were provisioned on the same host as this bus, and so always run beside it.
+    pub same_shard: Vec<BusId>,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -69,6 +72,8 @@ pub struct Controller {
     waiting_since: Option<(SessionId, Instant)>,
     booted_at: Instant,
     undated: VecDeque<Undated>,
+    /// The last forecast that was refused as being from the future.
+    early: Option<Box<ForecastRecord>>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
@@ -80,7 +85,8 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host } = config;
+        let Config { site, method, safe_but_unproved, keys, link_rate_bit_s, epoch, host, same_shard } =
+            config;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
         let mut links: Vec<_> = (site.neighbours.iter().zip(keys))
@@ -101,6 +107,7 @@ impl Controller {
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let first_vote = u32::from_le_bytes(std::array::from_fn(|index| first_vote[index]));
         let mut voting = Voting::boot(&site, votes, Some(newest_real), trees.clone(), first_vote, now);
+        voting.agreement.set_shard(&same_shard);
         if iteration.session() > newest_real {
             let _ = voting.agreement.on_forecast(now, iteration.session(), &trees, Arrival::Provisional);
         }
@@ -118,6 +125,7 @@ impl Controller {
             waiting_since: None,
             booted_at: now,
             undated: VecDeque::new(),
+            early: None,
             pending_io,
             records,
             checkpoint_due: None,
@@ -173,6 +181,11 @@ impl Controller {
     /// Whether every neighbour has accepted this incarnation and answered it.
     pub fn is_caught_up(&self) -> bool {
         self.voting.agreement.is_caught_up()
+    }
+
+    /// Whether this bus decides for its tree.
+    pub fn is_centre(&self) -> bool {
+        self.is_caught_up() && self.voting.agreement.inward().is_none()
     }
 
     /// A save is durable.
@@ -238,6 +251,7 @@ impl Controller {
             return None;
         }
         // First, so that no iterate of the former session is sent in the same poll.
+        self.take_up_if_no_longer_early(now);
         self.take_up_if_renumbered(now);
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
@@ -259,6 +273,9 @@ impl Controller {
     }
 
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
+        if self.voting.agreement.has_ring() {
+            return None;
+        }
         let (stepped, wake) = self.iteration.advance(&mut self.links, self.voting.urgency(), now);
         if stepped {
             self.solves += 1;
@@ -285,6 +302,9 @@ impl Controller {
     }
 
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {
+        if self.voting.agreement.has_ring() {
+            return None;
+        }
         let (urgency, diameter) = (self.voting.urgency(), self.voting.agreement.diameter());
         self.iteration.advance_scenarios(
             (&self.site, &self.forecasts),

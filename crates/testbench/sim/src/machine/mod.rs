@@ -25,7 +25,7 @@ use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, ITERATE_SLO
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, Host, Now};
-use feederwide_model::{BusId, Epoch, HostId, Instant, Session};
+use feederwide_model::{BusId, Epoch, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -65,8 +65,8 @@ struct Process {
     host: Host<Probe>,
     /// Inputs that came while it was paused or busy.
     backlog: Vec<Input>,
-    /// The epoch with which each shard was last started.
-    epochs: BTreeMap<HostId, Epoch>,
+    /// The buses whose shard has started and whose controller has yet to, each with the epoch.
+    starting: BTreeMap<usize, Epoch>,
     /// The bus of each write that is not durable yet.
     unsynced: VecDeque<usize>,
     /// How many of those the sync under way covers.
@@ -185,16 +185,10 @@ impl Machine {
                 bus.disk.contents().get(&ITERATE_SLOT).cloned(),
             );
         }
-        let host = Host::boot(
-            self.config.clone(),
-            saved,
-            self.random.random(),
-            probe,
-            self.read(now),
-            &mut queue.outputs,
-        );
-        let (backlog, epochs, unsynced) = Default::default();
-        self.process = Some(Process { host, backlog, epochs, unsynced, syncing: 0, synced: 0 });
+        let host =
+            Host::boot(self.bundle(), saved, self.random.random(), probe, self.read(now), &mut queue.outputs);
+        let (backlog, starting, unsynced) = Default::default();
+        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0 });
         self.carry_out_all(now, queue);
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
@@ -260,7 +254,7 @@ impl Machine {
             }
             Input::Visit(visit) => self.take_visit(*visit, now, queue),
             Input::Synced { incarnation } if incarnation != self.incarnation => {}
-            Input::Synced { .. } => self.offer(now, input, queue),
+            Input::Synced { .. } | Input::Reload => self.offer(now, input, queue),
         }
     }
 
@@ -309,6 +303,7 @@ impl Machine {
 
     fn deliver(&mut self, now: Instant, input: Input, queue: &mut EventQueue) {
         let reading = self.read(now);
+        let bundle = matches!(input, Input::Reload).then(|| self.bundle());
         let Some(process) = &mut self.process else { return };
         match input {
             Input::Datagram { bytes, .. } => _ = process.host.on_datagram(reading.instant, &bytes),
@@ -335,6 +330,11 @@ impl Machine {
                     self.buses[place].disk.sync_next(&mut self.random);
                 }
                 process.host.on_synced(reading.instant, process.synced);
+            }
+            Input::Reload => {
+                process.host.reload(bundle.expect("it has just been read"), reading, &mut queue.outputs);
+                self.carry_out_all(now, queue);
+                self.record_stops(now, queue);
             }
             other => unreachable!("{other:?} is for the machine"),
         }
@@ -366,6 +366,11 @@ impl Machine {
     }
 
     fn log(&self, place: usize, at: Instant, what: HostEvent, queue: &mut EventQueue) {
-        queue.log.push(Entry { at, bus: self.buses[place].index, what });
+        queue.log.push(Entry {
+            at,
+            bus: self.buses[place].index,
+            host: Some(self.config.failover.host),
+            what,
+        });
     }
 }

@@ -20,6 +20,8 @@ struct Bus {
     owed: Vec<Port>,
     /// For each port, what it has said since, and with, the last that the neighbour took in.
     said: Vec<VecDeque<IterateDigest>>,
+    /// For each port, how many iterates its present incarnation has said.
+    said_since_boot: Vec<usize>,
 }
 
 impl<'a> Iterates<'a> {
@@ -27,6 +29,7 @@ impl<'a> Iterates<'a> {
         let bus = |index| Bus {
             is_warm: false,
             owed: Vec::new(),
+            said_since_boot: vec![0; network.links(index).len()],
             said: vec![VecDeque::new(); network.links(index).len()],
         };
         Self { network, buses: (0..network.sites().len()).map(bus).collect() }
@@ -35,11 +38,12 @@ impl<'a> Iterates<'a> {
     pub fn see(&mut self, bus: usize, observation: &Observation) -> Result<(), Violation> {
         let violation = |session: Session, what: &str| Err((Promise::Recovery, session, what.to_owned()));
         match *observation {
-            Observation::Booted { resumed } => self.boot(bus, resumed),
+            Observation::Booted { ports, resumed } => self.boot(bus, ports, resumed),
             Observation::Said(port, iterate_digest) => {
                 let own = &mut self.buses[bus];
                 own.is_warm = true;
                 own.said[port].push_back(iterate_digest);
+                own.said_since_boot[port] += 1;
                 if own.owed.iter().any(|&other| other != port) {
                     return violation(
                         iterate_digest.0,
@@ -61,12 +65,22 @@ impl<'a> Iterates<'a> {
         Ok(())
     }
 
-    fn boot(&mut self, bus: usize, resumed: bool) {
+    /// A former incarnation that is still running has said this. The neighbour may take it until it has taken anything
+    /// from the present one.
+    pub fn see_former(&mut self, bus: usize, port: Port, iterate_digest: IterateDigest) {
+        let Bus { said, said_since_boot, .. } = &mut self.buses[bus];
+        if let Some(older) = said[port].len().checked_sub(said_since_boot[port]).filter(|&older| older > 0) {
+            said[port].insert(older, iterate_digest);
+        }
+    }
+
+    fn boot(&mut self, bus: usize, ports: usize, resumed: bool) {
+        self.buses[bus].said_since_boot.fill(0);
         let mut owed = Vec::new();
         for (port, &(peer, peer_port)) in self.network.links(bus).iter().enumerate() {
             let peer = &mut self.buses[peer];
             if !resumed {
-                owed.extend(peer.is_warm.then_some(port));
+                owed.extend((peer.is_warm && port < ports).then_some(port));
                 peer.owed.retain(|&other| other != peer_port);
             }
         }
@@ -105,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_wiped_bus_must_listen_before_it_speaks() {
-        let wiped = || Booted { resumed: false };
+        let wiped = || Booted { ports: 2, resumed: false };
         assert_eq!(first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Said(1, NEW))]), Some(2));
         assert_eq!(
             first_violation(&[(0, Said(0, OLD)), (1, wiped()), (1, Heard(0, OLD)), (1, Said(1, NEW))]),

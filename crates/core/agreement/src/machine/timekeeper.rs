@@ -2,26 +2,26 @@
 //!
 //! The clocks of a paused virtual machine stand still, so its centre can wake long after the deadline and believe that
 //! there is time left. So can the other buses on that machine. They therefore pass the decision on as a *proposal*, and
-//! do not act on it. The first bus on another machine is a *witness*, and judges by its own clock:
+//! do not act on it. The first bus on another machine is a *timekeeper*, and judges by its own clock:
 //!
 //! ```text
-//! witness | relay   centre   relay | witness        one machine between the bars
-//!    <----|--proposal--+--proposal-|---->           a witness that is in time takes it as the commit,
-//!    -----|---commit-->+<--commit--|-----           and the wave goes on outward without waiting
+//! timekeeper | relay   centre   relay | timekeeper     one machine between the bars
+//!       <----|--proposal--+--proposal-|---->           one that is in time takes it as the commit,
+//!       -----|---commit-->+<--commit--|-----           and the wave goes on outward without waiting
 //! ```
 //!
-//! One witness that takes it is enough, and the commit then reaches the others however late. So a refusal decides
-//! nothing by itself, and the outcome cannot split. Only when *every* witness has refused, for good, does the centre
-//! give the session up. A bus that may have taken the proposal in a former incarnation never refuses it.
+//! One timekeeper that takes it is enough, and the commit then reaches the others however late. So a refusal decides
+//! nothing by itself, and the outcome cannot split. Only when *every* timekeeper has refused, for good, does the centre
+//! give the session up. It has failed, unless a timekeeper has restarted and may have forgotten that it took the proposal.
 //!
-//! The same witnesses let a session outlive the centre's machine. The buses of the centre's *shard* die with it, so they
+//! The same timekeepers let a session outlive the centre's machine. The buses of the centre's *shard* die with it, so they
 //! never take a proposal, whatever their clocks and however often they have restarted. If the buses just outside have
 //! all stayed up and know of no commit, there is none, and the centre's next incarnation may decide again.
 
 use super::Agreement;
 use crate::peer::Peer;
 use crate::{
-    Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Verdict, VoteId,
+    Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port};
 
@@ -40,7 +40,7 @@ pub(super) struct Decision {
 
 impl<P: Payload> Agreement<P> {
     /// Names the machine whose clocks this bus uses. Without a name, as on a tree that has no other machine, any
-    /// neighbour is a witness.
+    /// neighbour is a timekeeper.
     pub fn set_machine(&mut self, machine: Option<MachineId>) {
         self.machine = machine;
     }
@@ -58,26 +58,30 @@ impl<P: Payload> Agreement<P> {
 
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
+        // Until it has caught up, a bus knows neither the session's age nor whether the buses beyond it have the commit.
+        let Some(watermark) = self.watermark else { return };
         for port in 0..self.peers.len() {
             let Some(Verdict::Proposed(Proposal { commit, tree, chosen, machine, is_for_relay })) =
                 self.peers[port].verdict
             else {
                 continue;
             };
-            if commit.session <= self.outcomes.committed() || self.peers[port].refused == Some(commit) {
+            if commit.session <= self.outcomes.committed()
+                || self.peers[port].refused.is_some_and(|refusal| refusal.commit == commit)
+            {
                 continue;
             }
-            let recalls = self.watermark.is_some_and(|watermark| watermark.recalls(commit.session));
             let shares_clock = machine.is_some() && machine == self.machine;
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
-            if is_for_relay || (vote.is_some() && recalls && shares_clock) {
+            if is_for_relay || (vote.is_some() && shares_clock) {
                 if commit.session > self.outcomes.forgotten {
                     let (from, is_inside) = (Some(port), is_for_relay);
                     self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
                 }
-            } else if recalls && !self.open_sessions.is_in_time(commit.session, now) {
-                self.peers[port].refused = Some(commit);
+            } else if !self.open_sessions.is_in_time(commit.session, now) {
+                self.peers[port].refused =
+                    Some(Refusal { commit, is_sure: watermark.recalls(commit.session) });
             } else {
                 self.add_commit(commit, tree, chosen);
             }
@@ -102,13 +106,18 @@ impl<P: Payload> Agreement<P> {
             self.decision = None;
             return self.add_outcomes(&Outcomes::forgetting(commit.session), None);
         }
-        let mut beyond = self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != from);
-        if !beyond.all(|(_, peer)| peer.verdict == Some(Verdict::Refused(commit))) {
-            return;
+        let mut is_sure =
+            from.is_none() || self.watermark.is_some_and(|watermark| watermark.recalls(commit.session));
+        for (_, peer) in self.peers.iter().enumerate().filter(|&(port, _)| Some(port) != from) {
+            match peer.verdict {
+                Some(Verdict::Refused(refusal)) if refusal.commit == commit => is_sure &= refusal.is_sure,
+                _ => return,
+            }
         }
         self.decision = None;
         match from {
-            Some(port) => self.peers[port].refused = Some(commit),
+            Some(port) => self.peers[port].refused = Some(Refusal { commit, is_sure }),
+            None if !is_sure => self.add_outcomes(&Outcomes::forgetting(commit.session), None),
             None => {
                 let failure = Some(Failure { session: commit.session, reason: Reason::OutOfTime });
                 self.add_outcomes(&Outcomes { closed: commit.session, failure, ..Outcomes::default() }, None);
@@ -121,8 +130,9 @@ impl<P: Payload> Agreement<P> {
         let Some(Decision { commit, tree, vote, is_inside, .. }) =
             self.open_decision().filter(|open| open.from != Some(port))
         else {
-            let refused =
-                self.peers[port].refused.filter(|commit| commit.session > self.outcomes.over_up_to());
+            let refused = self.peers[port]
+                .refused
+                .filter(|refusal| refusal.commit.session > self.outcomes.over_up_to());
             return refused.map(Verdict::Refused);
         };
         let chosen = vote.and_then(|id| self.cited(self.votes.find(commit.session, id)?, port));
