@@ -33,6 +33,7 @@ pub(crate) struct HostState {
 
 /// What a datagram holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "none is kept, and most are the large one")]
 pub(crate) enum Body {
     Message(Message),
     Forward(Forward),
