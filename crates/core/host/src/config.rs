@@ -56,6 +56,7 @@ impl<T: Tap> Host<T> {
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
+        self.numbers = buses.iter().map(|bus| bus.site.bus).collect();
         for config in buses {
             let bus = match former.remove(&config.site.bus) {
                 Some(bus) => bus.reconfigured(config, settings == self.settings),

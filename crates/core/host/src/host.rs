@@ -27,6 +27,8 @@ pub struct Host<T = ()> {
     pub(crate) settings: Settings,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
+    /// Their numbers. A search among the buses themselves would miss the cache at every step.
+    pub(crate) numbers: Vec<BusId>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
@@ -74,6 +76,7 @@ impl<T: Tap> Host<T> {
             number: config.failover.host,
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
+            numbers: Vec::new(),
             shards: Vec::new(),
             failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
@@ -213,6 +216,6 @@ impl<T: Tap> Host<T> {
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {
-        self.buses.binary_search_by_key(&bus, |own| own.config.site.bus).ok()
+        self.numbers.binary_search(&bus).ok()
     }
 }
