@@ -40,8 +40,6 @@ pub struct Damping<const N: usize = 2> {
     price_deviation: f64,
     total_variation: f64,
     anchors: Vec<Vector2<f64>>,
-    /// The share of the premium that is added to the proximal weight.
-    premium_share: f64,
 }
 
 impl<const N: usize> Damping<N> {
@@ -52,13 +50,8 @@ impl<const N: usize> Damping<N> {
             mean_premium: SVector::zeros(),
             price_deviation: 0.0,
             total_variation: 0.0,
-            premium_share: 0.0,
             anchors: vec![Vector2::zeros(); site.devices.len()],
         }
-    }
-
-    pub fn with_premium_share(self, premium_share: f64) -> Self {
-        Self { premium_share, ..self }
     }
 
     /// Brings the anchors into a new forecast's ranges.
@@ -66,6 +59,13 @@ impl<const N: usize> Damping<N> {
         for (anchor, range) in self.anchors.iter_mut().zip(&forecast.ranges) {
             anchor.x = anchor.x.max(range.p_min).min(range.p_max);
         }
+    }
+
+    /// Multiplies the prices that it remembers by `factor`.
+    pub fn scale_prices(&mut self, factor: f64) {
+        self.last_premium *= factor;
+        self.mean_premium *= factor;
+        self.price_deviation *= factor;
     }
 
     pub fn oscillation(&self) -> f64 {
@@ -84,10 +84,7 @@ impl<const N: usize> Damping<N> {
 
     /// The least change of price that may move a device by its rating.
     fn proximal_weight(&self, scale: PriceScale) -> f64 {
-        3.0 * scale.resolution
-            + 0.3 * self.price_deviation
-            + 4.0 * self.oscillation() * scale.typical
-            + self.premium_share * self.last_premium.norm()
+        3.0 * scale.resolution + 0.3 * self.price_deviation + 4.0 * self.oscillation() * scale.typical
     }
 
     /// The swing of price that the reported slopes allow for, now that the prices stand at `premium`.
