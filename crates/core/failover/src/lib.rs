@@ -16,6 +16,7 @@
 //! | `replication` | copies of the holder's saved records, for the other hosts that could run the shard |
 //! | `forward` | a way round a cut between two hosts, through the standbys |
 //! | `peer`, `wire` | the datagrams between two hosts, and whether the other host is alive |
+//! | `wall_clock` | the host's wall clock, as the others correct it |
 //! | `host`, `status` | [`Failover`], the state machine of one host, which joins these |
 //!
 //! Like a controller, [`Failover`] is pure: datagrams and the time go in, and [`Action`]s come out.
@@ -27,6 +28,7 @@ pub mod lease;
 mod peer;
 mod replication;
 mod status;
+mod wall_clock;
 mod wire;
 
 pub use group::{Group, Quorums};

@@ -2,9 +2,10 @@
 
 use crate::lease::{Claim, Grant, Process};
 use crate::replication::{Fragment, Outbox, Secrecy};
+use crate::wall_clock::Reading;
 use crate::wire::{Body, Direction, HostState, MAX_DATAGRAM_BYTES, Message, Stamp, encoded_len};
 use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES};
-use feederwide_model::{HEADER_BYTES, HostId, Instant};
+use feederwide_model::{HEADER_BYTES, HostId, Instant, UnixTime};
 use std::time::Duration;
 
 /// The time between two messages when nothing is urgent. Each renews the sender's leases.
@@ -37,6 +38,7 @@ pub(crate) struct Peer {
     pub outbox: Outbox,
     /// As of its newest message.
     pub state: HostState,
+    pub wall: Option<Reading>,
     /// When its newest message that was meant for another process of this host came.
     pub heard_other_copy_at: Option<Instant>,
     pub inbound: Direction,
@@ -71,6 +73,7 @@ pub(crate) enum Arrival {
 /// What a host has to say about leases.
 pub(crate) struct LeaseNews {
     pub state: HostState,
+    pub wall: UnixTime,
     pub claims: Vec<(HostId, Claim)>,
     pub grants: Vec<(HostId, Grant)>,
     /// Whether there is a shard that both can run.
@@ -83,6 +86,7 @@ impl Peer {
             host,
             outbox: Outbox::default(),
             state: HostState::default(),
+            wall: None,
             heard_other_copy_at: None,
             inbound: Direction::new(host, own, keys),
             outbound: Direction::new(own, host, keys),
@@ -133,6 +137,8 @@ impl Peer {
         };
         if is_newest {
             self.stamp = Some(message.stamp);
+            self.wall =
+                message.echo.filter(|_| is_fresh).map(|echo| Reading::new(message.wall, echo.at, now));
             self.round_trip = message.echo.filter(|_| is_fresh).map_or(Duration::ZERO, |echo| now - echo.at);
             if is_same_process
                 && message.echo.is_some_and(|echo| echo.nonce != own_nonce)
@@ -202,11 +208,12 @@ impl Peer {
 
     /// The next datagram, filled up with copies of records. Returns also whether it has any.
     pub fn compose(&mut self, stamp: Stamp, leases: LeaseNews) -> (Vec<u8>, bool) {
-        let (LeaseNews { state, claims, grants, shares_records }, now) = (leases, stamp.at);
+        let (LeaseNews { state, wall, claims, grants, shares_records }, now) = (leases, stamp.at);
         let (echo, acks) = (self.stamp, std::mem::take(&mut self.acks));
         let request = if shares_records { self.secrecy.request() } else { None };
         let (reply, batch, copies) = (self.secrecy.reply, u32::MAX, Vec::new());
-        let mut message = Message { stamp, echo, state, claims, grants, acks, batch, request, reply, copies };
+        let mut message =
+            Message { stamp, echo, state, wall, claims, grants, acks, batch, request, reply, copies };
         let room = MAX_DATAGRAM_BYTES
             .saturating_sub(self.outbound.overhead() + encoded_len(&message) + COPIES_OVERHEAD_BYTES);
         if !self.takes_copies(now) {
@@ -263,8 +270,8 @@ mod tests {
         fn send(&mut self, to: &mut Self, now: &mut Instant) -> (bool, bool) {
             *now = *now + Duration::from_millis(100);
             self.peer.outbox.push(HostId(0), (BusId(1), 0), (Epoch(1), 0), RECORD.into());
-            let (state, claims, grants) = Default::default();
-            let news = LeaseNews { state, claims, grants, shares_records: true };
+            let (state, wall, claims, grants) = Default::default();
+            let news = LeaseNews { state, wall, claims, grants, shares_records: true };
             let (datagram, has_record) =
                 self.peer.compose(Stamp { nonce: self.nonce.into(), at: *now }, news);
             let Some(Body::Message(message)) = to.peer.inbound.open(&datagram) else {
