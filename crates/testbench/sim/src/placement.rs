@@ -62,7 +62,7 @@ pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
     let placement = Placement::new(case, options)?;
     let machines =
         (0..).map(HostId).zip(&placement.machines).map(|(host, plan)| placement.machine(host, plan));
-    Ok(Engine::new(machines, options.links.min_delay() + HANDLING))
+    Ok(Engine::new(machines.collect(), options.links.min_delay() + HANDLING))
 }
 
 impl<'a> Placement<'a> {

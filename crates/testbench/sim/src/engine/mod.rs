@@ -11,6 +11,7 @@
 //!
 //! Every machine sees its events in the order of [`Event`], whatever the tiles and threads. So one seed gives one record.
 
+mod dispatch;
 mod event;
 mod tile;
 
@@ -19,10 +20,12 @@ pub(crate) use event::{Event, EventQueue, Input, Origin};
 use crate::Work;
 use crate::log::Entry;
 use crate::machine::Machine;
+use dispatch::Dispatcher;
 use feederwide_model::Instant;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
@@ -37,8 +40,12 @@ const LEAST_LOOKAHEAD: Duration = Duration::from_millis(1);
 pub(crate) struct Engine {
     /// By machine.
     cells: Vec<Cell>,
+    /// By machine: those that it has wires to.
+    adjacent: Vec<Box<[u32]>>,
+    /// By machine: how many buses have their homes on it.
+    buses: Vec<usize>,
     lookahead: Duration,
-    is_one_tile: bool,
+    buses_per_tile: usize,
     now: Instant,
 }
 
@@ -52,9 +59,6 @@ struct Cell {
     reached: AtomicU64,
     /// Its place in the last tile that it was in.
     place: AtomicUsize,
-    adjacent: Box<[u32]>,
-    /// How many buses have their homes on it.
-    buses: usize,
 }
 
 struct Actor {
@@ -66,15 +70,12 @@ struct Actor {
 }
 
 impl Cell {
-    fn new(machine: Machine, number: u32) -> Self {
-        let adjacent: BTreeSet<u32> = machine.peers().filter(|&peer| peer != number).collect();
+    fn new(machine: Machine) -> Self {
         Self {
-            buses: machine.home_buses(),
             actor: Mutex::new(Box::new(Actor { machine, log: Vec::new(), work: Work::default() })),
             inbox: Mutex::default(),
             reached: AtomicU64::new(0),
             place: AtomicUsize::new(0),
-            adjacent: adjacent.into_iter().collect(),
         }
     }
 
@@ -85,13 +86,14 @@ impl Cell {
 
 impl Engine {
     /// Machines are numbered in the order given.
-    pub fn new(machines: impl Iterator<Item = Machine>, lookahead: Duration) -> Self {
-        let cells = Vec::from_iter(machines.zip(0..).map(|(machine, number)| Cell::new(machine, number)));
-        let is_small = cells.iter().map(|cell| cell.buses).sum::<usize>() <= BUSES_PER_TILE;
+    pub fn new(machines: Vec<Machine>, lookahead: Duration) -> Self {
+        let adjacent = |machine: &Machine| BTreeSet::from_iter(machine.peers()).into_iter().collect();
         Self {
-            cells,
+            adjacent: machines.iter().map(adjacent).collect(),
+            buses: machines.iter().map(Machine::home_buses).collect(),
+            cells: machines.into_iter().map(Cell::new).collect(),
             lookahead,
-            is_one_tile: is_small || lookahead < LEAST_LOOKAHEAD,
+            buses_per_tile: if lookahead < LEAST_LOOKAHEAD { usize::MAX } else { BUSES_PER_TILE },
             now: Instant::default(),
         }
     }
@@ -123,14 +125,16 @@ impl Engine {
 
     /// Handles every event before `end`, and returns what happened in order of time.
     pub fn run_until(&mut self, end: Instant) -> Vec<Entry> {
-        let numbers = 0..self.cells.len() as u32;
-        if self.is_one_tile {
-            for number in numbers.filter(|&number| self.is_behind(number, end)) {
-                Tile::around(self, number, usize::MAX, end).run();
-            }
-        } else {
-            rayon::scope_fifo(|scope| numbers.for_each(|number| self.start(number, end, scope)));
-        }
+        let tiles = self.buses.iter().sum::<usize>().div_ceil(self.buses_per_tile);
+        let workers = tiles.min(rayon::current_num_threads()).try_into().unwrap_or(u16::MAX);
+        // All are level now. A few more middles than the rule finds get every thread going at once.
+        let is_middle = |&number: &u32| number % 64 == 0 || self.is_behind(number, end);
+        let middles = (0..self.cells.len() as u32).filter(is_middle).map(|number| (self.now, number));
+        let (engine, dispatcher) = (&*self, &Dispatcher::new(self, middles, workers));
+        rayon::in_place_scope(|scope| {
+            (1..workers).for_each(|worker| scope.spawn(move |_| engine.work_on(dispatcher, worker, end)));
+            engine.work_on(dispatcher, 0, end);
+        });
         assert!(self.cells.iter().all(|cell| cell.reached() == end), "no machine is left behind");
         self.now = end;
         let logs = self.cells.iter_mut().map(|cell| std::mem::take(&mut cell.actor.get_mut().log));
@@ -139,25 +143,25 @@ impl Engine {
         log
     }
 
-    /// Makes a task for the tile round a machine, if that is behind.
-    ///
-    /// A machine falls behind only when it or one next to it has been in a tile. Those are looked at again once the tile
-    /// is given up, so a task that finds its machine taken can leave it.
-    fn start<'a>(&'a self, middle: u32, end: Instant, scope: &rayon::ScopeFifo<'a>) {
-        if self.is_behind(middle, end) {
-            scope.spawn_fifo(move |scope| {
-                if self.is_behind(middle, end) {
-                    let touched = Tile::around(self, middle, BUSES_PER_TILE, end).run();
-                    touched.into_iter().for_each(|number| self.start(number, end, scope));
-                }
-            });
+    /// A machine falls behind only when it or one next to it has been in a tile, so only those are looked at.
+    fn work_on(&self, dispatcher: &Dispatcher, worker: u16, end: Instant) {
+        while let Some(tile) = dispatcher.take(worker) {
+            let touched = catch_unwind(AssertUnwindSafe(|| Tile::new(self, &tile, end).run()))
+                .unwrap_or_else(|panic| {
+                    dispatcher.give_up();
+                    resume_unwind(panic)
+                });
+            let times = touched.into_iter().map(|number| (self.cell(number).reached(), number));
+            let middles = times.filter(|&(_, number)| self.is_behind(number, end));
+            dispatcher.give_back(worker, &tile, middles.collect());
         }
     }
 
-    /// Whether it has yet to reach the end, and no machine next to it is further back. Then it can move.
+    /// Whether it has yet to reach the end, and is further back than all next to it. Of equals, the first counts as that.
     fn is_behind(&self, number: u32, end: Instant) -> bool {
-        let (cell, reached) = (self.cell(number), self.cell(number).reached());
-        reached < end && cell.adjacent.iter().all(|&other| self.cell(other).reached() >= reached)
+        let own = (self.cell(number).reached(), number);
+        own.0 < end
+            && self.adjacent[number as usize].iter().all(|&other| (self.cell(other).reached(), other) >= own)
     }
 
     fn cell(&self, number: u32) -> &Cell {

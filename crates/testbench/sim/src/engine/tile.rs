@@ -21,25 +21,16 @@ struct Member<'a> {
 }
 
 impl<'a> Tile<'a> {
-    /// The machines nearest to `middle` that no other thread has, up to about this many `buses`.
-    pub fn around(engine: &'a Engine, middle: u32, buses: usize, end: Instant) -> Self {
-        let mut tile = Self { engine, members: Vec::with_capacity(buses.min(engine.cells.len()) + 8) };
-        let (mut held, mut grown) = (tile.add(middle, end), 0);
-        while let Some(&Member { cell, .. }) = tile.members.get(grown).filter(|_| held < buses) {
-            held += cell.adjacent.iter().map(|&outer| tile.add(outer, end)).sum::<usize>();
-            grown += 1;
-        }
+    /// No other thread may have any of these machines.
+    pub fn new(engine: &'a Engine, numbers: &[u32], end: Instant) -> Self {
+        let member = |(place, &number): (usize, &u32)| {
+            let cell = engine.cell(number);
+            cell.place.store(place, Relaxed);
+            Member { number, cell, actor: cell.actor.lock(), horizon: end }
+        };
+        let mut tile = Self { engine, members: numbers.iter().enumerate().map(member).collect() };
         tile.find_horizons();
         tile
-    }
-
-    /// Returns how many buses that has added.
-    fn add(&mut self, number: u32, horizon: Instant) -> usize {
-        let cell = self.engine.cell(number);
-        let Some(actor) = cell.actor.try_lock() else { return 0 };
-        cell.place.store(self.members.len(), Relaxed);
-        self.members.push(Member { number, cell, actor, horizon });
-        cell.buses
     }
 
     fn place_of(&self, number: u32) -> Option<usize> {
@@ -51,22 +42,17 @@ impl<'a> Tile<'a> {
     fn find_horizons(&mut self) {
         let mut unsettled = Vec::from_iter(0..self.members.len());
         while let Some(place) = unsettled.pop() {
-            let Member { cell, horizon: before, .. } = self.members[place];
+            let Member { number, horizon: before, .. } = self.members[place];
+            let (adjacent, lookahead) = (self.engine.adjacent[number as usize].iter(), self.engine.lookahead);
             let time_of = |&other: &u32| match self.place_of(other) {
                 Some(inside) => self.members[inside].horizon,
                 None => self.engine.cell(other).reached(),
             };
-            let horizon = cell
-                .adjacent
-                .iter()
-                .map(time_of)
-                .map(|at| at + self.engine.lookahead)
-                .fold(before, Instant::min);
+            let horizon = adjacent.clone().map(time_of).fold(before, Instant::min) + lookahead;
             if horizon < before {
                 self.members[place].horizon = horizon;
-                let is_ahead = |&other: &usize| self.members[other].horizon > horizon + self.engine.lookahead;
-                unsettled
-                    .extend(cell.adjacent.iter().filter_map(|&other| self.place_of(other)).filter(is_ahead));
+                let is_ahead = |&other: &usize| self.members[other].horizon > horizon + lookahead;
+                unsettled.extend(adjacent.filter_map(|&other| self.place_of(other)).filter(is_ahead));
             }
         }
     }
@@ -94,7 +80,8 @@ impl<'a> Tile<'a> {
         if let Some(Member { actor, .. }) = self.members.first_mut() {
             actor.work = actor.work + queue.work;
         }
-        let adjacent = self.members.iter().flat_map(|member| &member.cell.adjacent).copied();
+        let adjacent =
+            self.members.iter().flat_map(|member| &self.engine.adjacent[member.number as usize]).copied();
         let mut touched = Vec::from_iter(adjacent.filter(|&other| self.place_of(other).is_none()));
         for Member { number, cell, horizon, .. } in &self.members {
             cell.reached.store(horizon.as_micros(), SeqCst);
