@@ -252,6 +252,10 @@ impl Voting {
                 }
             }
         }
+        // The agreement may only just have learnt how old the session is.
+        if self.late_at().is_some_and(|at| at <= now) {
+            return self.advance((site, iteration, basis), (records, pending_io), now, out);
+        }
         wake.into_iter().chain(self.late_at()).min()
     }
 
