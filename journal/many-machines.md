@@ -88,9 +88,30 @@ logbooks were copied off, and they were destroyed. Standbys ran all their buses 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | applied everywhere after, s | 67.4, **late** | 29.7 | 33.2 | 32.0 | 30.3 | 31.8 | 34.6 |
 
-In the cold session 98% of the buses had applied by 39 s, and 46 applied after the deadline. We did not find out why. One machine was also about a minute late to start, and its standby covered for it.
+In the cold session 98% of the buses had applied by 39 s, and 46 applied after the deadline; [see below](#the-slow-start-and-the-late-session-simulated). One machine was also about a minute late to start, and its standby covered for it.
 The worst cost was 0.18% above the optimum. The median node used 10 s of processor time in 395 s and 16 MB, and the greatest 19 s and 19 MB. Some machines were also running simulations, at the lowest priority.
 
 **The clocks.** Allowing the clocks 0.1 s, as in all earlier runs, the second check reports a broken promise: devices were told setpoints before their bus applied them. Allowing 0.2 s, it finds nothing. We read this as the
 offset between the clock of a host and that of the machine with its devices, for two reasons. The lead is at most 0.168 s, and at each of the 116 buses concerned it is the same in all seven sessions to within 0.035 s. And at the one that we traced, the devices
 logged the setpoint before the bus logged the release that it has to wait for. We did not measure the offsets directly.
+
+## The slow start and the late session, simulated
+The logs of the first attempt were not kept, so we tried to make the simulator show both symptoms. On that network, a machine's first packet to a peer that it had not sent to for half a minute was
+delayed, and machines started up to half a minute apart. `3ae2e30` adds both to the simulator, and prints when the tree has formed:
+
+    feederwide generate CASE --buses 1200 --depth 200 --sessions 1 --seed 3
+    K_spread_s=30 K_setup_s=15 K_first_s=-1 feederwide sim CASE --out OUT --machines 100 --failover
+
+| machines start within | 0 s | 30 s | 30 s | 30 s | 30 s | 30 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| an idle path opens within | 0 s | 0 s | 5 s | 15 s | 30 s | 60 s |
+| the tree has formed after | 26 s | 57 s | 55 s | 68 s | 93 s | 139 s |
+| starts of a shard, for 100 shards | 100 | 144 | 148 | 171 | 179 | 174 |
+
+**Nothing of ours amplifies a slow start.** We had suspected the takeovers and handbacks that it causes, but a tree forms about as soon as its last machine and its slowest path allow. Delays of a few seconds
+cannot explain 150 s. It takes a path that is dead for a minute or more, like the pairs that the network listed as unreachable. Standbys now [forward round such a cut](../docs/failover.md#a-cut-between-two-hosts).
+
+**The late session was not the links' doing either.** Nine cold sessions, with such starts, paths that open within 0 to 15 s and one machine a minute late, were all applied in 27 to 44 s. What does give the
+symptom, a few buses that apply half a minute after all others, is a takeover during the changeover by a standby that cannot reach the devices. It cannot know what they were last told, so it waits for a
+late write and then for their revert timers. With `--faults examples/faults/standby-without-devices.toml`, 11 buses applied late, the last at 72 s, and all others by 39 s. With the devices out of reach for only 5 s, all
+had applied by 36 s. The second attempt did have trouble with the paths to the devices, so this is the likely cause, but it is not proved. That wait is what keeps the second promise, and we left it.
