@@ -32,4 +32,14 @@ AES-SIV is as fast as any on short datagrams, and has no nonce to reason about. 
 scratch program, which was not kept. The example in [the wire format](../docs/wire-format.md#data) agrees with OpenSSL's AES-SIV.
 
 ## What it costs
-@COST@
+Twelve warm sessions in the simulator, without the encryption (`404356e`) and with it:
+
+    feederwide generate CASE --buses 600 --depth 200 --sessions 13 --start 11 --seed 77
+    feederwide sim CASE --out OUT --links PROFILE --seed 4
+
+| links | mean time to apply, without and with | kB a link, without and with |
+| --- | --- | --- |
+| `field` | 21.17 s, 21.28 s | 505, 520 |
+| `bursty` | 23.45 s, 23.19 s | 121, 126 |
+
+That is under 2% of a session's time, so there is no setting to turn it off. A tag has 16 bytes where it had 8, so an idle link carries 56 bytes a second and not 49.
