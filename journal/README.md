@@ -76,6 +76,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 
 ## Testing and measuring
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable.
+- [Processor time](processor-time.md): where the simulator and the daemon spend it, and attempts to save some.
 - [Seeded faults](faults.md): what simulations with random faults found.
 - [The model check](model-check.md): exploring every state of the protocol on small trees.
 - [Test networks](test-networks.md): generating networks that are hard but feasible.

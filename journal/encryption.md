@@ -40,6 +40,11 @@ Twelve warm sessions in the simulator, without the encryption (`404356e`) and wi
 | links | mean time to apply, without and with | kB a link, without and with |
 | --- | --- | --- |
 | `field` | 21.17 s, 21.28 s | 505, 520 |
+| `field`, with `--buses 2000 --depth 300 --start 11.5 --seed 78` | 29.75 s, 30.00 s | 464, 476 |
+| `uniform` | 23.08 s, 23.12 s | 2,371, 2,421 |
 | `bursty` | 23.45 s, 23.19 s | 121, 126 |
+| `radio` | 29.51 s, 29.74 s | 71, 75 |
+| `lan` | 0.27 s, 0.27 s | 22, 24 |
 
 That is under 2% of a session's time, so there is no setting to turn it off. A tag has 16 bytes where it had 8, so an idle link carries 56 bytes a second and not 49.
+The processor pays more: in a profile of the simulator over two sessions, the cipher had 8% of the samples and the handshakes, which happen once, 3%.

@@ -1,0 +1,69 @@
+# Processor time
+
+**Problem.** A simulated session on 12,000 buses took about a core-minute, which makes every experiment slow. And on `lan` the daemon had become slower than at `e2e055f`.
+We set out to halve the first and to undo the second, and **did neither**. Unless it says otherwise, a figure here is one run on a machine that was two or three times oversubscribed.
+
+## Where the simulator's time goes
+At `d06a5ea` the profile is flat: the event heap has 7%, BLAKE3 5%, and finding the scenarios' next wake 4%. A warm session is about 580 events a bus, 45% of them timers. An event
+cost 2.6 µs on 300 buses and 4.9 µs on 4,000, so about half is cache misses. On 4,000 buses and one thread:
+
+| | processor time |
+| --- | --- |
+| `d06a5ea` | 30.4 s |
+| with mimalloc (kept), without huge pages so that 12,000 nodes stay small | 26.9 s |
+| with full link-time optimisation too, for a build of four minutes | 26.6 s |
+
+Huge pages gained nothing, and nor did thin link-time optimisation when we tried it later. Then the simulator took on the whole [host](../docs/architecture.md), and the links
+[encryption](encryption.md), and each event became dearer again.
+
+## Tiles, which lost
+A region of 64 buses ran for 50 to 100 ms at a time, which is about one event for each bus. But a bus may be 50 ms ahead of its neighbour, 100 ms ahead of the next, and so on. So a *tile* of adjacent
+buses can go much further in its middle than at its edges. All of these write the same `events.csv`:
+
+    feederwide generate CASE --buses 2000 --depth 200 --sessions 2 --seed 5
+    feederwide sim CASE --out OUT --threads 1
+
+| | processor time |
+| --- | --- |
+| regions of 64 buses (`ffdede4`) | 19.5 s |
+| tiles of 128 or 256 buses, made of regions of 8 (`6824f33`) | 19.3 s, 16.3 s |
+| tiles of 128, **256** or 512 single machines | 14.9 s, 14.0 s, 15.2 s |
+
+Small regions gained little, because news is taken to cross a region in one hop: a bus moved 131 ms for each time that it was fetched, against 525 ms with single machines. Stepping
+those 50 ms at a time would cost more than their events. So a tile now works out each machine's horizon first, and then runs all its events from one heap.
+
+**On an idle machine the gain was not there.** The busy one, whose shared cache was always being emptied, had flattered it. Each candidate ran three times, alternately with `d06a5ea`, on 32 idle EPYC cores.
+The case is `generate --start 11.5 --seed 11`. The candidates also have the whole host, the encryption and mimalloc, so this compares the tiles with the regions only roughly. These are medians:
+
+| | sessions, threads | wall time, `d06a5ea` and tiles | processor time, the same |
+| --- | --- | --- | --- |
+| each thread locks what machines it can (`449b803`) | 4, 32 | 14.3 s, 18.7 s | 294 s, 352 s |
+| one queue hands out whole tiles, the one furthest behind first (`36f27c2`) | 3, 32 | 13.7 s, 42.5 s | 265 s, 291 s |
+| the same | 3, 4 | 48.8 s, 51.8 s | 187 s, 204 s |
+
+With the first, a star had not finished after a minute. The second kept only 7 of the 32 cores busy. We went back to the regions.
+
+What is left to try is fewer events. Note also that `d06a5ea` takes 40% more processor time on 32 threads than on 4, so many runs side by side are cheaper than one wide one.
+
+## The regression on `lan`
+In the simulator, `e2e055f` and `d06a5ea` have the same solves, votes and datagrams on `lan`, to within 7%. So the protocol had not changed, and the time was in each event. We sampled
+real processes 300 times a second:
+
+    feederwide generate CASE --sessions 4 --start 11.5
+    perf record -F 300 feederwide run CASE --out OUT --links lan --processes 32 --period-s 15
+
+| samples | `e2e055f` | `d06a5ea` |
+| --- | --- | --- |
+| in all | 15,608 | 22,479 |
+| in the first 2 s, and of those in the solver and the scenarios | 1,600; 245 | 2,748; 916 |
+| in the third session | 2,655 | 3,751 |
+| reading clocks | 211 | 312 |
+
+- **Scenarios were solved while the tree formed,** because its diameter was not known yet, and were then thrown away. Now links that have proved fast end that at once.
+- **The rest is spread over everything that a poll touches.** A node's memory had grown from 14.5 to 22.4 MB, and unchanged code such as BLAKE3 had a quarter more samples.
+- **Our suspect, a reading of the wall clock at every poll, explains little:** 101 of the 6,871 further samples.
+
+A poll no longer looks into every link for a rival or every scenario for its next step, and a host finds a bus without touching the others. We did not build a cheaper poll for
+datagrams that bring no news. The functions that it would skip have under a tenth of the profile, and parts of a poll rely on being run again soon.
+
+That does not bring it back. With these changes but the last, and with the whole host and the encryption, the third session took 4,241 samples.
