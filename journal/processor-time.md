@@ -32,7 +32,7 @@ buses can go much further in its middle than at its edges. All of these write th
 Small regions gained little, because news is taken to cross a region in one hop: a bus moved 131 ms for each time that it was fetched, against 525 ms with single machines. Stepping
 those 50 ms at a time would cost more than their events. So a tile now works out each machine's horizon first, and then runs all its events from one heap.
 
-**On an idle machine the gain was not there.** The busy one, whose shared cache was always being emptied, had flattered it. Each candidate ran three times, alternately with `d06a5ea`, on 32 idle EPYC cores.
+**On many threads they lost.** Each candidate ran three times, alternately with `d06a5ea`, on 32 idle EPYC cores.
 The case is `generate --start 11.5 --seed 11`. The candidates also have the whole host, the encryption and mimalloc, so this compares the tiles with the regions only roughly. These are medians:
 
 | | sessions, threads | wall time, `d06a5ea` and tiles | processor time, the same |
@@ -41,7 +41,7 @@ The case is `generate --start 11.5 --seed 11`. The candidates also have the whol
 | one queue hands out whole tiles, the one furthest behind first (`36f27c2`) | 3, 32 | 13.7 s, 42.5 s | 265 s, 291 s |
 | the same | 3, 4 | 48.8 s, 51.8 s | 187 s, 204 s |
 
-With the first, a star had not finished after a minute. The second kept only 7 of the 32 cores busy. We went back to the regions.
+With the first, a star had not finished after a minute. The second kept only 7 of the 32 cores busy. We went back to the regions, although tiles may well be better on a few threads.
 
 What is left to try is fewer events. Note also that `d06a5ea` takes 40% more processor time on 32 threads than on 4, so many runs side by side are cheaper than one wide one.
 

@@ -56,7 +56,6 @@ impl<T: Tap> Host<T> {
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
-        self.numbers = buses.iter().map(|bus| bus.site.bus).collect();
         for config in buses {
             let bus = match former.remove(&config.site.bus) {
                 Some(bus) => bus.reconfigured(config, settings == self.settings),
@@ -75,6 +74,7 @@ impl<T: Tap> Host<T> {
             self.failover = Failover::boot(failover, self.entropy.draw(), clock_epoch(now), now.instant);
         }
         // The buses' places have changed.
+        self.bus_numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
     }

@@ -2,16 +2,13 @@
 
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
-use crate::doubt::Cause;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
 };
-use feederwide_failover::lease::Timing;
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant};
 use feederwide_supervisor::Answer;
 use std::collections::BTreeMap;
@@ -27,8 +24,8 @@ pub struct Host<T = ()> {
     pub(crate) settings: Settings,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
-    /// Their numbers. A search among the buses themselves would miss the cache at every step.
-    pub(crate) numbers: Vec<BusId>,
+    /// Their numbers, apart from the rest so that a search stays in the cache.
+    pub(crate) bus_numbers: Vec<BusId>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
@@ -76,7 +73,7 @@ impl<T: Tap> Host<T> {
             number: config.failover.host,
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
-            numbers: Vec::new(),
+            bus_numbers: Vec::new(),
             shards: Vec::new(),
             failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
@@ -116,7 +113,7 @@ impl<T: Tap> Host<T> {
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
             if has_restarted {
-                self.doubt_lease(place, Cause::Restart(port), now);
+                self.doubt_lease(place, port, now);
             }
         }
         Ok(())
@@ -142,17 +139,11 @@ impl<T: Tap> Host<T> {
         if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
         }
-        let session = record.forecast.session;
-        let is_nearly_over = now.wall - record.issued + Timing::STANDARD.lease >= DEADLINE;
-        let may_be_committed = record.kind == ForecastKind::Real && is_nearly_over;
         if bus.held.keep(record, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;
-        }
-        if may_be_committed {
-            self.doubt_lease(place, Cause::LateForecast(session), now.instant);
         }
         Ok(())
     }
@@ -224,6 +215,6 @@ impl<T: Tap> Host<T> {
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {
-        self.numbers.binary_search(&bus).ok()
+        self.bus_numbers.binary_search(&bus).ok()
     }
 }

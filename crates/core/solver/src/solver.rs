@@ -32,6 +32,13 @@ const LEAST_PART: f64 = 0.1;
 
 /// The share of the cost tolerance that a deep tree spends on its margin.
 const MARGIN_BUDGET: f64 = 0.4;
+/// The gap of the soft corners is spread over at least this many units of it.
+const LEAST_CHARGED_UNITS: f64 = 0.1;
+
+/// A deep tree's limit penalties have this share of the gain, and are as wide as this much oscillation would make them.
+/// Soft limits send fewer waves through it, and the margin and the corrected votes make up for their softness.
+const DEEP_GAIN: f64 = 0.25;
+const DEEP_WIDENING: f64 = 0.1;
 
 /// A change of the typical price by more than this factor is a large one.
 const LARGE_PRICE_RATIO: f64 = 1.5;
@@ -124,7 +131,7 @@ impl Solver {
     pub fn set_forecast(&mut self, forecast: &Forecast, now: Instant) {
         assert_eq!(forecast.ranges.len(), self.setpoints.len(), "a forecast has one range for each device");
         if let Some(fallback) = self.fallback.take().filter(|_| self.infeasible_reports() > 0) {
-            *self = *fallback;
+            *self = Self { is_deep: self.is_deep, ..*fallback };
         }
         self.fallback = Some(Box::new(self.clone()));
         match self.forecast.replace(forecast.clone()) {
@@ -159,7 +166,7 @@ impl Solver {
         }
     }
 
-    /// Sets whether the tree is so deep that it keeps a margin. That is not saved.
+    /// Sets whether the tree is so deep that it has soft limits and a margin. That is not saved.
     pub fn set_deep(&mut self, is_deep: bool) {
         self.is_deep = is_deep && self.method == Method::Curvature;
     }
@@ -241,8 +248,12 @@ impl Solver {
     }
 
     fn penalties(&self, site: &Site, line: &Line) -> LimitPenalties {
-        let gain = if self.method == Method::Plain { PLAIN_GAIN } else { 1.0 };
-        self.limits.penalties(site, line, &self.scales, gain, self.damping.oscillation())
+        let (gain, widening) = match self.method {
+            Method::Plain => (PLAIN_GAIN, 0.0),
+            Method::Curvature if self.is_deep => (DEEP_GAIN, DEEP_WIDENING),
+            Method::Curvature => (1.0, 0.0),
+        };
+        self.limits.penalties(site, line, &self.scales, gain, widening + self.damping.oscillation())
     }
 
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
@@ -264,9 +275,12 @@ impl Solver {
             self.point = Point::flat(flat);
         }
         let Point { demand, supply, current, .. } = self.point;
+        // Soft corners spend the cost tolerance too, so their gap is charged to the units of margin.
+        let surcharge = penalties.complementarity_gap(supply.z, current)
+            / self.scales.inset().units.max(LEAST_CHARGED_UNITS);
         self.outlay = Outlay {
             loss_mw: line.r_pu * demand.xy().norm_squared() / supply.z.max(0.25),
-            margin_price: penalties.margin_price(supply.z, current),
+            margin_price: penalties.margin_price(supply.z, current) + surcharge,
         };
         let expansion =
             problem.expand(&self.point, self.damping.spread(&self.premium(step), self.scales.prices));

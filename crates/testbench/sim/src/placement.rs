@@ -18,6 +18,9 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use std::collections::BTreeSet;
 
+/// Small enough to balance the load and to stay in a core's cache, and large enough to be worth a task.
+const BUSES_PER_REGION: usize = 64;
+
 /// Separate streams of random numbers.
 #[derive(Clone, Copy)]
 enum Stream {
@@ -60,9 +63,19 @@ struct Plan {
 /// The engine of a run, with all its machines and their faults.
 pub(crate) fn engine(case: &Case, options: &Options) -> Result<Engine, Error> {
     let placement = Placement::new(case, options)?;
-    let machines =
-        (0..).map(HostId).zip(&placement.machines).map(|(host, plan)| placement.machine(host, plan));
-    Ok(Engine::new(machines.collect(), options.links.min_delay() + HANDLING))
+    // Without a least delay, regions could only creep. One region jumps from each event to the next.
+    let min_delay = options.links.min_delay();
+    let buses_per_region = if min_delay.is_zero() { usize::MAX } else { BUSES_PER_REGION };
+    let (mut regions, mut held) = (Vec::<Vec<Machine>>::new(), usize::MAX);
+    for (host, plan) in (0..).map(HostId).zip(&placement.machines) {
+        if held >= buses_per_region {
+            regions.push(Vec::new());
+            held = 0;
+        }
+        regions.last_mut().expect("one was just made").push(placement.machine(host, plan));
+        held += plan.buses.iter().filter(|&&bus| placement.home_of(bus) == host).count();
+    }
+    Ok(Engine::new(regions, min_delay + HANDLING))
 }
 
 impl<'a> Placement<'a> {
@@ -106,12 +119,11 @@ impl<'a> Placement<'a> {
     fn machine(&self, host: HostId, plan: &Plan) -> Machine {
         let options = self.options;
         let bus = |&bus: &usize| {
-            let seat = self.seats[bus].iter().find(|seat| seat.host == host).expect("it can run its buses");
             let candidates = self.seats[bus].iter().map(|seat| (seat.host, seat.place)).collect();
             let equipment = (self.home_of(bus) == host)
                 .then(|| Equipment::new(self.case, bus, options.devices, self.trees[bus], candidates));
             let saved_iterates = (options.faults != Faults::None).then(|| self.saved_iterates[bus].clone());
-            Bus::new(bus, seat.first_wire, equipment, saved_iterates)
+            Bus::new(bus, equipment, saved_iterates)
         };
         let links = plan.buses.iter().flat_map(|&bus| self.wires_of(bus, host));
         let wires = links.chain(plan.peers.iter().map(|&peer| self.wire_between(host, peer))).collect();

@@ -20,10 +20,16 @@
 
 use super::Agreement;
 use crate::peer::Peer;
+use crate::timing::Start;
 use crate::{
     Commit, Event, Failure, MachineId, Outcomes, Output, Payload, Proposal, Reason, Refusal, Verdict, VoteId,
 };
-use feederwide_model::{BusId, Fingerprint, Instant, Port};
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
+use std::time::Duration;
+
+/// A timekeeper's own idea of the session's age can be too low by this much.
+const CLOCK_SLACK: Duration = Duration::from_secs(3);
 
 /// A decision that this bus has made or is passing on. It is kept until its fate is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +62,13 @@ impl<P: Payload> Agreement<P> {
         self.peers.iter().any(Peer::leads_to_border)
     }
 
+    /// Gives the `age` that an undated forecast has by the host's own wall clock. A bus that has just caught up has much
+    /// of the tree's time from the centre's machine, so as a timekeeper it goes by whichever is later.
+    pub fn note_age_by_own_clock(&mut self, now: Instant, session: SessionId, age: Duration) {
+        self.start_by_own_clock =
+            self.start_by_own_clock.max(Some((session, Start::at(now).earlier_by(age))));
+    }
+
     /// Takes, relays or refuses what the neighbours propose.
     pub(super) fn judge_proposals(&mut self, now: Instant) {
         // Until it has caught up, a bus knows neither the session's age nor whether the buses beyond it have the commit.
@@ -79,13 +92,22 @@ impl<P: Payload> Agreement<P> {
                     let (from, is_inside) = (Some(port), is_for_relay);
                     self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
                 }
-            } else if !self.open_sessions.is_in_time(commit.session, now) {
+            } else if !self.is_surely_in_time(commit.session, now) {
                 self.peers[port].refused =
                     Some(Refusal { commit, is_sure: watermark.recalls(commit.session) });
             } else {
                 self.add_commit(commit, tree, chosen);
             }
         }
+    }
+
+    /// A bus that has restarted since it voted may know the session's age only from the centre.
+    fn is_surely_in_time(&self, session: SessionId, now: Instant) -> bool {
+        let may_be_old =
+            self.open_sessions.has_missed(session) && !self.forecasts.provisional.contains(session);
+        let by_own_clock = self.start_by_own_clock.filter(|&(own, _)| own == session);
+        let is_old = by_own_clock.is_some_and(|(_, start)| start.age(now) >= DEADLINE);
+        self.open_sessions.is_in_time(session, now + CLOCK_SLACK) && !may_be_old && !is_old
     }
 
     /// Lets go of a decision whose fate is known.

@@ -99,11 +99,11 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     let statuses: Vec<_> = world.buses.iter().map(|bus| bus.agreement.status(world.now())).collect();
     // Only the restart of the centre *and* of a neighbour, one of them outside the shard, may leave a session's outcome
-    // unknown, or that of a timekeeper which the decision reaches after the deadline.
+    // unknown, or that of a timekeeper which the decision reaches too late.
     let restarted = world.buses.iter().filter(|bus| bus.has_restarted()).count();
     let is_beyond_shard = world.history.restarted & !scenario.shard != 0
         || buses_in(scenario.shard).count() == world.buses.len();
-    let may_forget = (restarted > 1 && is_beyond_shard) || (restarted > 0 && world.is_past_deadline());
+    let may_forget = (restarted > 1 && is_beyond_shard) || (restarted > 0 && world.is_too_late_to_commit());
     let is_forgotten = |reason| may_forget && reason == Some(Reason::Forgotten);
     let newest_commit = world.history.stories().filter(|(_, story)| story.committed.is_some()).last();
     // A commit cannot spread once every bus may have lost it.

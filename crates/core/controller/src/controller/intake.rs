@@ -143,6 +143,11 @@ impl Controller {
         let Some(time) = self.tree_wide.clock().agreed(now) else { return };
         for Undated { session, issued, looked_new } in self.undated.drain(..) {
             let may_be_new = looked_new && issued - time <= LONGEST_LEAD;
+            self.voting.agreement.note_age_by_own_clock(
+                now,
+                session,
+                self.tree_wide.clock().own(now) - issued,
+            );
             self.voting.agreement.date_forecast(now, session, time - issued, may_be_new);
         }
     }
