@@ -67,7 +67,6 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let nonce = u64::from_le_bytes(entropy.draw());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -76,7 +75,7 @@ impl<T: Tap> Host<T> {
             buses: config.buses.iter().map(bus).collect(),
             bus_numbers: Vec::new(),
             shards: Vec::new(),
-            failover: Failover::boot(config.failover.clone(), nonce, clock_epoch(now), now.instant),
+            failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             schedule: Schedule::default(),
             saving: Vec::new(),
