@@ -49,6 +49,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Fencing](fencing.md): late writes to devices, and two copies of one node.
 - [Paused machines](paused-machines.md): clocks that stand still, and one supervisor of devices for the daemon and the simulator.
 - [Failover](failover.md): how a standby takes over from a dead machine.
+- [Cut paths](cut-paths.md): forwarding round a cut between two live hosts, against taking over.
 - [Failover groups](failover-groups.md): how many hosts decide on a takeover, and which.
 
 ## Devices

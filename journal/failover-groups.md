@@ -20,17 +20,23 @@ walk through the tree. A *stride* of 2 means that the members of a group are eve
 | 5 | 2 | 1 | 0.42% | 6.67% | 2 |
 | 7 | 1 | 2 | 8.69% | 69.6% | 2 |
 | 7 | 2 | 1 | 0.06% | 1.48% | 3 |
-| **7** | **2** | **2** | **0.07%** | **1.55%** | **6** |
+| 7 | 2 | 2 | 0.07% | 1.55% | 6 |
 
 - Five members meet the target on 1,000 hosts, but not with one bus to each machine. Two more witnesses cost two more small
   datagrams a second each way, and no site data.
-- With seven members, nearly all of the remaining risk is that a home and both standbys are down. A third standby would
-  remove it, for half as many copies again and a fourth shard on every host. We kept two. With 12,000 hosts and 1% of them down,
-  that is a 1.5% chance of being stopped until one of three particular machines is repaired.
+- With seven members, nearly all of the remaining risk is that a home and both standbys are down. We first accepted that.
 - The stride is free: it changes nothing for random failures, and doubles the run of consecutive hosts that may fail.
 
 **Measured.** In 106 simulated runs with ten of 1,000 machines down, a home and both its standbys were down in two. That is far more than the table expects, and we found no reason for it.
-It is why [the first target](../docs/results.md#when-machines-fail) was missed, and it argues for the third standby.
+It is why the target was missed at first. We guessed that the centre's and the source's machines, which that script always kills, shared a group. They do not.
+
+## The third standby
+A group of seven keeps its majority through any three failures, so with three standbys it bears any three. A test tries every three, in fleets of 7 to 19.
+
+- **What a host sees.** Most hold four shards, not three. The worst still holds five: on the reference case with 1,000 hosts, 105 buses or 0.9%. The third standby is the
+  host six places on. Taking the nearer one, two places back, would have given some host of a fleet of seven the whole network.
+- **Bytes.** Leases and copies rose from 28 to 39 kB for each bus, [in a run](failover.md#a-vote-whose-copy-was-lost) whose links carried 216 kB.
+- **Small fleets keep two.** Below seven hosts, three failures take the majority anyway. Three or four hosts would do with one standby, but they need the second to [forward round a cut](cut-paths.md).
 
 ## Why half of the group lies on each side
 If the network is cut in two, a home next to the cut still has itself and three members on its own side, which is a majority. So no

@@ -122,17 +122,55 @@ Two sweeps of about 200,000 seeds each, half of them with standbys, found eleven
 | 65171; 53893, with standbys | A clock was stopped for half a second several times in one session, and the bus reported more than 1 s late. | The check was wrong; see [paused machines](paused-machines.md#the-checks). |
 | 72740, with standbys | On three buses, the cost was not proved in the session after one that failed on a voltage limit. It failed safely. | Left failing. |
 
+## The centre's host
+The two sessions that the chosen design lost above are those in which the centre's machine was killed, and the same happened on
+[100 real machines](many-machines.md). Once every side had voted, the standby could not know that the former centre had not committed, because a copy proves nothing
+about what did not happen. It asked its neighbours, but those had died with it. So it closed the session as forgotten.
+
+| option | verdict |
+| --- | --- |
+| The centre tells a majority of its group before it decides, and a standby learns that with its lease | Not built. It puts a round trip into every session, joins the agreement to the lease, and does nothing without standbys. |
+| The standby proposes the decision that it finds among its copies | Not built. If it finds none, that still proves nothing. |
+| **Ask the buses just outside the shard** | Built. It costs a session nothing. |
+
+[Paused machines](paused-machines.md) had already made the decision a proposal, until a *timekeeper* on another machine takes it. So if every timekeeper has
+stayed up and has taken nothing, there is no commit. Recovery replies now carry the highest watermark round the shard's border, and the new centre decides again if that is below the session.
+
+Who is a timekeeper must then be a fact that a restart cannot change. "On another machine" is not one, because shards move. So the buses of the centre's *shard* never take a proposal.
+The model check shows why: let one take it, and the session is committed twice.
+
+@CENTRE@
+
+The searches restart a whole shard at once, with its current disks, empty ones or a standby's copies, and single buses too. They demand that no session is forgotten while only that shard has restarted.
+
+@MC@
+
+The first version let a bus pass a proposal on while it was catching up, and the search with a relay broke an invariant. Three larger searches had not ended
+after seven minutes, and were made smaller or left out.
+
+## A vote whose copy was lost
+On real machines a plain power cut once left one bus without its vote. We could not find out why, but the simulator shows the same: one datagram is lost to the standby
+that takes over, and the holder dies before it can send that again. Waiting for an acknowledgement would slow every session. But the other standbys usually have the record, and they miss the holder's heartbeats
+nearly 3 s before anybody can take over. So they now send each other all that they got in the last 10 s. That costs nothing until a holder falls silent.
+
+    feederwide generate small --buses 480 --depth 30 --sessions 121 --start 7
+    feederwide sim small --out OUT --machines 40 --failover --period-s 100 --faults examples/faults/three-machines-fail.toml
+
+Three machines of forty die while the votes of each session are cast. To make lost copies common, a second run adds the fault `loss` with a share of 0.1 at every machine.
+
+| copies to the standbys | applied, of 121 | committed, but a bus lacked its vote | the same with 10% loss | leases and copies, for each bus and session |
+| --- | --- | --- | --- | --- |
+| two to the first, one to the second (`d06a5ea`) | 110 | 2 | 22 | 28 kB |
+| one to each of three, pooled (`SUCCESSOR_COPIES` = 1) | 120 | 0 | 4 | 34 kB |
+| **two to the first, one to each other, pooled** (`94314de`) | **120** | 0 | 4 | 39 kB |
+
+The last two cannot be told apart here. We kept the second copy as slack, for 2% of all bytes: in a fleet with only two standbys, single copies would be no safer than what failed on real machines.
+Eight of the nine sessions that `d06a5ea` failed outright left nearly every bus in doubt, as a forgotten one does. One such is left.
+
+The decision itself used to wait for a heartbeat unless the centre was on its shard's border. It is now copied before it leaves.
+
 ## What a takeover still costs
-**The centre's host.** The two sessions that the chosen design lost above are those in which the centre's machine was killed, and the same happened on
-[100 real machines](many-machines.md). If the buses on every side of that machine have voted by the time the standby starts, it cannot know that the former centre did
-not commit, because a copy proves nothing about what did not happen. It closes the session as forgotten, and the next one goes ahead.
-
-This could be closed. Before deciding, the centre would tell a majority of its group that it is about to, and a standby would learn that with its lease.
-That puts one more round trip into every session, to save one in *N* of the sessions in which one of *N* machines dies. We judged it a bad trade for 1,000 machines, and did not build it.
-For a fleet of ten it would be a good one.
-
-**Several adjacent hosts at once.** Only the host that would take over next gets each copy twice. If it dies together with the home, the other standby takes over from single copies. With six consecutive
-machines killed in mid-session, 6 of 28 such sessions were committed but not applied at every bus. Sending twice to both standbys should cure most of that, for more bytes; we did not measure it.
+**The centre's host together with a timekeeper's.** Then the session is forgotten, as before.
 
 **Modbus devices.** They cannot check an epoch, so the new holder waits out a write that the former may still have under way; see [fencing](fencing.md). The simulator
 did not model that wait when the figures above were measured. It has since it runs [the daemon's supervisor](paused-machines.md).
@@ -145,10 +183,9 @@ did not model that wait when the figures above were measured. It has since it ru
   trees, so a cut link in one stopped the other from applying its sessions there. Each connected part of a shard now waits only for itself, as it does without standbys.
 
 ## Seen and left alone
-- A host whose disk is full, or which has lost one link but still hears its group, keeps its lease. Its sessions fail as they would without standbys.
 - A standby hands a shard back only when every link of it is up and no session is under way. So one that cannot reach a neighbouring bus, or whose
   disk is full, keeps the shard even after the home is repaired. Switching that standby off cures it.
-- A host that gains a lease starts from its own disk, and does not ask the other candidates for newer copies. A home that restarts with an empty disk
+- A host that gains a lease starts from its own disk and the pooled copies. A home that restarts with an empty disk
   before anybody has taken over therefore catches up from its neighbours, as it would without standbys.
 - Two running copies of one *host* would vote twice in its groups. The guarantees list this as an assumption.
 

@@ -152,7 +152,7 @@ keeps_every_promise! {
     #[ignore = "deep"]
     deep_a_pause_and_two_lost_disks: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 2, lossy_disks: true };
     #[ignore = "deep"]
-    deep_a_lost_shard_round_the_centre: CHAIN_OF_5 { shard: 0b01110, restarts: 1 };
+    deep_a_lost_shard_between_two_timekeepers: CHAIN_OF_4 { shard: 0b0110, restarts: 1, lossy_disks: true };
     #[ignore = "deep"]
     deep_a_lost_shard_at_the_deadline: CHAIN_OF_3 { shard: 0b011, restarts: 1, lossy_disks: true, deadline: true };
     #[ignore = "deep"]
