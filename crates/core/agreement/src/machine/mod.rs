@@ -36,6 +36,8 @@ pub struct Agreement<P: Payload> {
     /// Of this bus's site, and of every side that has been heard.
     view: Fingerprint,
     machine: Option<MachineId>,
+    /// The newest session whose forecast came while the bus was catching up, and its start by the host's own wall clock.
+    start_by_own_clock: Option<(SessionId, Start)>,
     booted_at: Start,
     /// The newest session that is known to have begun before this boot.
     restarted_since: SessionId,
@@ -112,6 +114,7 @@ impl<P: Payload> Agreement<P> {
             topology: Topology::default(),
             view: boot.site,
             machine: None,
+            start_by_own_clock: None,
             booted_at: Start::at(now),
             restarted_since: boot.forecast.unwrap_or_default(),
             watermark: None,
