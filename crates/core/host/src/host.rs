@@ -107,10 +107,12 @@ impl<T: Tap> Host<T> {
         if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
-            let has_restarted = controller.on_datagram(now, port, datagram).is_some() && *is_caught_up;
+            let has_restarted = controller.on_datagram(now, port, datagram).is_some();
+            // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
+            let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
-            if has_restarted {
+            if has_restarted && (is_caught_up || !self.is_in_shard(from, shard)) {
                 self.doubt_lease(place, port, now);
             }
         }

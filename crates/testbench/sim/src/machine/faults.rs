@@ -8,7 +8,7 @@ use super::{HANDLING, Machine, Wire};
 use crate::engine::{EventQueue, Input, Origin};
 use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
-use feederwide_controller::{EventKind, LONGEST_LEAD};
+use feederwide_controller::EventKind;
 use feederwide_faults::{Change, Delivery, Direction, DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_host::{BusConfig, Config};
 use feederwide_model::tolerance::DEADLINE;
@@ -255,7 +255,7 @@ impl Machine {
     fn step_clock(&mut self, by_s: f64, now: Instant, queue: &mut EventQueue) {
         self.clock.step(by_s, now);
         if let Some(process) = &mut self.process {
-            process.host.tap.has_stood_still |= -by_s > LONGEST_LEAD.as_secs_f64();
+            process.host.tap.stood_still += Duration::from_secs_f64((-by_s).max(0.0));
         }
         for place in (0..self.buses.len()).filter(|&place| by_s < 0.0 && self.buses[place].outage.is_none()) {
             self.log(place, now, HostEvent::ClockStopped(Duration::from_secs_f64(-by_s)), queue);

@@ -3,9 +3,11 @@
 use super::inspector::{Inspector, SavedIterates};
 use crate::Bug;
 use crate::log::HostEvent;
+use feederwide_controller::LONGEST_LEAD;
 use feederwide_controller::{Action, Controller, ForecastKind, ForecastRecord, Slot};
 use feederwide_host::{Record, Tap};
 use feederwide_model::{BusId, Port, Session, Site};
+use std::time::Duration;
 
 /// Buses are known by their places among the machine's.
 pub(super) struct Probe {
@@ -15,8 +17,8 @@ pub(super) struct Probe {
     pub booted: Vec<usize>,
     pub seen: Vec<(usize, HostEvent)>,
     pub solves: u64,
-    /// Whether the clock has stood still for so long that a forecast may seem to be from the future, and wait.
-    pub has_stood_still: bool,
+    /// For how long the clock has stood still in all. Beyond [`LONGEST_LEAD`], a forecast may seem to be from the future, and wait.
+    pub stood_still: Duration,
 }
 
 struct Watched {
@@ -35,7 +37,7 @@ impl Probe {
             booted: Vec::new(),
             seen: Vec::new(),
             solves: 0,
-            has_stood_still: false,
+            stood_still: Duration::ZERO,
         }
     }
 
@@ -82,7 +84,7 @@ impl Tap for Probe {
 
     fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {
         let session = record.forecast.session;
-        let must_take = record.kind == ForecastKind::Real && !self.has_stood_still;
+        let must_take = record.kind == ForecastKind::Real && self.stood_still <= LONGEST_LEAD;
         self.inspect(site, |inspector| {
             if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
         });

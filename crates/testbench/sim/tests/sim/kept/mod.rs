@@ -73,3 +73,15 @@ fn clocks_that_were_reported_during_a_pause_do_not_get_a_forecast_refused() {
         Options { links: Profile::Uniform, seed: 69567, ..Options::default() },
     );
 }
+
+#[test]
+fn a_machine_that_was_paused_while_catching_up_tells_a_restarted_neighbour_nothing() {
+    let options = Options {
+        links: Profile::Radio,
+        seed: 155207,
+        machines: Some(4),
+        failover: true,
+        ..Options::default()
+    };
+    assert_recovers_with("woken-before-catching-up", 150, options);
+}
