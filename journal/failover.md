@@ -139,14 +139,34 @@ stayed up and has taken nothing, there is no commit. Recovery replies now carry 
 Who is a timekeeper must then be a fact that a restart cannot change. "On another machine" is not one, because shards move. So the buses of the centre's *shard* never take a proposal.
 The model check shows why: let one take it, and the session is committed twice.
 
-@CENTRE@
+    feederwide generate deep --buses 1000 --depth 300 --sessions 21 --seed 2
+    feederwide sim deep --out OUT --machines 80 --failover --period-s 150 --faults examples/faults/centre-machine-fails.toml
+
+| the centre's home loses power 10 s into each warm session | applied in 60 s, of 21 | takeovers | median |
+| --- | --- | --- | --- |
+| before (`d06a5ea`) | 13 | 13 | 34.4 s |
+| after (`816f8ad`) | 21 | 20 | 33.5 s |
+| after, on `bursty` links | 21 | 20 | 34.6 s |
+
+The first row flatters: a shard that is in doubt is not handed back, so seven of the twenty faults hit an idle machine.
 
 The searches restart a whole shard at once, with its current disks, empty ones or a standby's copies, and single buses too. They demand that no session is forgotten while only that shard has restarted.
 
-@MC@
+| search | tree, with the shard in brackets and the centre starred | states |
+| --- | --- | --- |
+| `a_lost_shard` | (o \*) o | 192,954 |
+| `a_lost_shard_beside_the_centre` | o \* (o o) | 774,443 |
+| `a_tree_in_one_shard` | (o \* o) | 218,020 |
+| `deep_a_lost_shard_between_two_timekeepers` | o (\* o) o | 1,457,691 |
+| `deep_a_lost_shard_with_a_relay` | (o \* o) o | 1,231,173 |
+| `deep_a_lost_shard_and_another_restart` | (o \*) o | 3,637,849 |
+| `deep_a_lost_shard_and_a_pause` | (o \*) o | 2,306,679 |
+| `deep_a_lost_shard_at_the_deadline` | (o \*) o | 1,313,567 |
+| `deep_a_lost_shard_in_two_sessions` | (o \*) o | 8,937,252 |
+| `deep_a_shard_whose_centre_moves` | three buses, which are switched | 1,519,438 |
 
-The first version let a bus pass a proposal on while it was catching up, and the search with a relay broke an invariant. Three larger searches had not ended
-after seven minutes, and were made smaller or left out.
+The first version let a bus pass a proposal on while it was catching up, and the search with a relay broke an invariant. Larger searches, such as a chain of five, had not ended
+after some minutes, and were made smaller or left out.
 
 ## A vote whose copy was lost
 On real machines a plain power cut once left one bus without its vote. We could not find out why, but the simulator shows the same: one datagram is lost to the standby

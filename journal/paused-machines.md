@@ -63,6 +63,9 @@ With paused machines in 40% of the scripts, 44 of the first 4,000 seeds failed, 
 | a timekeeper that had just caught up had most of the tree's time from the paused centre | it goes by its own wall clock too |
 | datagrams from a stopped clock look minutes late, which made a fresh boot look like a survivor | that part of the delay is not added to uptimes |
 
+At first only a controller that had caught up waited for its lease before it answered a restarted neighbour. But a machine can be paused just after a boot, or reload as it wakes, and
+three sweep seeds in 100,000 then fed a neighbour old iterates. Now every link out of a shard waits, which adds a round trip to each takeover.
+
 ## The checks
 Seeds 65171, and 53893 with standbys, failed because a bus whose clock had stood still for 1.5 s reported 1.5 s late. No bus that is cut off could do better, so the
 check was wrong. A report is now due later by exactly the time that its bus's clock stood still. A bus whose clock stood still for seconds may also use its provisional

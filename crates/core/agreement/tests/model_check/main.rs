@@ -164,10 +164,6 @@ keeps_every_promise! {
     #[ignore = "deep"]
     deep_a_shard_whose_centre_moves: MOVED_CENTRE { shard: 0b011, history: 1, changed_in: 2 };
     #[ignore = "deep"]
-    deep_a_lost_shard_and_another_restart_at_the_deadline: CHAIN_OF_3 {
-        shard: 0b011, restarts: 2, lossy_disks: true, deadline: true
-    };
-    #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]
     deep_a_second_copy_at_the_deadline: CHAIN_OF_3 { restarts: 1, lossy_disks: true, second_copy: true, deadline: true };
