@@ -39,6 +39,9 @@ also lets a commit get past it to the buses beyond. The fingerprints moved from 
 The model check found one flaw in the first version, in 18 steps. A restarted bus took a survivor of the *other* tree, which had not voted, as proof that
 its own session could not have been committed. Such an answer now proves nothing about any session so far.
 
+The sweeps found a second flaw, in 200,000 seeds. Buses that had all lost their disks caught up among themselves, behind a line that their bundle lacked. When
+the line came back they learnt the age of the running session, took it to be new, and vetoed it although it was committed. A change of the tree now counts as a possible vote.
+
 **Rings.** A host that misses two changes can close a ring of old and new links. Heights then rose for ever, and the links ran at full rate. A cap of 4,096 hops on heights was too slow: real daemons were still counting ten seconds later,
 at 1,460 datagrams a second. Now each height names a landmark on its path, and a bus that hears its own name has found the ring.
 That alone left 1,390 a second, because the solver never settles in a ring either. So it rests until the ring is gone.

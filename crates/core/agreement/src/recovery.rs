@@ -91,6 +91,14 @@ impl Watermark {
         self.unknown_up_to.get_or_insert(SessionId(session.0.saturating_sub(1)));
     }
 
+    /// Notes that the tree has changed during `session`. If no survivor has answered, one may now join and tell that
+    /// session's age. It has not said whether this bus voted, and the disks of the former tree prove nothing.
+    pub fn note_change(&mut self, session: SessionId) {
+        if self.unknown_up_to.is_none() {
+            self.voted = self.voted.max(session);
+        }
+    }
+
     /// Whether a former incarnation's vote in `session` may count.
     pub fn may_have_voted_in(self, session: SessionId) -> bool {
         session <= self.voted

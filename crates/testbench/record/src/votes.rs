@@ -49,18 +49,24 @@ impl OpenVotes {
         });
     }
 
+    /// A bus that restarts reports its vote again. While it has an old bundle it can name only some of the votes that it
+    /// merged, so the first of the fullest reports counts.
     pub fn find(&self, number: u64) -> Option<Vote<'_>> {
-        let place = self.heads.iter().position(|head| head.number == number)?;
+        let places = (0..self.heads.len()).filter(|&place| self.heads[place].number == number);
+        places.map(|place| self.at(place)).min_by_key(|vote| std::cmp::Reverse(vote.merged.len()))
+    }
+
+    fn at(&self, place: usize) -> Vote<'_> {
         let head = &self.heads[place];
         let starts = self.heads[..place].last().map_or([0; 2], |before| before.ends);
         let part = |list: usize| starts[list] as usize..head.ends[list] as usize;
-        Some(Vote {
+        Vote {
             time_s: head.time_s,
-            gap_share: self.gap_shares.iter().find(|(own, _)| *own == number).map(|&(_, share)| share),
+            gap_share: self.gap_shares.iter().find(|(own, _)| *own == head.number).map(|&(_, share)| share),
             setpoints: &self.setpoints[part(0)],
             is_provisional: head.is_provisional,
             is_unproved: head.is_unproved,
             merged: &self.merged[part(1)],
-        })
+        }
     }
 }

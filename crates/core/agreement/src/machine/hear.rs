@@ -244,6 +244,9 @@ impl<P: Payload> Agreement<P> {
         self.peers[port].versions = Versions { side, landmark, ..versions };
         if side != before.side {
             self.view = self.view.minus(before.side).plus(side);
+            if let Some(watermark) = &mut self.watermark {
+                watermark.note_change(self.session);
+            }
             self.votes.note(Change::Own);
         }
         if subtree.is_some() && subtree != self.peers[port].subtree {

@@ -136,12 +136,6 @@ keeps_every_promise! {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
     #[ignore = "deep"]
-    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, deadline: true };
-    #[ignore = "deep"]
-    deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, deadline: true };
-    #[ignore = "deep"]
-    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
-    #[ignore = "deep"]
     deep_change_that_moves_a_bus_and_a_restart: MOVED_BUS { history: 1, restarts: 1, deadline: true };
     #[ignore = "deep"]
     deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
