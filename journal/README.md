@@ -19,6 +19,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Penalties that move outwards](wall-retreat.md): proving the cost when many voltages lie close to a limit.
 - [Deep networks](deep-networks.md): attempts to save a round trip in trees that are hundreds of hops deep.
 - [Scenarios](scenarios.md): solving likely forecasts between sessions, to be ready for sudden changes and cold starts.
+- [Corrected votes](corrected-votes.md): each bus makes up for the votes behind it. Why not hinges, and why not network equivalents.
 - [Margins](margins.md): spending some of the cost tolerance to be within the limits sooner.
 - [Unbalanced feeders](unbalanced.md): a second solver and proof, which treat each phase separately.
 - [Deep and cold unbalanced feeders](deep-unbalanced.md): hinges, short messages and soft limits, to fit the deadline.
@@ -33,6 +34,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Votes](votes.md): why there are no rounds of voting.
 - [The commit](commit.md): how late the decision may be made.
 - [The transport](transport.md): sending copies of a datagram to shorten its delay.
+- [Encryption](encryption.md): a Noise handshake and a cipher without nonces, and what they cost.
 - [Tree-wide parameters](tree-wide-parameters.md): making sure that all buses use the same prices and settings.
 
 ## Forecasts and sessions
@@ -47,6 +49,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Recovery](recovery.md): why a restarted bus believes its neighbours and not its disk.
 - [Rejoining](rejoining.md): how a restarted bus resumes solving without spreading stale values.
 - [Fencing](fencing.md): late writes to devices, and two copies of one node.
+- [One host](one-host.md): the same code in the daemon and the simulator, one fence, bad disks and reloads.
 - [Paused machines](paused-machines.md): clocks that stand still, and one supervisor of devices for the daemon and the simulator.
 - [Failover](failover.md): how a standby takes over from a dead machine.
 - [Failover groups](failover-groups.md): how many hosts decide on a takeover, and which.
@@ -75,6 +78,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 
 ## Testing and measuring
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable.
+- [Processor time](processor-time.md): where the simulator and the daemon spend it, and attempts to save some.
 - [Seeded faults](faults.md): what simulations with random faults found.
 - [The model check](model-check.md): exploring every state of the protocol on small trees.
 - [Test networks](test-networks.md): generating networks that are hard but feasible.

@@ -24,6 +24,8 @@ pub struct Host<T = ()> {
     pub(crate) settings: Settings,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
+    /// Their numbers, apart from the rest so that a search stays in the cache.
+    pub(crate) bus_numbers: Vec<BusId>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
@@ -65,15 +67,15 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let nonce = u64::from_le_bytes(entropy.draw());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
             number: config.failover.host,
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
+            bus_numbers: Vec::new(),
             shards: Vec::new(),
-            failover: Failover::boot(config.failover.clone(), nonce, clock_epoch(now), now.instant),
+            failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             schedule: Schedule::default(),
             saving: Vec::new(),
@@ -213,6 +215,6 @@ impl<T: Tap> Host<T> {
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {
-        self.buses.binary_search_by_key(&bus, |own| own.config.site.bus).ok()
+        self.bus_numbers.binary_search(&bus).ok()
     }
 }
