@@ -24,6 +24,8 @@ pub struct Host<T = ()> {
     pub(crate) settings: Settings,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
+    /// Their numbers, apart from the rest so that a search stays in the cache.
+    pub(crate) bus_numbers: Vec<BusId>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
@@ -65,15 +67,15 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let nonce = u64::from_le_bytes(entropy.draw());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
             number: config.failover.host,
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
+            bus_numbers: Vec::new(),
             shards: Vec::new(),
-            failover: Failover::boot(config.failover.clone(), nonce, clock_epoch(now), now.instant),
+            failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             schedule: Schedule::default(),
             saving: Vec::new(),
@@ -104,13 +106,15 @@ impl<T: Tap> Host<T> {
         if version_of(datagram) != Some(WIRE_VERSION) {
             return Err(Refusal::OtherVersion);
         }
-        if let Some(Running { controller, .. }) =
+        if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
             let has_restarted = controller.on_datagram(now, port, datagram).is_some();
+            // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
+            let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
-            if has_restarted {
+            if has_restarted && (is_caught_up || !self.is_in_shard(from, shard)) {
                 self.doubt_lease(place, port, now);
             }
         }
@@ -213,6 +217,6 @@ impl<T: Tap> Host<T> {
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {
-        self.buses.binary_search_by_key(&bus, |own| own.config.site.bus).ok()
+        self.bus_numbers.binary_search(&bus).ok()
     }
 }

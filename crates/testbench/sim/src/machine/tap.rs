@@ -3,20 +3,23 @@
 use super::inspector::{Inspector, SavedIterates};
 use crate::Bug;
 use crate::log::HostEvent;
+use feederwide_controller::LONGEST_LEAD;
 use feederwide_controller::{Action, Controller, ForecastKind, ForecastRecord, Slot};
 use feederwide_host::{Record, Tap};
 use feederwide_model::{BusId, Port, Session, Site};
+use std::time::Duration;
 
 /// Buses are known by their places among the machine's.
 pub(super) struct Probe {
     buses: Vec<Watched>,
+    is_inspecting: bool,
     bug: Option<Bug>,
     /// The controllers that have booted since the machine last looked, and likewise for the next two.
     pub booted: Vec<usize>,
     pub seen: Vec<(usize, HostEvent)>,
     pub solves: u64,
-    /// Whether the clock has stood still for so long that a forecast may seem to be from the future, and wait.
-    pub has_stood_still: bool,
+    /// For how long the clock has stood still in all. Beyond [`LONGEST_LEAD`], a forecast may seem to be from the future, and wait.
+    pub stood_still: Duration,
 }
 
 struct Watched {
@@ -31,16 +34,18 @@ impl Probe {
     pub fn new(bug: Option<Bug>) -> Self {
         Self {
             buses: Vec::new(),
+            is_inspecting: false,
             bug,
             booted: Vec::new(),
             seen: Vec::new(),
             solves: 0,
-            has_stood_still: false,
+            stood_still: Duration::ZERO,
         }
     }
 
     /// Adds the next bus. It is inspected if it has `saved` iterates.
     pub fn watch(&mut self, bus: BusId, saved: Option<SavedIterates>, on_disk: Option<Record>) {
+        self.is_inspecting |= saved.is_some();
         let inspector = saved.map(|saved| Box::new(Inspector::new(saved, on_disk)));
         self.buses.push(Watched { bus, inspector, solves: 0, sped_up: (Session(0), 1) });
     }
@@ -82,14 +87,16 @@ impl Tap for Probe {
 
     fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {
         let session = record.forecast.session;
-        let must_take = record.kind == ForecastKind::Real && !self.has_stood_still;
+        let must_take = record.kind == ForecastKind::Real && self.stood_still <= LONGEST_LEAD;
         self.inspect(site, |inspector| {
             if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
         });
     }
 
     fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {
-        self.inspect(site, |inspector| inspector.given_datagram(controller, port));
+        if self.is_inspecting {
+            self.inspect(site, |inspector| inspector.given_datagram(controller, port));
+        }
     }
 
     fn polled(&mut self, site: &Site, controller: &Controller, actions: &mut Vec<Action>) {
