@@ -16,6 +16,9 @@ use rand_pcg::Pcg64Mcg;
 use std::fmt;
 use std::time::Duration;
 
+/// Neighbours tell each other the time every minute. This allows for one telling that is lost.
+const TIME_TOLD_WITHIN: Duration = Duration::from_secs(120);
+
 /// What the checks made of a run.
 #[derive(Clone, Debug)]
 pub struct Trial {
@@ -87,7 +90,10 @@ fn needless_provisional(
             |scheduled: &ScheduledFault| scheduled.session == session && scheduled.holds_up_forecast();
         // To a bus whose clocks have stood still, the real one is from the future until its neighbours tell it the time.
         let is_long = |stop: &StoppedClock| stop.until_s - stop.from_s > LONGEST_LEAD.as_secs_f64();
-        let has_stood_still = stops.iter().any(|stop| stop.bus == case.sites()[bus].bus && is_long(stop));
+        let issued_s = (options.period * (session.0 - 1)).as_secs_f64();
+        let recent = issued_s - TIME_TOLD_WITHIN.as_secs_f64()..issued_s + DEADLINE.as_secs_f64();
+        let mut own_stops = stops.iter().filter(|stop| stop.bus == case.sites()[bus].bus);
+        let has_stood_still = own_stops.any(|stop| is_long(stop) && recent.contains(&stop.until_s));
         !has_stood_still && !scheduled_faults[bus].iter().any(is_held_up)
     });
     Ok(needless.map(|(bus, session)| Breach {
