@@ -73,3 +73,9 @@ fn clocks_that_were_reported_during_a_pause_do_not_get_a_forecast_refused() {
         Options { links: Profile::Uniform, seed: 69567, ..Options::default() },
     );
 }
+
+#[test]
+fn buses_that_lost_their_disks_behind_an_open_switch_veto_no_committed_session() {
+    let options = Options { links: Profile::Field, seed: 57111, ..Options::default() };
+    assert_recovers_with("rejoined-lost-disks", 300, options);
+}
