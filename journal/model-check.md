@@ -24,7 +24,7 @@ The link layer is modelled by its contract, and promise 5 and the iterate are th
 64-bit hashes.
 
 ## The searches
-None breaks a promise. The short ones run with the tests. The deep ones run with
+None in the tables breaks a promise. The short ones run with the tests. The deep ones run with
 
     cargo test --release -p feederwide-agreement --test model_check -- --ignored --nocapture --test-threads 1
 
@@ -64,9 +64,10 @@ That is 237 million states, at commit `a381bf2`. The deep ones take tens of minu
 Two lost disks in a chain of 4 during a changeover, or in a chain of 3 with a changeover and the deadline,
 had not ended after some minutes, and were left out.
 
-Three larger searches of changes are left out. Joining two pairs with the deadline, which found [a flaw](switching.md), had not ended after 20 minutes
-once that was mended. Moving the centre with the deadline was not run to its end. Moving a bus between two overlapping sessions stopped after 38 million states
-at a gap in the reports: a forecast for the old network that first arrives after both the change and a newer forecast never goes on record.
+Three deep searches of changes have not passed. Joining two pairs with the deadline, which found [a flaw](switching.md), had not ended after 20 minutes
+once that was mended. Moving the centre with the deadline was not run to its end. Moving a bus between two overlapping sessions **fails** after 38 million states,
+at a gap in the reports: a forecast for the old network that first arrives after both the change and a newer forecast never goes on record. The bus
+cannot rule out a vote in its former tree, so it has no true answer. That search has not looked beyond this gap.
 
 "Lost" means old or empty. Where two disks are lost they may be adjacent, or the same one twice.
 
