@@ -1,6 +1,7 @@
 """Cases from other tools' networks."""
 
 import warnings
+from collections.abc import Mapping
 from os import PathLike
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -8,10 +9,12 @@ from typing import Any, Literal
 
 import pandas as pd
 
-from . import _native, _pandapower, opendss
+from . import _native, _pandapower, _profiles, opendss
 from ._case import Case
 from ._errors import FileError, InputError, require
+from ._series import session_hours
 from .opendss.comparison import compare as compare_with_opendss
+from .opendss.shapes import follow_shapes
 
 
 def from_pandapower(
@@ -20,10 +23,12 @@ def from_pandapower(
     unbalanced: bool = False,
     v_min_pu: float | None = None,
     v_max_pu: float | None = None,
-    energy_price: float = 70.0,
+    energy_price: "float | pd.Series[float]" = 70.0,
     loss_price: float = 50.0,
+    profiles: Mapping[tuple[str, str], pd.DataFrame] | None = None,
+    step_min: float | None = None,
     sessions: int | None = None,
-    start_hour: float = 11.0,
+    start_hour: float | None = None,
     add_devices: float = 0.0,
     seed: int = 1,
 ) -> Case:
@@ -38,10 +43,14 @@ def from_pandapower(
         unbalanced: Keeps the three phases apart, as `runpp_3ph` does. The network needs that function's zero-sequence data.
         v_min_pu: Replaces every bus's `min_vm_pu`. Where there is neither, the limit is 0.9.
         v_max_pu: Replaces every bus's `max_vm_pu`. Where there is neither, the limit is 1.1.
-        energy_price: The price of a MWh. With `sessions`, the synthetic day has prices of its own.
+        energy_price: The price of a MWh. With `profiles` it may be a time series. A synthetic day has prices of its own.
         loss_price: The further price of a MWh lost in lines.
-        sessions: Makes this many sessions of a synthetic day. By default there is one, with the network's own loads.
-        start_hour: The hour of the first of those sessions.
+        profiles: Time series, such as `{("load", "p_mw"): frame}`, in which `frame` has a row for each time and a column for
+            each load that varies. `simbench.get_absolute_values` returns this form.
+        step_min: The minutes between the rows of a time series whose index is not of times. SimBench's are 15.
+        sessions: The number of sessions, five minutes apart: of `profiles`, by default 288, or else of a synthetic day.
+            Without either there is one session, with the network's own loads.
+        start_hour: The first session's hour after the profiles' first row, by default 0, or of the synthetic day, by default 11.
         add_devices: Adds random devices, rated in all at about this multiple of the load.
         seed: The seed for added devices and for the day's weather.
     """
@@ -49,20 +58,29 @@ def from_pandapower(
 
     if not isinstance(net, pandapower.pandapowerNet):
         raise TypeError(f"net must be a pandapower network, not {type(net).__name__}")
-    require("energy_price", energy_price)
+    require("energy_price", None if isinstance(energy_price, pd.Series) else energy_price)
     require("loss_price", loss_price)
     require("sessions", sessions, 1)
-    require("start_hour", start_hour, 0, 24)
+    require("step_min", step_min, 1e-6)
+    require("start_hour", start_hour, 0, 24 if profiles is None else float("inf"))
     require("add_devices", add_devices, 0)
     require("seed", seed, 0)
+    if profiles is None and isinstance(energy_price, pd.Series):
+        raise ValueError("a series of energy prices needs profiles")
+    if profiles is not None:
+        if add_devices:
+            raise ValueError("added devices would have no profiles; add them to the network instead")
+        window = _profiles.Window(session_hours(start_hour or 0.0, sessions), step_min, profiles)
+        profiles, sessions = window.of_profiles(net, profiles), None
+        net = _profiles.rated_for_peaks(net, profiles)
     settings = {
         "unbalanced": unbalanced,
         "v_min_pu": v_min_pu,
         "v_max_pu": v_max_pu,
-        "energy_price": energy_price,
+        "energy_price": 0.0 if isinstance(energy_price, pd.Series) else energy_price,
         "loss_price": loss_price,
         "sessions": sessions,
-        "start_hour": start_hour,
+        "start_hour": 11.0 if start_hour is None else start_hour,
         "add_devices": add_devices,
         "seed": seed,
     }
@@ -78,6 +96,10 @@ def from_pandapower(
     origins = origins.astype({"device": "Int64", "element": "Int64"})
     case.devices = case.devices.merge(origins, on="device", how="left")
     case.notes = [*found["notes"], _pandapower.compare(net, found["voltages_pu"], unbalanced)]
+    if profiles is not None:
+        _profiles.changes(case, net, profiles, window.hours, unbalanced).apply_to(case)
+        if isinstance(energy_price, pd.Series):
+            case.sessions["energy_price"] = window.of_prices(energy_price)
     if case.devices.empty and any(len(net[table]) for table in ["sgen", "asymmetric_sgen", "storage"]):
         warnings.warn('the case has no devices. To control the generators, set net.sgen["controllable"] = True', stacklevel=2)
     return case
@@ -90,8 +112,11 @@ def from_opendss(
     v_min_pu: float = 0.95,
     v_max_pu: float = 1.05,
     ratings: bool | Literal["transformers"] = "transformers",
+    shapes: Literal["daily", "yearly", "duty"] | None = None,
+    sessions: int | None = None,
+    start_hour: float = 0.0,
 ) -> Case:
-    """Makes an unbalanced case of one session from an OpenDSS circuit. docs/import.md says what becomes of each element.
+    """Makes an unbalanced case from an OpenDSS circuit. docs/import.md says what becomes of each element.
 
     The column `name` of `Case.buses` and `Case.devices` has OpenDSS's names. Anything that a case cannot express raises
     an `UnsupportedElement` that names it. `Case.notes` says what was approximated, and how far the case's power flow is
@@ -103,12 +128,22 @@ def from_opendss(
             OpenDSS's controls leave them at this load.
         ratings: Whether normal ratings are current limits. By default only those of transformers are, since OpenDSS
             gives 400 A to every line that has none.
+        shapes: Loads, sun and generators follow their loadshapes, as in OpenDSS's mode of this name. Regulators and
+            capacitors stay where the snapshot leaves them. By default there is one session, the snapshot.
+        sessions: The number of sessions of `shapes`, five minutes apart. By default 288, which is a day.
+        start_hour: OpenDSS's hour at the first of them.
     """
     require("load_scale", load_scale, 0)
+    require("sessions", sessions, 1)
+    require("start_hour", start_hour, 0)
+    if shapes not in ("daily", "yearly", "duty") and (shapes is not None or sessions or start_hour):
+        raise ValueError(f"shapes is {shapes!r}, but must be 'daily', 'yearly' or 'duty' for a run of sessions")
     if ratings not in (True, False, "transformers"):
         raise ValueError(f"ratings is {ratings!r}, but must be True, False or 'transformers'")
     with TemporaryDirectory(prefix="feederwide-") as folder:
         imported = opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings)
         case = Case.read(folder)
     case.notes = imported.notes + compare_with_opendss(case, imported)
+    if shapes:
+        follow_shapes(case, imported.customers, master, load_scale, shapes, session_hours(start_hour, sessions))
     return case

@@ -8,7 +8,7 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, Circuit, consumption, some
-from .customers import notes_on_devices, read_customers
+from .customers import Customer, notes_on_devices, read_customers
 from .network import NETWORK_CLASSES, Bus, current_limit, grounded_behind_delta, read_source, read_tree
 
 # Controls act while the circuit is first solved. Meters do nothing.
@@ -32,6 +32,7 @@ class Imported:
     """What `import_circuit` found, beside the files that it wrote."""
 
     tree: list[Bus]
+    customers: list[Customer]
     notes: list[str]
     constant_power: Snapshot | None
     own_models: Snapshot | None
@@ -68,7 +69,7 @@ def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings):
     write_customers(out, customers, numbers)
     if places := list(read_coordinates(circuit.engine, numbers)):
         write(out / "coordinates.csv", "bus x y", places)
-    return Imported(tree, notes + list(notes_on_devices(customers)), constant_power, own_models)
+    return Imported(tree, customers, notes + list(notes_on_devices(customers)), constant_power, own_models)
 
 
 def snapshot(circuit):

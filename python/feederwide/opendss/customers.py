@@ -83,6 +83,7 @@ def battery(engine, kva):
     capacity, stored = (max(number(engine, key) - reserve_kwh, 0) * discharging for key in ("kWhRated", "kWhStored"))
     stored = min(stored, capacity)
     cells = {"p_kw": 0, "p_min_kw": -min(most_kw, (capacity - stored) / SESSION_H), "p_max_kw": min(most_kw, stored / SESSION_H)}
+    cells["most_kw"] = most_kw
     cells["idling_kw"] = share("%IdlingkW") * number(engine, "kWRated")
     cells["round_trip"] = charging * discharging
     return cells | ({"capacity_kwh": capacity, "soc": stored / capacity} if capacity else {})

@@ -10,6 +10,8 @@ from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CO
 
 LEGS = {"123": ["1", "2", "3"], "1231": ["12", "23", "13"]}
 RELEASED = "__released"
+FLAT_SHAPE = "new loadshape.feederwide npts=1 interval=1 mult=[1]"
+UNSHAPED = "daily=feederwide yearly=feederwide duty=feederwide"
 
 
 class OpenDssPlant:
@@ -17,8 +19,9 @@ class OpenDssPlant:
 
     The circuit keeps its own loads, with their models, and its own devices, with their limits. It stands for session 1.
     In another session, its loads and its sun change by as much as the forecast does. If session 1 has been edited since
-    the import, give the folder of the case as it was `imported`, and changes count from that. With
-    `constant_power` the loads do not depend on their voltages, as in a case.
+    the import, give the folder of the case as it was `imported`, and changes count from that. For a case made with
+    `shapes`, the circuit follows its own loadshapes to each session's hour, and so stands for every session as it was imported.
+    With `constant_power` the loads do not depend on their voltages, as in a case.
     """
 
     def __init__(
@@ -60,10 +63,16 @@ class OpenDssPlant:
         circuit = Circuit(self.master, self.load_scale)
         if not self.constant_power:
             circuit.restore_load_models()
-        now, first = of_session(self.case / "forecast.csv", session), of_session(self.imported / "forecast.csv", 1)
         if not of_session(self.case / "sessions.csv", session):
             raise ValueError(f"the case has no session {session}")
         release_devices(circuit)
+        timed = [row for row in of_session(self.imported / "sessions.csv", session) if row.get("shapes")]
+        if timed:
+            circuit.use_shapes(timed[0]["shapes"])
+            circuit.engine.Solution.DblHour(float(timed[0]["hour"]))
+        elif of_session(self.imported / "sessions.csv", 1)[0].get("shapes"):
+            raise ValueError(f"session {session} was not imported from the circuit's loadshapes")
+        now, first = of_session(self.case / "forecast.csv", session), of_session(self.imported / "forecast.csv", session if timed else 1)
         commands = self._tell_devices(circuit, session, record, now, first) + self._change_loads(circuit.engine, now, first)
         circuit.engine.Text.Commands(commands + [f"set controlmode={'static' if controls else 'off'}"])
         if not (circuit.has_settled and circuit.solve()):
@@ -74,7 +83,7 @@ class OpenDssPlant:
         """Devices that the case does not know keep doing what the file says."""
         told = record and {row["device"]: power(row) for row in of_session(Path(record) / "setpoints.csv", session)}
         first_kw = {row["device"]: float(row["p_max_kw"]) for row in first if row["device"]}
-        own, commands = {name.lower().removesuffix(RELEASED): name.lower() for _, name in circuit.each(*DEVICE_CLASSES)}, []
+        own, commands = {name.lower().removesuffix(RELEASED): name.lower() for _, name in circuit.each(*DEVICE_CLASSES)}, [FLAT_SHAPE]
         for row in (row for row in now if row["device"]):
             device = self.devices[row["device"]]
             name = device.get("name", "").lower()
@@ -119,7 +128,7 @@ def tell(engine, name, setpoint, has_more_sun):
     engine.Circuit.SetActiveElement(name)
     if name.startswith("pvsystem."):
         share = setpoint.real / number(engine, "Pmpp")
-        sun = f"irradiance={2 * share} %CutIn=0 %CutOut=0" * has_more_sun  # ample, whatever the inverter's efficiency
+        sun = f"irradiance={2 * share} {UNSHAPED} %CutIn=0 %CutOut=0" * has_more_sun  # ample, whatever the inverter's efficiency
         real = f"{sun} %Pmpp={min(100 * share, number(engine, '%Pmpp'))}"
     elif name.startswith("generator."):
         real = f"status=fixed kVA={number(engine, 'kVA')} kW={setpoint.real or 1e-12}"
