@@ -11,8 +11,6 @@ CUSTOMER_CLASSES = ("load", *DEVICE_CLASSES)
 # Below `vminpu` a customer is an impedance. It is not 0, so that one on a dead bus draws nothing instead of dividing by zero.
 CONSTANT_POWER = "model=1 vminpu=0.001 vmaxpu=10"
 DEVICE_CONTROLS = ("invcontrol", "storagecontroller")
-# A change of mode would make these put their capacitors and switches back as they first were.
-RESET_BY_MODE = ("capcontrol", "swtcontrol", "fuse", "recloser", "relay")
 LOAD_MODEL = ("model", "vlowpu", "vminpu", "vmaxpu")
 
 
@@ -61,15 +59,7 @@ class Circuit:
         engine = self.engine
         if self.load_scale != 1 and any(shape.UseActual() for shape in engine.LoadShape):
             raise UnsupportedElement("load_scale cannot multiply a loadshape that has UseActual")
-        controls = [name for _, name in self.each(*RESET_BY_MODE)]
-        self._enable(controls, False)
         engine.Text.Command(f"set mode={mode} number=1 stepsize=0.001s controlmode=off")
-        self._enable(controls, True)
-
-    def _enable(self, names, is_enabled):
-        for name in names:
-            self.engine.Circuit.SetActiveElement(name)
-            self.engine.CktElement.Enabled(is_enabled)
 
     def restore_load_models(self):
         """Lets each load depend on its voltage as the file says."""
