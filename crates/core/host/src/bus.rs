@@ -112,7 +112,9 @@ impl Bus {
         let Some(Running { controller, .. }) = &mut self.running else { return Ok(()) };
         tap.giving_forecast(&self.config.site, &record);
         controller.set_wall_clock(now.instant, settings.clock, now.wall);
-        controller.on_forecast(now.instant, record)
+        let session = record.forecast.session;
+        let taken = controller.on_forecast(now.instant, record);
+        taken.inspect_err(|why| tap.refused_forecast(&self.config.site, session, why))
     }
 }
 

@@ -1,7 +1,7 @@
 //! What passes between a host and the program that drives it.
 
-use feederwide_controller::{Action, Address, Controller, Event, ForecastRecord, Order, Slot};
-use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Port, Site, Train, UnixTime};
+use feederwide_controller::{Action, Address, Controller, Event, ForecastError, ForecastRecord, Order, Slot};
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Port, Session, Site, Train, UnixTime};
 use feederwide_supervisor::Request;
 use std::sync::Arc;
 
@@ -104,6 +104,9 @@ pub trait Tap {
 
     /// A controller is about to be given a forecast.
     fn giving_forecast(&mut self, site: &Site, record: &ForecastRecord) {}
+
+    /// It did not take it.
+    fn refused_forecast(&mut self, site: &Site, session: Session, why: &ForecastError) {}
 
     /// A controller has been given a datagram.
     fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {}

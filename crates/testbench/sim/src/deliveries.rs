@@ -1,7 +1,7 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
 use crate::log::{Entry, HostEvent};
-use feederwide_controller::EventKind;
+use feederwide_controller::{EventKind, ForecastError};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
@@ -12,6 +12,8 @@ pub(crate) struct Deliveries {
     period: Duration,
     scheduled_faults: Vec<Vec<ScheduledFault>>,
     buses: Vec<Uptime>,
+    /// Those that were reported as in doubt while some bundle lacked a line.
+    doubted_while_open: Vec<Session>,
 }
 
 /// When a bus was dead or paused.
@@ -21,6 +23,8 @@ struct Uptime {
     outages: Vec<Range<Instant>>,
     has_caught_up: bool,
     restarts: Vec<Instant>,
+    /// The forecasts that it refused for a reason that a fault had given it.
+    refused: Vec<Session>,
 }
 
 /// The margin that controllers leave for an uptime's error, and that error itself.
@@ -34,10 +38,22 @@ const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 impl Deliveries {
     /// Takes the scheduled faults at each bus.
     pub fn new(period: Duration, scheduled_faults: Vec<Vec<ScheduledFault>>) -> Self {
-        Self { period, buses: vec![Uptime::default(); scheduled_faults.len()], scheduled_faults }
+        let buses = vec![Uptime::default(); scheduled_faults.len()];
+        Self { period, buses, scheduled_faults, doubted_while_open: Vec::new() }
     }
 
     pub fn see(&mut self, entry: &Entry) {
+        match &entry.what {
+            HostEvent::Refused(session, why) if self.explains(entry.bus, entry.at, why) => {
+                self.buses[entry.bus].refused.push(*session);
+            }
+            HostEvent::Report(event)
+                if event.kind == EventKind::InDoubt && self.is_hit(entry.at..entry.at, opens_a_line) =>
+            {
+                self.doubted_while_open.push(event.session);
+            }
+            _ => {}
+        }
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.outages.last_mut()) {
             (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
@@ -71,39 +87,54 @@ impl Deliveries {
         })
     }
 
+    /// Whether a fault of this very bus accounts for its refusal of a forecast `at` that time.
+    fn explains(&self, bus: usize, at: Instant, why: &ForecastError) -> bool {
+        let mut in_force = self.scheduled_faults[bus].iter().filter(|fault| self.overlaps(fault, &(at..at)));
+        match why {
+            ForecastError::FromTheFuture(_) => in_force.any(is_of_a_clock),
+            ForecastError::Invalid(_) => {
+                in_force.any(|fault| fault.effect == Effect::OldBundle { change: Change::Device })
+            }
+            _ => false,
+        }
+    }
+
     fn has_clock_fault(&self, bus: usize) -> bool {
-        let is_of_a_clock = |scheduled: &ScheduledFault| {
-            matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
-        };
         self.scheduled_faults[bus].iter().any(is_of_a_clock)
     }
 
     /// Whether some wall clock was wrong during the session that was `issued` then.
     pub fn has_wrong_wall_clock(&self, issued: Instant) -> bool {
-        self.is_hit(issued, |effect| matches!(effect, Effect::WallClock { .. }))
+        self.is_hit(issued..issued + DEADLINE, |effect| matches!(effect, Effect::WallClock { .. }))
     }
 
-    /// Whether some bundle lacked a line then. All of the smaller tree that it describes may have restarted.
-    pub fn has_open_switch(&self, issued: Instant) -> bool {
-        self.is_hit(issued, |effect| effect == Effect::OldBundle { change: Change::Switch })
+    /// Whether some bundle lacked a line during `session`, or when a bus said that it was in doubt about it. All of the
+    /// smaller tree that such a bundle describes may have restarted.
+    pub fn has_open_switch(&self, session: Session) -> bool {
+        let issued = self.issued(session);
+        self.is_hit(issued..issued + DEADLINE, opens_a_line) || self.doubted_while_open.contains(&session)
     }
 
-    fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
+    fn is_hit(&self, span: Range<Instant>, is_such: impl Fn(Effect) -> bool) -> bool {
         let mut faults = self.scheduled_faults.iter().flatten();
-        faults.any(|scheduled| {
-            let began = self.issued(scheduled.session) + scheduled.after;
-            is_such(scheduled.effect)
-                && began < issued + DEADLINE
-                && scheduled.lasts.is_none_or(|lasts| issued < began + lasts + SETTLING)
-        })
+        faults.any(|scheduled| is_such(scheduled.effect) && self.overlaps(scheduled, &span))
+    }
+
+    fn overlaps(&self, scheduled: &ScheduledFault, span: &Range<Instant>) -> bool {
+        let began = self.issued(scheduled.session) + scheduled.after;
+        began <= span.end && scheduled.lasts.is_none_or(|lasts| span.start < began + lasts + SETTLING)
     }
 
     pub fn issued(&self, session: Session) -> Instant {
         Instant::default() + self.period * (session.0 - 1)
     }
 
-    /// Whether the forecast could not reach a running controller at `bus` before the next one was issued.
+    /// Whether the forecast could not reach a running controller at `bus` before the next one was issued, or a fault
+    /// made that controller refuse it.
     fn never_reached(&self, bus: usize, session: Session) -> bool {
+        if self.buses[bus].refused.contains(&session) {
+            return true;
+        }
         let issued = self.issued(session);
         let mut wait = Some(Duration::ZERO);
         for scheduled in self.scheduled_faults[bus].iter().filter(|scheduled| scheduled.session == session) {
@@ -119,4 +150,12 @@ impl Deliveries {
             arrival >= replaced || self.buses[bus].outages.iter().any(hides_it)
         })
     }
+}
+
+fn is_of_a_clock(scheduled: &ScheduledFault) -> bool {
+    matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
+}
+
+fn opens_a_line(effect: Effect) -> bool {
+    effect == Effect::OldBundle { change: Change::Switch }
 }

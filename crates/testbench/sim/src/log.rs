@@ -1,7 +1,7 @@
 //! What the hosts tell the outside world.
 
 use crate::machine::IterateDigest;
-use feederwide_controller::{Event, Order};
+use feederwide_controller::{Event, ForecastError, Order};
 use feederwide_grid::Case;
 use feederwide_model::{Epoch, HostId, Instant, Port, Session};
 use feederwide_plant::Mode;
@@ -24,6 +24,8 @@ pub(crate) struct Entry {
 pub(crate) enum HostEvent {
     /// The controller reported this.
     Report(Box<Event>),
+    /// It did not take the forecast of this session.
+    Refused(Session, ForecastError),
     /// The driver was given this order.
     Told(Order),
     /// The device at this position among the bus's own changed its mode.
@@ -75,6 +77,7 @@ impl Entry {
         match self.what {
             HostEvent::Report(event) => push(What::Report(*event)),
             HostEvent::Told(_)
+            | HostEvent::Refused(..)
             | HostEvent::ClockStopped(_)
             | HostEvent::SpedUp(..)
             | HostEvent::Observation(_) => Ok(()),

@@ -250,30 +250,46 @@ impl SessionCheck<'_> {
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        // After a long stop of its clock, a forecast can look older to a bus than its own boot.
-        let has_stood_still = |bus: usize| {
-            let mut stops =
-                self.allowances.stopped_clocks.iter().filter(|stop| stop.bus == self.history.bus_id(bus));
-            stops.any(|stop| stop.from_s + LONG_STOP_S < stop.until_s && stop.from_s < doubted[bus])
+        // A bus that has restarted cannot know that it did not vote, and one that has stood still cannot tell it.
+        let is_left_guessing = |bus: usize| {
+            decided_s == NEVER
+                && (0..voted.len()).any(|other| self.has_stood_still(other, doubted[bus]))
+                && self.last_by(Kind::Restart, doubted[bus])[bus] >= self.issued_s()
         };
+        let is_excused = |bus: usize| self.has_stood_still(bus, doubted[bus]) || is_left_guessing(bus);
         let is_voteless: Vec<_> =
-            (0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !has_stood_still(bus)).collect();
+            (0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !is_excused(bus)).collect();
         let is_voteless = |bus: usize| is_voteless[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
-        let looks_old =
-            self.have_all_restarted_by(first_s) || self.allowances.undatable.contains(&self.session);
-        if !(self.allowances.faults && decided_s == NEVER && looks_old) {
+        let is_undatable = self.allowances.undatable.contains(&self.session);
+        let looks_old = if decided_s == NEVER {
+            is_undatable || self.have_all_restarted_by(first_s)
+        } else {
+            // A restart can make the tree a larger one, whose other buses know how old the forecast is.
+            is_undatable && self.last_by(Kind::Restart, decided_s).iter().any(|&time| time > first_s)
+        };
+        if !(self.allowances.faults && looks_old) {
             self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
         }
     }
 
+    /// Whether a long stop of its clock, begun by `until_s`, can make the forecast look older to `bus` than its own boot.
+    fn has_stood_still(&self, bus: usize, until_s: f64) -> bool {
+        let stops = self.allowances.stopped_clocks.iter().filter(|stop| stop.bus == self.history.bus_id(bus));
+        stops
+            .filter(|stop| stop.from_s + LONG_STOP_S < stop.until_s && stop.from_s < until_s)
+            .any(|stop| self.issued_s() < stop.until_s + LONG_STOP_S)
+    }
+
     /// Whether every bus restarted between the issue of the forecast and `until_s`.
     fn have_all_restarted_by(&self, until_s: f64) -> bool {
-        let issued_s = self.history.issued_by_s(self.session, self.allowances.period_s);
-        self.last_by(Kind::Restart, until_s)
-            .iter()
-            .all(|&time| time >= issued_s - self.allowances.clock_error_s)
+        let issued_s = self.issued_s();
+        self.last_by(Kind::Restart, until_s).iter().all(|&time| time >= issued_s)
+    }
+
+    fn issued_s(&self) -> f64 {
+        self.history.issued_by_s(self.session, self.allowances.period_s) - self.allowances.clock_error_s
     }
 
     /// Every bus that was up said by its deadline how the session stood.

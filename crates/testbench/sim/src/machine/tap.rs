@@ -3,7 +3,7 @@
 use super::inspector::{Inspector, SavedIterates};
 use crate::Bug;
 use crate::log::HostEvent;
-use feederwide_controller::{Action, Controller, ForecastKind, ForecastRecord, Slot};
+use feederwide_controller::{Action, Controller, ForecastError, ForecastKind, ForecastRecord, Slot};
 use feederwide_host::{Record, Tap};
 use feederwide_model::{BusId, Port, Session, Site};
 
@@ -89,6 +89,11 @@ impl Tap for Probe {
         self.inspect(site, |inspector| {
             if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
         });
+    }
+
+    fn refused_forecast(&mut self, site: &Site, session: Session, why: &ForecastError) {
+        let place = self.inspect(site, |_| {});
+        self.seen.push((place, HostEvent::Refused(session, why.clone())));
     }
 
     fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {
