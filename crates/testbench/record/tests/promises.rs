@@ -3,7 +3,9 @@
 mod script;
 
 use feederwide_model::{BusId, Power, Session};
-use feederwide_record::{Allowances, AssumedRow, EventRow, Figures, Kind, Promise, Record, Verdict, verify};
+use feederwide_record::{
+    Allowances, AssumedRow, EventRow, Figures, Kind, Promise, Record, StoppedClock, Verdict, verify,
+};
 use script::{BUS, Script};
 
 fn with_faults() -> Allowances {
@@ -225,12 +227,7 @@ fn doubt_without_a_vote_needs_every_bus_to_have_restarted_since_the_forecast() {
 
 #[test]
 fn a_stopped_clock_excuses_doubt_only_about_an_earlier_forecast_and_only_at_that_bus_or_a_restarted_one() {
-    let doubter = {
-        let mut record = Record::default();
-        add(&mut record, 0.0, Kind::InDoubt, 3);
-        record.events[0].bus
-    };
-    let other = Script::new().case.sites().iter().map(|site| site.bus).find(|&bus| bus != doubter).unwrap();
+    let (doubter, other) = (BUS, BusId(7));
     let is_voteless = |bus: BusId, until_s: f64, restart_s: f64| {
         let stopped_clocks = vec![StoppedClock { bus, from_s: 500.0, until_s }];
         let plant = |record: &mut Record| {
