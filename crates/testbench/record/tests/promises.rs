@@ -188,6 +188,21 @@ fn a_failure_must_be_reported_and_in_time() {
 }
 
 #[test]
+fn a_report_may_be_late_by_just_the_time_that_its_clock_stood_still() {
+    let is_excused = |bus, from_s: f64, for_s: f64| {
+        let stopped_clocks = vec![StoppedClock { bus, from_s, until_s: from_s + for_s }];
+        let late = |record: &mut Record| last(record, Kind::Failed, 3).time_s = 662.5;
+        verdict_with(Allowances { stopped_clocks, ..with_faults() }, late).breaches.is_empty()
+    };
+    assert!(is_excused(BUS, 610.0, 1.6));
+    assert!(
+        !is_excused(BUS, 610.0, 1.4)
+            && !is_excused(BUS, 590.0, 1.6)
+            && !is_excused(BusId(BUS.0 + 1), 610.0, 1.6)
+    );
+}
+
+#[test]
 fn only_a_bus_that_was_down_may_stay_silent() {
     let silent_after_outage = |restart_s: f64| {
         move |record: &mut Record| {
