@@ -60,7 +60,10 @@ Seeds are those of `feederwide sweep`, at the commit named.
 | `--failover` 2404, `3676e56` | takeovers left a whole tree on one host, whose wall clock was behind, and it committed a session twice. Each simulated *bus* used to have a wall clock, which hid this | a host corrects its clock by those of its groups |
 | `--failover` 23, `ff6e39d` | of three hosts one was down and one had a clock that was ahead, so every bus was in doubt without having voted | two clocks cannot tell which is wrong. The check allows it for just those sessions (`undatable`) |
 | `--failover`, 129 of 100,000 at `404356e` | every bus was in doubt without having voted, because hosts believed one other clock that was ahead, or had been until a moment ago | a host believes a single other clock only while it stands in, and `undatable` lasts 10 s past the fault |
-| 49207 and others, `404356e` | a bus whose clock had stood still took a forecast for older than its boot, and could not tell a restarted bus that it had not voted | the doubt is true to what they know, so the check allows it. It no longer excuses a stopped bus for forecasts issued after the stop |
+| 49207 and others, `404356e` | a bus whose clock had stood still took a forecast for older than its boot, and could not tell a restarted bus that it had not voted | left failing: promise 3 says `failed`. The check no longer excuses the stopped bus itself for forecasts issued after the stop |
+| 27156, 29433, 47458, 66086, `404356e` | buses whose old bundle cut their tree smaller were in doubt without a vote, about an earlier session or one that the whole tree then committed | left failing |
+| 22715, 28567, `--failover` 167119, `404356e` | a session is missing from the record, after faults of clocks or bundles at every bus that it reached | left failing |
+| 204342, before `63ef472` | the centre's clock stood still behind a cut, and it gave up on the next sessions within a second | left failing |
 | 27370 and others, `404356e` | the only buses that a forecast reached refused it, because their clocks were behind | the client was told. The session is `withheld`, if a fault of that very bus explains each refusal |
 | the kept case `clock-jump` | it had passed by luck, and failed on 1 of 30 other seeds at `d06a5ea`. The one datagram that told a link of a jump of its clock could be lost | the report is repeated |
 

@@ -241,7 +241,7 @@ fn doubt_without_a_vote_needs_every_bus_to_have_restarted_since_the_forecast() {
 }
 
 #[test]
-fn a_stopped_clock_excuses_doubt_only_about_an_earlier_forecast_and_only_at_that_bus_or_a_restarted_one() {
+fn a_stopped_clock_excuses_doubt_only_about_an_earlier_forecast_and_only_at_that_bus() {
     let (doubter, other) = (BUS, BusId(7));
     let is_voteless = |bus: BusId, until_s: f64, restart_s: f64| {
         let stopped_clocks = vec![StoppedClock { bus, from_s: 500.0, until_s }];
@@ -254,8 +254,7 @@ fn a_stopped_clock_excuses_doubt_only_about_an_earlier_forecast_and_only_at_that
         breaches.iter().any(|breach| breach.detail.contains("without having voted"))
     };
     assert!(!is_voteless(doubter, 610.0, 450.0) && is_voteless(doubter, 590.0, 450.0));
-    assert!(!is_voteless(other, 610.0, 620.0));
-    assert!(is_voteless(other, 590.0, 620.0) && is_voteless(other, 610.0, 450.0));
+    assert!(is_voteless(other, 610.0, 620.0) && is_voteless(other, 610.0, 450.0));
 }
 
 #[test]

@@ -12,8 +12,6 @@ pub(crate) struct Deliveries {
     period: Duration,
     scheduled_faults: Vec<Vec<ScheduledFault>>,
     buses: Vec<Uptime>,
-    /// Those that were reported as in doubt while some bundle lacked a line.
-    doubted_while_open: Vec<Session>,
 }
 
 /// When a bus was dead or paused.
@@ -38,21 +36,14 @@ const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 impl Deliveries {
     /// Takes the scheduled faults at each bus.
     pub fn new(period: Duration, scheduled_faults: Vec<Vec<ScheduledFault>>) -> Self {
-        let buses = vec![Uptime::default(); scheduled_faults.len()];
-        Self { period, buses, scheduled_faults, doubted_while_open: Vec::new() }
+        Self { period, buses: vec![Uptime::default(); scheduled_faults.len()], scheduled_faults }
     }
 
     pub fn see(&mut self, entry: &Entry) {
-        match &entry.what {
-            HostEvent::Refused(session, why) if self.explains(entry.bus, entry.at, why) => {
-                self.buses[entry.bus].refused.push(*session);
-            }
-            HostEvent::Report(event)
-                if event.kind == EventKind::InDoubt && self.is_hit(entry.at..entry.at, opens_a_line) =>
-            {
-                self.doubted_while_open.push(event.session);
-            }
-            _ => {}
+        if let HostEvent::Refused(session, why) = &entry.what
+            && self.explains(entry.bus, entry.at, why)
+        {
+            self.buses[entry.bus].refused.push(*session);
         }
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.outages.last_mut()) {
@@ -89,7 +80,9 @@ impl Deliveries {
 
     /// Whether a fault of this very bus accounts for its refusal of a forecast `at` that time.
     fn explains(&self, bus: usize, at: Instant, why: &ForecastError) -> bool {
-        let mut in_force = self.scheduled_faults[bus].iter().filter(|fault| self.overlaps(fault, &(at..at)));
+        let mut in_force = self.scheduled_faults[bus]
+            .iter()
+            .filter(|fault| self.overlaps(fault, at..at + Duration::from_micros(1)));
         match why {
             ForecastError::FromTheFuture(_) => in_force.any(is_of_a_clock),
             ForecastError::Invalid(_) => {
@@ -105,24 +98,22 @@ impl Deliveries {
 
     /// Whether some wall clock was wrong during the session that was `issued` then.
     pub fn has_wrong_wall_clock(&self, issued: Instant) -> bool {
-        self.is_hit(issued..issued + DEADLINE, |effect| matches!(effect, Effect::WallClock { .. }))
+        self.is_hit(issued, |effect| matches!(effect, Effect::WallClock { .. }))
     }
 
-    /// Whether some bundle lacked a line during `session`, or when a bus said that it was in doubt about it. All of the
-    /// smaller tree that such a bundle describes may have restarted.
-    pub fn has_open_switch(&self, session: Session) -> bool {
-        let issued = self.issued(session);
-        self.is_hit(issued..issued + DEADLINE, opens_a_line) || self.doubted_while_open.contains(&session)
+    /// Whether some bundle lacked a line then. All of the smaller tree that it describes may have restarted.
+    pub fn has_open_switch(&self, issued: Instant) -> bool {
+        self.is_hit(issued, |effect| effect == Effect::OldBundle { change: Change::Switch })
     }
 
-    fn is_hit(&self, span: Range<Instant>, is_such: impl Fn(Effect) -> bool) -> bool {
+    fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
         let mut faults = self.scheduled_faults.iter().flatten();
-        faults.any(|scheduled| is_such(scheduled.effect) && self.overlaps(scheduled, &span))
+        faults.any(|fault| is_such(fault.effect) && self.overlaps(fault, issued..issued + DEADLINE))
     }
 
-    fn overlaps(&self, scheduled: &ScheduledFault, span: &Range<Instant>) -> bool {
+    fn overlaps(&self, scheduled: &ScheduledFault, span: Range<Instant>) -> bool {
         let began = self.issued(scheduled.session) + scheduled.after;
-        began <= span.end && scheduled.lasts.is_none_or(|lasts| span.start < began + lasts + SETTLING)
+        began < span.end && scheduled.lasts.is_none_or(|lasts| span.start < began + lasts + SETTLING)
     }
 
     pub fn issued(&self, session: Session) -> Instant {
@@ -154,8 +145,4 @@ impl Deliveries {
 
 fn is_of_a_clock(scheduled: &ScheduledFault) -> bool {
     matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
-}
-
-fn opens_a_line(effect: Effect) -> bool {
-    effect == Effect::OldBundle { change: Change::Switch }
 }

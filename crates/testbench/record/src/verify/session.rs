@@ -250,26 +250,15 @@ impl SessionCheck<'_> {
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        // A bus that has restarted cannot know that it did not vote, and one that has stood still cannot tell it.
-        let is_left_guessing = |bus: usize| {
-            decided_s == NEVER
-                && (0..voted.len()).any(|other| self.has_stood_still(other, doubted[bus]))
-                && self.last_by(Kind::Restart, doubted[bus])[bus] >= self.issued_s()
-        };
-        let is_excused = |bus: usize| self.has_stood_still(bus, doubted[bus]) || is_left_guessing(bus);
-        let is_voteless: Vec<_> =
-            (0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !is_excused(bus)).collect();
+        let is_voteless: Vec<_> = (0..voted.len())
+            .map(|bus| voted[bus] > doubted[bus] && !self.has_stood_still(bus, doubted[bus]))
+            .collect();
         let is_voteless = |bus: usize| is_voteless[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
-        let is_undatable = self.allowances.undatable.contains(&self.session);
-        let looks_old = if decided_s == NEVER {
-            is_undatable || self.have_all_restarted_by(first_s)
-        } else {
-            // A restart can make the tree a larger one, whose other buses know how old the forecast is.
-            is_undatable && self.last_by(Kind::Restart, decided_s).iter().any(|&time| time > first_s)
-        };
-        if !(self.allowances.faults && looks_old) {
+        let looks_old =
+            self.have_all_restarted_by(first_s) || self.allowances.undatable.contains(&self.session);
+        if !(self.allowances.faults && decided_s == NEVER && looks_old) {
             self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
         }
     }
