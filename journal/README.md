@@ -34,6 +34,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [Votes](votes.md): why there are no rounds of voting.
 - [The commit](commit.md): how late the decision may be made.
 - [The transport](transport.md): sending copies of a datagram to shorten its delay.
+- [Encryption](encryption.md): a Noise handshake and a cipher without nonces, and what they cost.
 - [Tree-wide parameters](tree-wide-parameters.md): making sure that all buses use the same prices and settings.
 
 ## Forecasts and sessions
@@ -51,6 +52,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [One host](one-host.md): the same code in the daemon and the simulator, one fence, bad disks and reloads.
 - [Paused machines](paused-machines.md): clocks that stand still, and one supervisor of devices for the daemon and the simulator.
 - [Failover](failover.md): how a standby takes over from a dead machine.
+- [Cut paths](cut-paths.md): forwarding round a cut between two live hosts, against taking over.
 - [Failover groups](failover-groups.md): how many hosts decide on a takeover, and which.
 
 ## Devices
@@ -77,6 +79,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 
 ## Testing and measuring
 - [The simulator](simulator.md): making it fast, parallel and exactly repeatable.
+- [Processor time](processor-time.md): where the simulator and the daemon spend it, and attempts to save some.
 - [Seeded faults](faults.md): what simulations with random faults found.
 - [The model check](model-check.md): exploring every state of the protocol on small trees.
 - [Test networks](test-networks.md): generating networks that are hard but feasible.

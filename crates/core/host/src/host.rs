@@ -67,7 +67,6 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let nonce = u64::from_le_bytes(entropy.draw());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -76,7 +75,7 @@ impl<T: Tap> Host<T> {
             buses: config.buses.iter().map(bus).collect(),
             bus_numbers: Vec::new(),
             shards: Vec::new(),
-            failover: Failover::boot(config.failover.clone(), nonce, clock_epoch(now), now.instant),
+            failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             schedule: Schedule::default(),
             saving: Vec::new(),
@@ -110,10 +109,12 @@ impl<T: Tap> Host<T> {
         if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
-            let has_restarted = controller.on_datagram(now, port, datagram).is_some() && *is_caught_up;
+            let has_restarted = controller.on_datagram(now, port, datagram).is_some();
+            // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
+            let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
-            if has_restarted {
+            if has_restarted && (is_caught_up || !self.is_in_shard(from, shard)) {
                 self.doubt_lease(place, port, now);
             }
         }

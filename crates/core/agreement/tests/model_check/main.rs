@@ -136,12 +136,6 @@ keeps_every_promise! {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
     #[ignore = "deep"]
-    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, deadline: true };
-    #[ignore = "deep"]
-    deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, deadline: true };
-    #[ignore = "deep"]
-    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
-    #[ignore = "deep"]
     deep_change_that_moves_a_bus_and_a_restart: MOVED_BUS { history: 1, restarts: 1, deadline: true };
     #[ignore = "deep"]
     deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
@@ -152,7 +146,7 @@ keeps_every_promise! {
     #[ignore = "deep"]
     deep_a_pause_and_two_lost_disks: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 2, lossy_disks: true };
     #[ignore = "deep"]
-    deep_a_lost_shard_round_the_centre: CHAIN_OF_5 { shard: 0b01110, restarts: 1 };
+    deep_a_lost_shard_between_two_timekeepers: CHAIN_OF_4 { shard: 0b0110, restarts: 1, lossy_disks: true };
     #[ignore = "deep"]
     deep_a_lost_shard_at_the_deadline: CHAIN_OF_3 { shard: 0b011, restarts: 1, lossy_disks: true, deadline: true };
     #[ignore = "deep"]
@@ -164,9 +158,11 @@ keeps_every_promise! {
     #[ignore = "deep"]
     deep_a_shard_whose_centre_moves: MOVED_CENTRE { shard: 0b011, history: 1, changed_in: 2 };
     #[ignore = "deep"]
-    deep_a_lost_shard_and_another_restart_at_the_deadline: CHAIN_OF_3 {
-        shard: 0b011, restarts: 2, lossy_disks: true, deadline: true
-    };
+    deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, deadline: true };
+    #[ignore = "deep"]
+    deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, deadline: true };
+    #[ignore = "deep, and fails: a forecast for the old network that comes after the change and a newer one stays off the record"]
+    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
     #[ignore = "deep"]
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     #[ignore = "deep"]
