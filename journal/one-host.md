@@ -63,7 +63,7 @@ Seeds are those of `feederwide sweep`, at the commit named.
 | 49207 and others, `404356e` | a bus whose clock had stood still took a forecast for older than its boot, and could not tell a restarted bus that it had not voted | left failing: promise 3 says `failed`. The check no longer excuses the stopped bus itself for forecasts issued after the stop |
 | 27156, 29433, 47458, 66086, `404356e` | buses whose old bundle cut their tree smaller were in doubt without a vote, about an earlier session or one that the whole tree then committed | left failing |
 | 22715, 28567, `--failover` 167119, `404356e` | a session is missing from the record, after faults of clocks or bundles at every bus that it reached | left failing |
-| 204342, before `63ef472` | the centre's clock stood still behind a cut, and it gave up on the next sessions within a second | left failing |
+| 204342, before `63ef472` | the centre's clock stood still for 59 s. Until a link has learnt of that, it takes the centre's datagrams to be 59 s old, so one neighbour took the tree's time to be that far ahead, and dated the next forecast by it | left failing. Clocks are compared again every minute and with each forecast, so with two more sessions added to the case, both are applied. A link that finds a jump should have its clocks told again |
 | 27370 and others, `404356e` | the only buses that a forecast reached refused it, because their clocks were behind | the client was told. The session is `withheld`, if a fault of that very bus explains each refusal |
 | the kept case `clock-jump` | it had passed by luck, and failed on 1 of 30 other seeds at `d06a5ea`. The one datagram that told a link of a jump of its clock could be lost | the report is repeated |
 
