@@ -250,14 +250,9 @@ impl SessionCheck<'_> {
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        // After a long stop of its clock, a forecast can look older to a bus than its own boot.
-        let has_stood_still = |bus: usize| {
-            let mut stops =
-                self.allowances.stopped_clocks.iter().filter(|stop| stop.bus == self.history.bus_id(bus));
-            stops.any(|stop| stop.from_s + LONG_STOP_S < stop.until_s && stop.from_s < doubted[bus])
-        };
-        let is_voteless: Vec<_> =
-            (0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !has_stood_still(bus)).collect();
+        let is_voteless: Vec<_> = (0..voted.len())
+            .map(|bus| voted[bus] > doubted[bus] && !self.has_stood_still(bus, doubted[bus]))
+            .collect();
         let is_voteless = |bus: usize| is_voteless[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
@@ -268,12 +263,22 @@ impl SessionCheck<'_> {
         }
     }
 
+    /// Whether a long stop of its clock, begun by `until_s`, can make the forecast look older to `bus` than its own boot.
+    fn has_stood_still(&self, bus: usize, until_s: f64) -> bool {
+        let stops = self.allowances.stopped_clocks.iter().filter(|stop| stop.bus == self.history.bus_id(bus));
+        stops
+            .filter(|stop| stop.from_s + LONG_STOP_S < stop.until_s && stop.from_s < until_s)
+            .any(|stop| self.issued_s() < stop.until_s + LONG_STOP_S)
+    }
+
     /// Whether every bus restarted between the issue of the forecast and `until_s`.
     fn have_all_restarted_by(&self, until_s: f64) -> bool {
-        let issued_s = self.history.issued_by_s(self.session, self.allowances.period_s);
-        self.last_by(Kind::Restart, until_s)
-            .iter()
-            .all(|&time| time >= issued_s - self.allowances.clock_error_s)
+        let issued_s = self.issued_s();
+        self.last_by(Kind::Restart, until_s).iter().all(|&time| time >= issued_s)
+    }
+
+    fn issued_s(&self) -> f64 {
+        self.history.issued_by_s(self.session, self.allowances.period_s) - self.allowances.clock_error_s
     }
 
     /// Every bus that was up said by its deadline how the session stood.
