@@ -253,7 +253,14 @@ impl Solver {
             Method::Curvature if self.is_deep => (DEEP_GAIN, DEEP_WIDENING),
             Method::Curvature => (1.0, 0.0),
         };
-        self.limits.penalties(site, line, &self.scales, gain, widening + self.damping.oscillation())
+        let widened =
+            |by| self.limits.penalties(site, line, &self.scales, gain, by + self.damping.oscillation());
+        if widening == 0.0 {
+            return widened(0.0);
+        }
+        // On a flat voltage profile hundreds of wide corners push at once. Their gap then eats the margin, and they narrow.
+        let affordable = self.scales.inset().units.min(1.0);
+        LimitPenalties { current: widened(widening).current, ..widened(affordable * widening) }
     }
 
     fn solve_fed_bus(&mut self, step: &Step, line: &Line) -> Solved {
