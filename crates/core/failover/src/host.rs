@@ -6,7 +6,7 @@ use crate::replication::Inbox;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Forward, HostState, Message, Stamp};
 use crate::{Group, Lease, RecordKey};
-use feederwide_link::LinkKeys;
+use feederwide_link::{Key, LinkKeys};
 use feederwide_model::{Epoch, HostId, Instant, UnixTime};
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -57,18 +57,6 @@ pub enum Action {
         /// The time from one to the next.
         gap: Duration,
     },
-    /// Boot a shard's controllers from this host's disk, and [`copy`](Failover::copy) all that they start from.
-    Start {
-        /// The shard, by its home.
-        shard: HostId,
-        /// Their epoch.
-        epoch: Epoch,
-    },
-    /// Drop a shard's controllers, and write nothing more to its devices.
-    Stop {
-        /// The shard, by its home.
-        shard: HostId,
-    },
     /// Put another host's record on this host's disk. Nothing waits for that to be durable.
     Store {
         /// The shard that the record is said to belong to.
@@ -83,7 +71,8 @@ pub enum Action {
 /// The failover of one host, for one run of its process.
 ///
 /// Call [`poll`](Self::poll) after the boot, after any batch of inputs, and at the time it last returned. Ask for a
-/// shard's [`lease`](Self::lease) each time before its controllers act, because the process may have been paused.
+/// shard's [`lease`](Self::lease) each time before its controllers act, because the process may have been paused. When a
+/// lease is new, [`copy`](Self::copy) all the records that they start from.
 #[derive(Clone, Debug)]
 pub struct Failover {
     pub(crate) own: Process,
@@ -91,6 +80,8 @@ pub struct Failover {
     pub(crate) peers: Vec<Peer>,
     pub(crate) takeovers: u64,
     pub(crate) rejected: u64,
+    /// The seed of the next new peer's secret.
+    secret: Key,
     rate_bit_s: Option<u64>,
     revisions: BTreeMap<HostId, u32>,
     has_working_disk: bool,
@@ -126,20 +117,27 @@ impl Shard {
     pub fn home(&self) -> HostId {
         self.member.group().home
     }
+
+    fn has_candidate(&self, host: HostId) -> bool {
+        self.member.group().rank_of(host).is_some()
+    }
 }
 
 impl Failover {
-    /// Starts a process. `nonce` must be random.
+    /// Starts a process. `seed` must be random.
     ///
     /// `clock_epoch` is the wall clock in milliseconds. Epochs are never below it, which keeps them rising when a whole
     /// group has restarted and forgotten them. A wrong clock costs only another try; see [`outbid`](Self::outbid).
-    pub fn boot(config: Config, nonce: u64, clock_epoch: Epoch, now: Instant) -> Self {
+    pub fn boot(config: Config, seed: [u8; 32], clock_epoch: Epoch, now: Instant) -> Self {
+        let Key(name) = Key(seed).derive(&"nonce");
+        let nonce = u64::from_le_bytes(std::array::from_fn(|index| name[index]));
         let mut failover = Self {
             own: Process { host: config.host, nonce },
             shards: Vec::new(),
             peers: Vec::new(),
             takeovers: 0,
             rejected: 0,
+            secret: Key(seed),
             rate_bit_s: None,
             revisions: BTreeMap::new(),
             has_working_disk: true,
@@ -176,7 +174,10 @@ impl Failover {
         }
         for (other, keys) in keys {
             let kept = peers.extract_if(.., |peer| peer.host == other).next();
-            let mut peer = kept.unwrap_or_else(|| Peer::new(host, other, keys, now));
+            let mut peer = kept.unwrap_or_else(|| {
+                self.secret = self.secret.derive(&"next");
+                Peer::new(host, other, keys, self.secret.derive(&"peer"), now)
+            });
             peer.set_keys(host, keys);
             shards.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
             self.peers.push(peer);
@@ -285,10 +286,14 @@ impl Failover {
         out.append(&mut self.stores);
         // Witnesses alone are too few: a wrong clock would mislead its neighbours, and so count twice in its tree.
         if self.shards.iter().any(|shard| shard.member.group().has_standbys()) {
-            self.wall_clock
-                .compare(self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall));
+            let is_standing_in =
+                self.shards.iter().any(|shard| shard.running.is_some() && shard.home() != self.own.host);
+            self.wall_clock.compare(
+                self.peers.iter().filter(|peer| peer.is_heard(now)).filter_map(|peer| peer.wall),
+                is_standing_in,
+            );
         }
-        let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now, out)).min();
+        let lease_due = (0..self.shards.len()).filter_map(|shard| self.advance_lease(shard, now)).min();
         self.pool_copies(now);
         (0..self.peers.len()).for_each(|place| self.send_if_due(place, now, out));
         self.wake =
@@ -341,15 +346,11 @@ impl Failover {
     fn hear_copies(&mut self, place: usize, message: Message, now: Instant) {
         let peer = &mut self.peers[place];
         message.acks.iter().for_each(|&batch| peer.outbox.acknowledge(batch));
-        if !message.fragments.is_empty() {
-            peer.owe_ack(message.batch, now);
-        }
-        for fragment in message.fragments {
+        for fragment in peer.open_copies(&message, now) {
             let shard = fragment.shard;
             let is_standing_by = |own: &&mut Shard| {
-                let are_candidates =
-                    [self.own.host, peer.host].map(|host| own.member.group().rank_of(host).is_some());
-                own.home() == shard && own.running.is_none() && are_candidates == [true; 2]
+                let are_candidates = own.has_candidate(self.own.host) && own.has_candidate(peer.host);
+                own.home() == shard && own.running.is_none() && are_candidates
             };
             let record =
                 self.shards.iter_mut().find(is_standing_by).and_then(|own| own.inbox.take(fragment, now));
@@ -388,8 +389,8 @@ impl Failover {
         }
     }
 
-    /// Claims, renews or gives up one shard's lease, and starts or stops its controllers to match.
-    fn advance_lease(&mut self, index: usize, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+    /// Claims, renews or gives up one shard's lease.
+    fn advance_lease(&mut self, index: usize, now: Instant) -> Option<Instant> {
         if self.is_ready_for_handover(&self.shards[index], now) {
             self.shards[index].member.release(now);
         }
@@ -409,12 +410,10 @@ impl Failover {
         let (home, held) = (shard.home(), shard.member.lease(now).map(|lease| lease.epoch));
         if shard.running.take_if(|running| Some(running.epoch) != held).is_some() {
             self.peers.iter_mut().for_each(|peer| peer.outbox.forget(home));
-            out.push(Action::Stop { shard: home });
         }
         if let Some(epoch) = held.filter(|_| shard.running.is_none()) {
             shard.running = Some(Running { epoch, records: BTreeMap::new(), is_settled: false });
             self.takeovers += u64::from(home != self.own.host);
-            out.push(Action::Start { shard: home, epoch });
         }
         let stage = shard.member.claim(now).map(|claim| claim.stage);
         if std::mem::replace(&mut shard.told, stage) != stage && stage.is_some() {
@@ -474,6 +473,8 @@ impl Failover {
             grants: shared()
                 .filter_map(|shard| Some((shard.home(), shard.member.grant_for(process?)?)))
                 .collect(),
+            shares_records: shared()
+                .any(|shard| shard.has_candidate(to) && shard.has_candidate(self.own.host)),
         };
         let is_claiming = shared().any(|shard| shard.member.is_claiming(now));
         let is_successor =

@@ -2,16 +2,13 @@
 
 use crate::bus::{Bus, Running};
 use crate::disk::Disk;
-use crate::doubt::Cause;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{NEVER, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee, version_of,
 };
-use feederwide_failover::lease::Timing;
 use feederwide_failover::{Failover, sender_of};
-use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, HostId, Instant};
 use feederwide_supervisor::Answer;
 use std::collections::BTreeMap;
@@ -27,6 +24,8 @@ pub struct Host<T = ()> {
     pub(crate) settings: Settings,
     /// In the order of their numbers. A bus's *place* is its index here.
     pub(crate) buses: Vec<Bus>,
+    /// Their numbers, apart from the rest so that a search stays in the cache.
+    pub(crate) bus_numbers: Vec<BusId>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
@@ -68,15 +67,15 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
-        let nonce = u64::from_le_bytes(entropy.draw());
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
             number: config.failover.host,
             settings: config.settings,
             buses: config.buses.iter().map(bus).collect(),
+            bus_numbers: Vec::new(),
             shards: Vec::new(),
-            failover: Failover::boot(config.failover.clone(), nonce, clock_epoch(now), now.instant),
+            failover: Failover::boot(config.failover.clone(), entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             schedule: Schedule::default(),
             saving: Vec::new(),
@@ -110,11 +109,13 @@ impl<T: Tap> Host<T> {
         if let Some(Running { controller, is_caught_up, .. }) =
             running.as_mut().filter(|_| self.shards[*shard].may_act(now))
         {
-            let has_restarted = controller.on_datagram(now, port, datagram).is_some() && *is_caught_up;
+            let has_restarted = controller.on_datagram(now, port, datagram).is_some();
+            // Even a controller that has only just booted may have a successor, but its own shard cannot have heard that.
+            let (is_caught_up, shard) = (*is_caught_up, *shard);
             self.tap.given_datagram(&config.site, controller, port);
             self.schedule.mark(Task::Controller(place));
-            if has_restarted {
-                self.doubt_lease(place, Cause::Restart(port), now);
+            if has_restarted && (is_caught_up || !self.is_in_shard(from, shard)) {
+                self.doubt_lease(place, port, now);
             }
         }
         Ok(())
@@ -140,17 +141,11 @@ impl<T: Tap> Host<T> {
         if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
         }
-        let session = record.forecast.session;
-        let is_nearly_over = now.wall - record.issued + Timing::STANDARD.lease >= DEADLINE;
-        let may_be_committed = record.kind == ForecastKind::Real && is_nearly_over;
         if bus.held.keep(record, now.wall) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;
-        }
-        if may_be_committed {
-            self.doubt_lease(place, Cause::LateForecast(session), now.instant);
         }
         Ok(())
     }
@@ -222,6 +217,6 @@ impl<T: Tap> Host<T> {
     }
 
     pub(crate) fn place_of(&self, bus: BusId) -> Option<usize> {
-        self.buses.binary_search_by_key(&bus, |own| own.config.site.bus).ok()
+        self.bus_numbers.binary_search(&bus).ok()
     }
 }

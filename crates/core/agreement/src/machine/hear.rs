@@ -59,6 +59,12 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
+    /// Says that the deadline of a session runs from `age` ago at the latest. That does not show the session to be new.
+    pub fn backdate(&mut self, now: Instant, session: SessionId, age: Duration) {
+        self.dirty = true;
+        self.open_sessions.backdate(session, Start::at(now).earlier_by(age));
+    }
+
     fn note_issue(&mut self, session: SessionId, issued: Start, is_fresh: bool) {
         if !is_fresh {
             self.restarted_since = self.restarted_since.max(session);
@@ -244,6 +250,9 @@ impl<P: Payload> Agreement<P> {
         self.peers[port].versions = Versions { side, landmark, ..versions };
         if side != before.side {
             self.view = self.view.minus(before.side).plus(side);
+            if let Some(watermark) = &mut self.watermark {
+                watermark.note_change(self.session);
+            }
             self.votes.note(Change::Own);
         }
         if subtree.is_some() && subtree != self.peers[port].subtree {

@@ -166,7 +166,8 @@ impl Voting {
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
-        self.peers[port].held_back = Some(Box::new((message, timing.aged(update.age), now)));
+        self.peers[port].held_back =
+            Some(Box::new((message, timing.aged(update.age).doubting_uptime(update.excess), now)));
         true
     }
 
@@ -251,6 +252,10 @@ impl Voting {
                     out.push(Action::Report(report::event(event, site, self.certificate)))
                 }
             }
+        }
+        // The agreement may only just have learnt how old the session is.
+        if self.late_at().is_some_and(|at| at <= now) {
+            return self.advance((site, iteration, basis), (records, pending_io), now, out);
         }
         wake.into_iter().chain(self.late_at()).min()
     }
