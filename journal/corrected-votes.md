@@ -50,6 +50,22 @@ Some members never settled with them, and a run took three times as long. We did
 
 **Only deep trees correct their multipliers.** In shallow ones it gained nothing (955 of 959 either way). On member 41088, where 391 empty buses share one binding limit, it made a bound that was 2.5% low into one 125% low.
 
+## Results
+These are from `sim` on `field` at `056e668`, on members that had played no part. They are 50075 to 50099, the deepest from 50100 to 50299, and 30 of those from 50300, where the run was cut short. No promise was broken.
+[The page of results](../docs/results.md#shocks-cold-starts-and-radio) has the reference case, whose noon sessions fell from 35.5 s to 29.7 s.
+
+    feederwide generate cases --family 25 --first 50075 && feederwide bench cases cases
+
+| diameter | warm sessions in 60 s | target | cold |
+| --- | --- | --- | --- |
+| under 200 | 255 of 259 | all, **missed** | 54 of 55 |
+| 200 to 499 | 51 of 57 | 99.5% under 500, **missed** | 11 of 12 |
+| twins | 85 of 92 | 99%, **missed** | 13 of 19 |
+| long feeders | 33 of 49 | 95% with the twins, **missed** | 4 of 10 |
+
+The older code was not run on all of these, so the comparisons above are the better measure of the gain. The four shallow misses are members 50090 and 50312, and `d06a5ea` fails the same sessions.
+Three of the next row's were our own doing, on member 50314, and [have been mended since](margins.md).
+
 ## What is left
 - **Long feeders.** Neither end hears of the other before it must vote, and nothing that we tried changes that.
 - **Turbulence.** Where dozens of ratings begin to bind along one path, prices still swing by thousands for hundreds of hops. Moving each of fifteen constants by a factor of two to four changed little, except for [softer limits](margins.md).

@@ -62,6 +62,7 @@ deep network at noon then carried 528 kB a link in place of 450. With three byte
 
 Four times would let a limit come to rest at half its tolerance. **Three times went wrong at first:** on member 50068, a chain with a flat voltage profile, the soft corners and the margin together
 cost 1.3%, and all six sessions failed. The corners' complementarity gap is now charged to the margin, which shrinks to make room, and the five warm sessions are proved.
+On member 50314 the corners alone cost 3%. So the voltage's corners now narrow as the margin falls below one unit. Of 590 sessions, that misses 83. Corners that stay wide miss 86, and widening only the ratings misses 91.
 
 ## One allowance for a subtree
 Member 1017 of the [family](test-networks.md) never proved four of its six sessions. A limit's *complementarity gap* is its multiplier times the
