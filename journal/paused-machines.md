@@ -66,6 +66,16 @@ With paused machines in 40% of the scripts, 44 of the first 4,000 seeds failed, 
 At first only a controller that had caught up waited for its lease before it answered a restarted neighbour. But a machine can be paused just after a boot, or reload as it wakes, and
 three sweep seeds in 100,000 then fed a neighbour old iterates. Now every link out of a shard waits, which adds a round trip to each takeover.
 
+On seeds that played no part in those mends:
+
+| `feederwide sweep --from 720000` | failing | how |
+| --- | --- | --- |
+| `--seeds 5000` | 5 | 3 in doubt without a vote and 1 forecast that no bus reported, each with a stopped clock; 1 commit reported as failed, after every disk came back old and a clock jumped |
+| `--seeds 1000 --failover` | 0 | |
+
+No wrong setpoint is among them. Larger sweeps also find the [cases that remain](../docs/guarantees.md#paused-machines), such as a late commit where the timekeeper's
+clock stood still too (seed 63742).
+
 ## The checks
 Seeds 65171, and 53893 with standbys, failed because a bus whose clock had stood still for 1.5 s reported 1.5 s late. No bus that is cut off could do better, so the
 check was wrong. A report is now due later by exactly the time that its bus's clock stood still. A bus whose clock stood still for seconds may also use its provisional
