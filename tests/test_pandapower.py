@@ -91,6 +91,9 @@ def test_reactive_power_stays_within_limits_and_rating(limits, least_q_mvar, nar
     net = lane()
     pp.create_sgen(net, 2, 4.8, sn_mva=5, controllable=True, **limits)
     case = solved(net)
+    assert net.sgen.at[0, "q_mvar"] >= least_q_mvar - 1e-6
+    # The controllers may stop within 1% of the optimum, which is at the limit.
+    case.solve().to_pandapower(net)
     assert net.sgen.at[0, "q_mvar"] == pytest.approx(least_q_mvar, abs=1e-3)
     assert narrowed_by is None or f"by {narrowed_by} Mvar" in note(case, "narrowed")
 
