@@ -27,6 +27,19 @@ pub fn random_case(seed: u64) -> Case {
 }
 
 impl FrozenTree {
+    /// Settles the case that has these buses, devices and forecast, with energy and loss prices of 50.
+    #[expect(clippy::disallowed_methods, reason = "a case is most easily written as its files")]
+    pub fn from_files([buses, devices, forecast]: [String; 3]) -> Self {
+        let (folder, sessions) =
+            (tempfile::tempdir().unwrap(), "session,energy_price,loss_price\n1,50,50\n".into());
+        for (name, text) in
+            [("buses", buses), ("devices", devices), ("forecast", forecast), ("sessions", sessions)]
+        {
+            std::fs::write(folder.path().join(format!("{name}.csv")), text).unwrap();
+        }
+        Self::settled(Case::read(folder.path()).unwrap())
+    }
+
     /// Sweeps up and down the tree until the solvers have had time to settle.
     pub fn settled(case: Case) -> Self {
         let (network, problem) = (case.network(), case.problem(&case.network().trees()[0], SESSION));

@@ -2,6 +2,7 @@
 
 mod frozen_tree;
 mod search;
+mod three_phase_inverter;
 mod weak_service;
 
 use feederwide_certificate::unbalanced::{Summary, bound_cost, summarise};

@@ -2,39 +2,24 @@
 
 use crate::frozen_tree::FrozenTree;
 use feederwide_certificate::Obstacle;
-use feederwide_grid::Case;
 
 /// Three single-phase inverters export `kw` each, over a line with this reactance on each phase and between phases.
-#[expect(clippy::disallowed_methods, reason = "a case is most easily written as its files")]
 fn service(kw: f64, own_x_pu: f64, mutual_x_pu: f64) -> FrozenTree {
     let matrix = |own: f64, mutual: f64| {
         format!("{own} {mutual} {mutual} {mutual} {own} {mutual} {mutual} {mutual} {own}")
     };
     let (r, x) = (matrix(0.3, 0.1), matrix(own_x_pu, mutual_x_pu));
     let rows = |row: &dyn Fn(u8) -> String| (1..=3).map(row).collect::<String>();
-    let files = [
-        (
-            "buses.csv",
-            format!(
-                "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n\
-                 0,,123,,,,1,1,0 -120 120\n1,0,123,{r},{x},,0.6,1.1,\n"
-            ),
+    FrozenTree::from_files([
+        format!(
+            "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n\
+             0,,123,,,,1,1,0 -120 120\n1,0,123,{r},{x},,0.6,1.1,\n"
         ),
-        (
-            "devices.csv",
-            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n".to_owned()
-                + &rows(&|phase| format!("{phase},1,{phase},solar,{kw},0,-15,50,10\n")),
-        ),
-        (
-            "forecast.csv",
-            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,123,3,0,,\n".to_owned()
-                + &rows(&|phase| format!("1,1,{phase},,{kw},,{kw},{kw}\n")),
-        ),
-        ("sessions.csv", "session,energy_price,loss_price\n1,50,50\n".to_owned()),
-    ];
-    let folder = tempfile::tempdir().unwrap();
-    files.iter().for_each(|(name, text)| std::fs::write(folder.path().join(name), text).unwrap());
-    FrozenTree::settled(Case::read(folder.path()).unwrap())
+        "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n".to_owned()
+            + &rows(&|phase| format!("{phase},1,{phase},solar,{kw},0,-15,50,10\n")),
+        "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,123,3,0,,\n".to_owned()
+            + &rows(&|phase| format!("1,1,{phase},,{kw},,{kw},{kw}\n")),
+    ])
 }
 
 #[test]

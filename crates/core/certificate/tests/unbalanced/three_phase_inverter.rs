@@ -1,0 +1,46 @@
+//! A large three-phase inverter beside a single-phase load. One phase reaches its limit first, so the prices of the
+//! inverter's legs are far apart, and only their mean is held near its cost.
+
+use crate::frozen_tree::FrozenTree;
+use feederwide_grid::generate::Sampler;
+
+/// About 5 MVA at the end of a 12 kV line, in wye or in delta. A small single-phase inverter is on the same bus.
+fn lopsided(sampler: &mut Sampler) -> FrozenTree {
+    let length = sampler.between(0.8, 1.2);
+    let matrix = |own: f64, mutual: f64| {
+        let (own, mutual) = (length * own, length * mutual);
+        format!("{own} {mutual} {mutual} {mutual} {own} {mutual} {mutual} {mutual} {own}")
+    };
+    let line = format!("123,{},{},,0.95,1.05,", matrix(0.027, 0.009), matrix(0.06, 0.024));
+    let (kva, load_kw) = (sampler.between(4000.0, 6000.0), sampler.between(400.0, 700.0));
+    let (large, small) = (sampler.pick(&["123", "1231"]), sampler.pick(&["1", "2", "12"]));
+    FrozenTree::from_files([
+        format!(
+            "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n\
+             0,,123,,,,1.03,1.03,0 -120 120\n1,0,{line}\n2,1,{line}\n"
+        ),
+        format!(
+            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n\
+             0,2,{large},solar,{kva},,-15,2,0.4\n1,2,{small},solar,20,,-15,500,100\n"
+        ),
+        format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw\n\
+             1,2,,1,{load_kw},200,,\n1,2,0,,{kva},,0,{kva}\n1,2,1,,20,,0,20\n"
+        ),
+    ])
+}
+
+/// A few of the feeders are infeasible, since one inverter cannot pull their phases together.
+#[test]
+fn its_cost_is_proved_wherever_the_votes_meet() {
+    let mut trees: Vec<_> = (0..24).map(|seed| lopsided(&mut Sampler::new(seed, 5))).collect();
+    trees.retain(|tree| feederwide_central::optimum(&tree.problem()).unwrap().is_some());
+    assert!(trees.len() >= 20);
+    for tree in &trees {
+        for centre in 0..3 {
+            let certificate = tree.certify_at(centre).unwrap();
+            crate::assert_limits_and_cost(tree, &certificate);
+            assert!(certificate.proves_cost(), "{certificate:?}");
+        }
+    }
+}
