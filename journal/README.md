@@ -52,6 +52,7 @@ checks, and [gave the same verdicts](test-networks.md#is-the-verifier-strict-eno
 - [One host](one-host.md): the same code in the daemon and the simulator, one fence, bad disks and reloads.
 - [Paused machines](paused-machines.md): clocks that stand still, and one supervisor of devices for the daemon and the simulator.
 - [Failover](failover.md): how a standby takes over from a dead machine.
+- [Cut paths](cut-paths.md): forwarding round a cut between two live hosts, against taking over.
 - [Failover groups](failover-groups.md): how many hosts decide on a takeover, and which.
 
 ## Devices
