@@ -51,7 +51,7 @@ voltage law is a weighted square, like the current law, which makes the form the
 We had expected prices that are a few hops out of date to ruin the bound, since votes cannot correct them as they do in the balanced proof. They did not: in most sessions
 the cost is proved by the same vote as the limits.
 
-The one free number is `β`. With a tenth, a fifth and two fifths of the typical price, the same 53 of 60 noon sessions with a loss price of 0 were proved on the small feeders. Two fifths lost the bound on the 8500
+The one free number was `β`, in an inequality that [was later replaced](three-phase-inverters.md). With a tenth, a fifth and two fifths of the typical price, the same 53 of 60 noon sessions with a loss price of 0 were proved on the small feeders. Two fifths lost the bound on the 8500
 at noon, so we kept a tenth. Where the bound fails, prices are far below zero, and no setting that we tried recovered most of those sessions.
 
 **Can the tests fail?** We planted five bugs. The tests on whole trees caught three: no error in the legs' tangents, no curvature in a merge, and devices that do not pay for what they lend. They
