@@ -1,7 +1,7 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
 use crate::log::{Entry, HostEvent};
-use feederwide_controller::EventKind;
+use feederwide_controller::{EventKind, ForecastError};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
@@ -21,6 +21,8 @@ struct Uptime {
     outages: Vec<Range<Instant>>,
     has_caught_up: bool,
     restarts: Vec<Instant>,
+    /// The forecasts that it refused for a reason that a fault had given it.
+    refused: Vec<Session>,
 }
 
 /// The margin that controllers leave for an uptime's error, and that error itself.
@@ -38,6 +40,11 @@ impl Deliveries {
     }
 
     pub fn see(&mut self, entry: &Entry) {
+        if let HostEvent::Refused(session, why) = &entry.what
+            && self.explains(entry.bus, entry.at, why)
+        {
+            self.buses[entry.bus].refused.push(*session);
+        }
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.outages.last_mut()) {
             (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
@@ -71,10 +78,21 @@ impl Deliveries {
         })
     }
 
+    /// Whether a fault of this very bus accounts for its refusal of a forecast `at` that time.
+    fn explains(&self, bus: usize, at: Instant, why: &ForecastError) -> bool {
+        let mut in_force = self.scheduled_faults[bus]
+            .iter()
+            .filter(|fault| self.overlaps(fault, at..at + Duration::from_micros(1)));
+        match why {
+            ForecastError::FromTheFuture(_) => in_force.any(is_of_a_clock),
+            ForecastError::Invalid(_) => {
+                in_force.any(|fault| fault.effect == Effect::OldBundle { change: Change::Device })
+            }
+            _ => false,
+        }
+    }
+
     fn has_clock_fault(&self, bus: usize) -> bool {
-        let is_of_a_clock = |scheduled: &ScheduledFault| {
-            matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
-        };
         self.scheduled_faults[bus].iter().any(is_of_a_clock)
     }
 
@@ -90,20 +108,24 @@ impl Deliveries {
 
     fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
         let mut faults = self.scheduled_faults.iter().flatten();
-        faults.any(|scheduled| {
-            let began = self.issued(scheduled.session) + scheduled.after;
-            is_such(scheduled.effect)
-                && began < issued + DEADLINE
-                && scheduled.lasts.is_none_or(|lasts| issued < began + lasts + SETTLING)
-        })
+        faults.any(|fault| is_such(fault.effect) && self.overlaps(fault, issued..issued + DEADLINE))
+    }
+
+    fn overlaps(&self, scheduled: &ScheduledFault, span: Range<Instant>) -> bool {
+        let began = self.issued(scheduled.session) + scheduled.after;
+        began < span.end && scheduled.lasts.is_none_or(|lasts| span.start < began + lasts + SETTLING)
     }
 
     pub fn issued(&self, session: Session) -> Instant {
         Instant::default() + self.period * (session.0 - 1)
     }
 
-    /// Whether the forecast could not reach a running controller at `bus` before the next one was issued.
+    /// Whether the forecast could not reach a running controller at `bus` before the next one was issued, or a fault
+    /// made that controller refuse it.
     fn never_reached(&self, bus: usize, session: Session) -> bool {
+        if self.buses[bus].refused.contains(&session) {
+            return true;
+        }
         let issued = self.issued(session);
         let mut wait = Some(Duration::ZERO);
         for scheduled in self.scheduled_faults[bus].iter().filter(|scheduled| scheduled.session == session) {
@@ -119,4 +141,8 @@ impl Deliveries {
             arrival >= replaced || self.buses[bus].outages.iter().any(hides_it)
         })
     }
+}
+
+fn is_of_a_clock(scheduled: &ScheduledFault) -> bool {
+    matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
 }
