@@ -5,7 +5,7 @@ On EPRI's ckt7 with added solar, nearly every session failed with "the cost is n
 One inverter beside a single-phase load, on four buses, failed in the same way.
 
 **The cause.** [The bound](../docs/unbalanced.md#curvature-for-the-currents) took each leg by itself, so it let the three currents of an inverter move apart as easily as together. A single-phase inverter holds its leg's price near its own cost.
-A three-phase one holds only the mean of three prices. With one phase at its limit, we saw them 400 from that mean, against a typical price of 100. The Lagrangian then curves downwards for currents that move apart, and has no least value.
+A three-phase one holds only the mean of three prices. With one phase at its limit, we saw them over 400 from that mean, against a typical price of 100. The Lagrangian then curves downwards for currents that move apart, and has no least value.
 
 The random feeders already had such devices: on a three-phase bus, 70% are in wye or delta. But the test of tightness lets a tenth of its trees go unproved, and none was built around one large inverter.
 
@@ -45,7 +45,7 @@ Two cases of the 8500 had the same times as before.
 ## What remains unprovable
 **A large three-phase inverter on a weak neutral.** In the table, `Z0` is the zero-sequence impedance of the inverter's own branch, 5.4 pu, and `S` its rating on each phase. The bound knows the magnitude of a leg's current, but not its angle. So it allows
 a zero-sequence voltage `du` to draw a zero-sequence current of `c |du|`, which sustains itself once `|Z0| c` reaches 1. In truth that current is of negative sequence, as [the proof of the limits](unbalanced.md#2-the-proof-of-the-limits) knows. But to use that, the bound would need
-the angles at every feasible point, and no limit gives them. On seeds 3 and 4 we tried about twenty settings of `b` and of the lent curvature, and none gave a bound. Even the unsound `c = |i0|` gave one in only 1 of those 6 trees.
+the angles at every feasible point, and no limit gives them. On seeds 3 and 4 we tried over a dozen settings of `b` and of the lent curvature, and none gave a bound. Even the unsound `c = |i0|` gave one in only 1 of those 6 trees.
 
 **Feeders that press on both ends of the band.** `closed-loop` on the IEEE 123, with `--solar 5 --seed 2 --strategies fixed`, still fails four sessions of six. Its inverters are all single-phase. Both voltage limits bind, and a lower limit's term curves downwards.
 No bound is found at all, although the setpoints cost no more than the central solver's. A larger or smaller `b` lost more sessions, and more lent curvature won none. We have not shown whether any bound of this kind exists there.
