@@ -23,7 +23,7 @@ import fleet.forgeries
 import forgeries
 from checks import DEADLINE_S, breaches
 from fleet.record import FleetRecord
-from fleet.trial import Drills, FleetTrial, SlowFleet
+from fleet.trial import Drills, FleetTrial, GroupDrills, SlowFleet
 from record import Record
 from sprint import Sprint
 from trial import Trial
@@ -60,6 +60,7 @@ def parse_arguments():
     parser.add_argument("--large-period-s", type=float, default=12, help="its period; `field` needs about 70")
     parser.add_argument("--fleets", type=int, default=8, help="trials with standbys and Modbus devices, under random faults")
     parser.add_argument("--drills", type=int, default=12, help="more of those, each with five faults, one at a time")
+    parser.add_argument("--group-drills", type=int, default=4, help="more, with three hosts of a group down, or a cut path")
     parser.add_argument("--recheck", type=Path, nargs="+", metavar="RECORD", help="run nothing, and check these again")
     return parser.parse_args()
 
@@ -83,6 +84,8 @@ def plan(arguments):
         for seed in range(arguments.seed, arguments.seed + count):
             links = list(SMALL_LINKS)[seed // 2 % len(SMALL_LINKS)]
             trials.append(kind(seed, *FLEET_SIZES[seed % len(FLEET_SIZES)], links, rounds))
+    for seed in range(arguments.seed, arguments.seed + arguments.group_drills):
+        trials.append(GroupDrills(seed, *FLEET_SIZES[seed % 2], list(SMALL_LINKS)[seed % len(SMALL_LINKS)], 4))
     if arguments.fleets:
         trials += [SlowFleet(2 * arguments.seed, *size, "lan", 0) for size in FLEET_SIZES[:2]]
     return trials
@@ -96,7 +99,7 @@ def run_and_check(trial, binary, folder, subnet):
 
 def check(folder):
     gc.disable()  # A large record is millions of objects, and has no cycles.
-    is_fleet = folder.name.endswith((FleetTrial.label, Drills.label, SlowFleet.label))
+    is_fleet = folder.name.endswith((FleetTrial.label, Drills.label, GroupDrills.label, SlowFleet.label))
     record = (FleetRecord if is_fleet else Record)(folder)
     suite = FLEETS if is_fleet else LARGE if len(record.node_of) > 1000 else SMALL
     counts = Counter({

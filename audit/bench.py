@@ -17,6 +17,8 @@ import subprocess
 import time
 from collections import deque
 
+import plant
+
 NODE_PORT, RELAY_PORT, PLANT_PORT = 7500, 7501, 7502
 
 
@@ -170,7 +172,7 @@ class Bench:
         self.nodes = [Node(self, number) for number in range(len(list(folder.glob("bundles/*/node.toml"))))]
         self.node_of = {bus: node for node in self.nodes for bus in node.buses}
         self.relays, self.losses, self.detours, self.following = [], [], [], {}
-        self.before_confirming, self.mishaps = [], []
+        self.devices_at, self.before_confirming, self.mishaps = {}, [], []
 
     async def __aenter__(self):
         self.journal = self.cleanup.enter_context(open(self.folder / "journal.jsonl", "w"))
@@ -178,7 +180,8 @@ class Bench:
         loop.set_exception_handler(lambda _, context: self.mishaps.append(context))
         for node in self.nodes:
             ports = {site["bus"]: site["neighbours"] for site in node.sites}
-            self.note("node", node=node.number, ports=ports, buses_held=len(node.part["sites"]))
+            devices = {site["bus"]: [device["id"] for device in site["devices"]] for site in node.sites}
+            self.note("node", node=node.number, ports=ports, devices=devices, buses_held=len(node.part["sites"]))
             node.rewire()
             self.relays.append(Relay(self, node))
             await self.connect_devices(node)
@@ -211,21 +214,31 @@ class Bench:
         self.journal.write(json.dumps(dict(what=what, time=time.time(), **details)) + "\n")
 
     async def connect_devices(self, node):
+        self.devices_at |= {site["bus"]: {one["id"]: plant.Device(one["id"]) for one in site["devices"]} for site in node.sites}
         await asyncio.start_server(self.play_devices, node.host, PLANT_PORT, limit=1 << 26)
 
     async def play_devices(self, reader, writer):
-        """Takes lines of orders. A line that a kill cut short reaches no device."""
+        """Answers lines of requests. A line that a kill cut short reaches no device."""
         with contextlib.suppress(OSError, asyncio.IncompleteReadError, asyncio.CancelledError):
             while True:
-                for command in json.loads(await reader.readuntil(b"\n")):
-                    self.take(command["bus"], command["devices"], command["order"])
-                writer.write(b"\n")
+                answers, orders = [], []
+                for call in json.loads(await reader.readuntil(b"\n")):
+                    device = self.devices_at[call["bus"]][call["device"]]
+                    answer, is_order = device.serve(call["request"])
+                    answers.append(answer)
+                    orders += [(call["bus"], device.session)] if is_order else []
+                for bus, session in dict.fromkeys(orders):
+                    self.take(bus, session)
+                writer.write(json.dumps(answers).encode() + b"\n")
         writer.close()
 
-    def take(self, bus, devices, order):
-        applied = dict(session=None, setpoints=[]) if order == "Release" else order["Apply"]
-        setpoints = [[device, power["p"], power["q"]] for device, power in zip(devices, applied["setpoints"])]
-        self.note("order", bus=bus, session=applied["session"], setpoints=setpoints)
-        self.following[bus] = applied["session"]
+    def take(self, bus, session):
+        """Notes that some of a bus's devices have been given a session, or released. The others may follow in a later line."""
+        devices = self.devices_at[bus].values()
+        setpoints = [[device.id, device.p, device.q] for device in devices if session and device.session == session]
+        holding = sorted({device.session for device in devices} - {None})
+        is_whole = all(device.session == session for device in devices)
+        self.note("order", bus=bus, session=session, setpoints=setpoints, holding=holding, is_whole=is_whole)
+        self.following[bus] = session if is_whole else None
         for hook in list(self.before_confirming):
-            hook(bus, "release" if order == "Release" else "apply")
+            hook(bus, "apply" if session else "release")

@@ -39,8 +39,8 @@ def every_bus_voted(record):
 def devices_get_the_vote(record):
     for order in record.notes["order"]:
         if order["session"] and (vote := record.chosen[order["session"]].get(order["bus"])):
-            voted = [(power["p"], power["q"]) for power in vote["setpoints"]]
-            if voted != [(p, q) for _, p, q in order["setpoints"]]:
+            voted = [[id, power["p"], power["q"]] for id, power in zip(record.devices_at[order["bus"]], vote["setpoints"], strict=True)]
+            if any(setpoint not in voted for setpoint in order["setpoints"]):
                 yield f"the devices of bus {order['bus']} got other setpoints than it voted for in {order['session']}"
 
 
@@ -69,13 +69,14 @@ def limits_hold(record):
 
 @check
 def neighbours_agree(record):
-    following = {}
+    """And so do the devices of one bus. A bus applies a session for as long as any of its devices holds it."""
+    holding = defaultdict(list)
     for order in record.notes["order"]:
         bus, session = order["bus"], order["session"]
-        following[bus] = session
-        for other in record.network.neighbours[bus] if session else []:
-            if following.get(other) not in (None, session):
-                yield f"bus {bus} applied session {session} while bus {other} applied {following[other]}"
+        holding[bus] = order["holding"]
+        for other in [bus, *record.network.neighbours[bus]] if session else []:
+            if others := set(holding[other]) - {session}:
+                yield f"bus {bus} applied session {session} while bus {other} applied {min(others)}"
 
 
 @check

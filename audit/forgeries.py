@@ -11,7 +11,7 @@ def last(record):
 
 
 def last_applies(record):
-    return [order for order in record.notes["order"] if order["session"] == last(record)]
+    return [order for order in record.notes["order"] if order["session"] == last(record) and order["is_whole"]]
 
 
 def session_of(record, kind):
@@ -39,7 +39,7 @@ def limits_hold(record):
 
 def neighbours_agree(record):
     """Two sessions are applied everywhere in turn, and nobody releases in between."""
-    record.notes["order"] += [order | dict(session=order["session"] + 1) for order in last_applies(record)]
+    record.notes["order"] += [order | dict(session=order["session"] + 1, holding=[order["session"] + 1]) for order in last_applies(record)]
 
 
 def decided_in_time(record):

@@ -49,6 +49,7 @@ class Record:
         self.issues = {note["session"]: note for note in self.notes["issue"]}
         self.ports = {int(bus): ports for note in self.notes["node"] for bus, ports in note["ports"].items()}
         self.node_of = {int(bus): note["node"] for note in self.notes["node"] for bus in note["ports"]}
+        self.devices_at = {int(bus): ids for note in self.notes["node"] for bus, ids in note["devices"].items()}
         self.stderr = {path.name: path.read_text() for path in folder.glob("*.stderr")}
         self._read_views()
         self._read_logbooks(sorted(folder.glob("*.logbook")))
@@ -152,12 +153,11 @@ class Record:
         """By committed session and bus, the setpoints: as the devices got them, or else as the bus voted."""
         plans = {session: {} for session in self.commits}
         for order in self.notes["order"]:
-            if order["session"]:
+            if order["session"] and order["is_whole"]:
                 plans[order["session"]].setdefault(order["bus"], order["setpoints"])
-        devices = {bus: [device for device, *_ in setpoints] for plan in plans.values() for bus, setpoints in plan.items()}
         for session, votes in self.chosen.items():
             for bus, vote in votes.items():
-                voted = [[device, power["p"], power["q"]] for device, power in zip(devices.get(bus, []), vote["setpoints"])]
+                voted = [[device, power["p"], power["q"]] for device, power in zip(self.devices_at[bus], vote["setpoints"])]
                 plans[session].setdefault(bus, voted)
         return plans
 
@@ -186,7 +186,7 @@ class Record:
     def seconds(self):
         """By session that every device got, the time from its issue until the last of them had it."""
         first = defaultdict(dict)
-        for order in self.notes["order"]:
+        for order in (order for order in self.notes["order"] if order["is_whole"]):
             first[order["session"]].setdefault(order["bus"], order["time"])
         whole = [session for session in self.issues if len(first[session]) == len(self.node_of)]
         return {session: max(first[session].values()) - self.issues[session]["time"] for session in whole}

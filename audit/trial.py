@@ -104,8 +104,12 @@ async def until(condition, patience_s):
 
 
 def is_settled(bench, session):
-    views = (view for node in bench.nodes for view in node.view.values())
-    return all(view["session"] == session and view["phase"] in ("applied", "failed") for view in views)
+    """The phase `applied` says only that the devices have been ordered, so this also waits until they have their setpoints."""
+
+    def has_ended(bus, view):
+        return view["phase"] == "failed" or (view["phase"] == "applied" and bench.following.get(bus) == session)
+
+    return all(view["session"] == session and has_ended(bus, view) for node in bench.nodes for bus, view in node.view.items())
 
 
 async def calm_session(bench, forecaster, kind="cold"):

@@ -37,8 +37,7 @@ class FleetBench(Bench):
 
     async def connect_devices(self, node):
         candidates = [candidate.number for candidate in self.candidates(node)]
-        devices = {site["bus"]: [device["id"] for device in site["devices"]] for site in node.sites}
-        self.note("shard", home=node.number, candidates=candidates, devices=devices)
+        self.note("shard", home=node.number, candidates=candidates)
         ids, lines = [device["id"] for site in node.part["sites"] for device in site["devices"]], []
         for port, first in enumerate(range(0, len(ids), UNITS_PER_PORT), MODBUS_PORT):
             units = dict(enumerate((self.devices[id] for id in ids[first:first + UNITS_PER_PORT]), 1))

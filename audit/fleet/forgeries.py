@@ -17,9 +17,9 @@ def registers_hold_a_commit(record):
 
 
 def adjacent_devices_agree(record):
-    """One device is never released."""
-    device = first_setpoint(record)["device"]
-    record.notes["device"] = [change for change in record.notes["device"] if change["device"] != device or change["p"]]
+    """One device keeps its first setpoint for good."""
+    first = first_setpoint(record)
+    record.notes["device"] = [change for change in record.notes["device"] if change["device"] != first["device"] or change["p"] == first["p"]]
 
 
 def devices_never_go_back(record):

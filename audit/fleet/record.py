@@ -26,9 +26,7 @@ def is_same_power(one, other):
 class FleetRecord(Record):
     def __init__(self, folder):
         super().__init__(folder)
-        shards = self.notes["shard"]
-        self.candidates = {shard["home"]: shard["candidates"] for shard in shards}
-        self.devices_at = {int(bus): ids for shard in shards for bus, ids in shard["devices"].items()}
+        self.candidates = {shard["home"]: shard["candidates"] for shard in self.notes["shard"]}
         self.bus_of = {id: bus for bus, ids in self.devices_at.items() for id in ids}
         marked = (change for change in self.notes["device"] if markers.is_marker(change["device"]))
         self.notes["order"] = [change | dict(session=markers.session_of(change["p"])) for change in marked]

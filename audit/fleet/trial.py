@@ -6,6 +6,8 @@ A `Drills` trial has one fault at a time, of those that docs/failover.md says th
     standing in   the fault goes on, and the session must be applied everywhere in time
     returning     the hosts have just come back, and again the session must be applied. Only some drills have this one
 
+`GroupDrills` are the same, with two other faults in turn: three of the four hosts that can run a shard, and the path between two hosts.
+
 A `FleetTrial` has the random, overlapping faults of the other trials, and then:
 
     degraded      a tenth of the devices are out of reach, and some buses get only a provisional forecast
@@ -55,10 +57,19 @@ class FleetStorm(Storm):
         first = dice.sample(hosts, len(hosts) // 2)
         directions = [(one, other) for one in first for other in hosts if other not in first]
         directions += [direction[::-1] for direction in directions] if dice.random() < 0.7 else []
+        await self.cut(directions, self.period_s * dice.choice(self.DURATIONS))
+
+    async def cut_path(self, node):
+        """Between this host and one that has an adjacent bus, one way or both. Every other path works."""
+        ends = node.host, self.dice.choice(self.peers(node)).host
+        self.bench.note("nuisance", node=node.number, kind="cut_path")
+        await self.cut(self.dice.choice([[ends], [ends[::-1]], [ends, ends[::-1]]]), FOR_EVER_S)
+
+    async def cut(self, directions, lasts_s):
         losses = [(direction, 1.0) for direction in directions]
         self.bench.losses.extend(losses)
         try:
-            await asyncio.sleep(self.period_s * dice.choice(self.DURATIONS))
+            await asyncio.sleep(lasts_s)
         finally:
             for loss in losses:
                 self.bench.losses.remove(loss)
@@ -248,6 +259,23 @@ class Drills(FleetTrial):
             hit_all()
         await asyncio.sleep(TAKEOVER_S)
         await until(lambda: self.is_applied(session), STRUCK_S - TAKEOVER_S)
+
+
+class GroupDrills(Drills):
+    """Needs seven hosts or more, so that each shard has three standbys."""
+
+    label = "groups"
+
+    async def sessions(self, centre):
+        for number in range(self.rounds):
+            home = self.bench.home_of[self.dice.choice([centre, self.dice.choice(sorted(self.bench.home_of))])]
+            if number % 2:
+                await self.strike([home], "solving", centre, lambda node: self.storm.spawn(self.storm.cut_path(node)))
+            else:
+                (kind, disk), victims = self.dice.choice(FAULTS), self.dice.sample(self.bench.candidates(home), 3)
+                await self.strike(victims, "solving", centre, lambda node: self.hit(node, kind, "solving", disk, False))
+            await self.session("standing in")
+            await self.come_home()
 
 
 class SlowFleet(FleetTrial):

@@ -1,0 +1,48 @@
+"""The devices of the trials without standbys, as a node's `plant` driver reads and writes them.
+
+They take any value. Their revert timers never run out, so only a node can make one drop a setpoint.
+"""
+
+from dataclasses import dataclass
+
+
+@dataclass
+class Device:
+    id: int
+    timer_s: int = 0
+    p: float = 0.0
+    q: float = 0.0
+    # The session of `p` and `q`, and the same again while they are in force.
+    written: int | None = None
+    session: int | None = None
+
+    def serve(self, request):
+        """Returns the answer, and whether the request gave or took a setpoint."""
+        if request == "Read":
+            return self._reading(), False
+        if request["Write"]["timer_s"] != self.timer_s:
+            return {"Err": dict(cause="Outdated", writes="None")}, False
+        is_order = self._change(request["Write"]["change"])
+        return self._reading(), is_order
+
+    def _change(self, change):
+        match change:
+            case {"Mark": timer_s}:
+                self.timer_s = timer_s
+                return False
+            case {"Hold": [session, power]}:
+                self.written, self.session, self.p, self.q = session, session, power["p"], power["q"]
+                return True
+            case "Release":
+                self.session = None
+                return True
+            case "Renew":
+                # This is a write of the enable switch, so it would undo a release.
+                before, self.session = self.session, self.written
+                return before != self.session
+        raise ValueError(f"device {self.id} was sent {change}, which the audit does not expect")
+
+    def _reading(self):
+        is_in_force = self.session is not None
+        contents = dict(timer_s=self.timer_s, p=self.p, q=self.q, is_in_force=is_in_force, is_whole=is_in_force)
+        return {"Ok": dict(contents=contents, resolution=dict(p=None, q=None), lacks_cap=False, fallback_problem=None)}
