@@ -85,3 +85,9 @@ fn a_machine_that_was_paused_while_catching_up_tells_a_restarted_neighbour_nothi
     };
     assert_recovers_with("woken-before-catching-up", 150, options);
 }
+
+#[test]
+fn buses_that_lost_their_disks_behind_an_open_switch_veto_no_committed_session() {
+    let options = Options { links: Profile::Field, seed: 57111, ..Options::default() };
+    assert_recovers_with("rejoined-lost-disks", 300, options);
+}
