@@ -20,6 +20,7 @@ class Circuit:
     def __init__(self, master, load_scale):
         from opendssdirect import dss  # an optional dependency
 
+        self.load_scale = load_scale
         self.engine = engine = dss.NewContext()
         engine.Basic.AllowChangeDir(False)
         engine.Basic.AllowEditor(False)
@@ -52,6 +53,13 @@ class Circuit:
             if self.engine.Solution.Converged() and np.isfinite(self.engine.Circuit.AllBusVolts()).all():
                 return True
         return False
+
+    def use_shapes(self, mode):
+        """From now on, a solution is of the engine's hour in this mode, and takes next to no time off its clock."""
+        engine = self.engine
+        if self.load_scale != 1 and any(shape.UseActual() for shape in engine.LoadShape):
+            raise UnsupportedElement("load_scale cannot multiply a loadshape that has UseActual")
+        engine.Text.Command(f"set mode={mode} number=1 stepsize=0.001s controlmode=off")
 
     def restore_load_models(self):
         """Lets each load depend on its voltage as the file says."""
