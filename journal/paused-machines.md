@@ -20,6 +20,10 @@ The daemon, the simulator and `feederwide run` now share it. Without their tests
 code showed a fault that the model had hidden by using true time: a clock that jumped 5.7 s forward confirmed a release while the device still held its setpoint (seed 2376).
 A supervisor that is late for its own timer no longer counts that time, and counts the revert timer from the first visit that failed.
 
+That mend took every request of more than 2 s for a stall. The simulated driver never needs more, but real discovery waited 2 s at each of three base addresses, so in
+the audit a silent device held up its neighbours for 62 to 70 s instead of 34. Discovery now gives up at the first timeout, and a supervisor keeps a timer of 2 s
+running while it waits for an answer. The price is that a device must refuse a base address that it does not have, and not ignore it.
+
 ## Writes
 Twelve sessions on 1,200 buses, from `feederwide generate CASE --buses 1200 --depth 60 --sessions 12` and
 `feederwide sim CASE --failover --machines 100 --links field`:

@@ -157,7 +157,7 @@ impl Device {
         let turn = &mut Turn { now, terms, out };
         let expected = match self.stage {
             Stage::Resting { until: at } | Stage::Retrying { at } => at,
-            Stage::Asking { since, .. } => since + DeviceTiming::ANSWER_TIME,
+            Stage::Asking { .. } => self.polled_at + DeviceTiming::ANSWER_TIME,
         };
         if now > expected.max(self.polled_at) + STALL {
             self.lapse.note_stall(expected.max(self.polled_at), now, terms);
@@ -169,15 +169,17 @@ impl Device {
                 Err(failure) => self.take_failure(failure, since, change, turn),
             }
         }
+        // A request can take many round trips. Only a timer of our own tells that from a stall.
+        let next_tick = now + DeviceTiming::ANSWER_TIME;
         let is_unblocked = self.awaits_lease() && self.permit.allows_change(terms, now);
         match self.stage {
             Stage::Resting { until } if now < until && !self.needs_reading && !is_unblocked => Some(until),
             Stage::Retrying { at } if now < at => Some(at),
-            Stage::Asking { .. } => None,
+            Stage::Asking { .. } => Some(next_tick),
             Stage::Resting { .. } | Stage::Retrying { .. } => {
                 (self.stage, self.needs_reading) = (Stage::Asking { since: now, change: None }, false);
                 turn.out.push(Output::Request(self.position, Request::Read));
-                None
+                Some(next_tick)
             }
         }
     }

@@ -20,6 +20,8 @@ struct Incarnation {
     /// A request that the device has not answered, and when it times out.
     unanswered: Option<(Request, Instant)>,
     confirmed: Option<Ticket>,
+    /// When the supervisor has asked to be polled.
+    due: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -27,6 +29,8 @@ struct Bench {
     now: Instant,
     device: Registers,
     modes: Vec<Mode>,
+    /// How much longer than one Modbus timeout the driver takes to give up.
+    slowness: Duration,
 }
 
 fn setpoint(session: u32) -> Power {
@@ -49,6 +53,7 @@ impl Incarnation {
             is_cut_off: false,
             unanswered: None,
             confirmed: None,
+            due: None,
         }
     }
 
@@ -111,7 +116,7 @@ impl Bench {
         while let Some(request) = poll(own) {
             match self.device.serve(self.now, request) {
                 Some(answer) => own.supervisor.on_answer(0, answer),
-                None => own.unanswered = Some((request, own.now + DeviceTiming::ANSWER_TIME)),
+                None => own.unanswered = Some((request, own.now + DeviceTiming::ANSWER_TIME + self.slowness)),
             }
         }
         self.modes.extend(self.device.take_changes(self.now));
@@ -120,7 +125,7 @@ impl Bench {
 
 fn poll(own: &mut Incarnation) -> Option<Request> {
     let (mut outputs, mut asked) = (Vec::new(), None);
-    own.supervisor.poll(own.now, own.terms(), &mut outputs);
+    own.due = own.supervisor.poll(own.now, own.terms(), &mut outputs);
     for output in outputs {
         match output {
             Output::Request(_, request) => asked = Some(request),
@@ -205,6 +210,25 @@ fn a_device_out_of_reach_meets_a_release_only_after_its_timer() {
     let mut successor = Incarnation::new();
     successor.order(&Order::Apply { session: Session(2), setpoints: vec![None] });
     assert_eq!(bench.seconds_to_confirm(&mut successor), TICK.as_secs_f64());
+}
+
+#[test]
+fn a_request_that_is_slow_to_fail_is_not_taken_for_a_stall() {
+    let (mut bench, mut own) = Bench::following();
+    bench.slowness = Duration::from_secs(4);
+    bench.device.cut_off(true);
+    own.release();
+    let began = bench.now;
+    bench.tick(&mut own);
+    while own.confirmed.is_none() {
+        // Like a host, poll only for an answer or a timer.
+        let next = own.due.into_iter().chain(own.unanswered.map(|(_, at)| at)).min().unwrap();
+        let idle = (next - own.now).saturating_sub(TICK);
+        (bench.now, own.now) = (bench.now + idle, own.now + idle);
+        bench.tick(&mut own);
+    }
+    assert!(bench.now - began < Duration::from_secs(40), "{:?}", bench.now - began);
+    assert_eq!(bench.modes, [Mode::Fallback]);
 }
 
 #[test]

@@ -11,6 +11,8 @@ mod control;
 mod controls;
 mod discovery;
 mod modbus;
+#[cfg(test)]
+mod tests;
 
 use super::{Answers, Driver, Requests};
 use crate::{SunSpecConfig, SunSpecUnit};

@@ -117,7 +117,11 @@ impl Writer<'_> {
 /// The `sunspec` crate has an adapter of its own, but through it an answer of the wrong length is a panic.
 impl AsyncModbusClient for Connection {
     async fn read_registers(&self, _unit: u8, address: u16, count: u16) -> Result<Vec<u16>, ModbusError> {
-        self.read_words(address, count).await
+        // After a timeout discovery would try its other base addresses, and wait as long for each.
+        self.read_words(address, count).await.map_err(|error| match error {
+            ModbusError::Timeout => protocol(Fault::Silent),
+            other => other,
+        })
     }
 
     async fn write_registers(&self, _unit: u8, _address: u16, _words: &[u16]) -> Result<(), ModbusError> {
