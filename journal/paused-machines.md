@@ -37,6 +37,9 @@ The device is the one thing that both holders touch, so it can carry the evidenc
 copy's renewals. Now it always does, also on a released device. The first option would survive successors whose marks and values come round to the same, which the
 second does not. With two marks that happened in about 6 of 100,000 seeds with standbys, so there are now five.
 
+At first the driver checked only the mark between the registers of one change. The audit paused a holder there until the marks had come round, and it finished the
+whole change. It now compares every timer, value and switch with the last reading. They lie in one model, so that is still one round trip for each write, and one more for each reading.
+
 **We took a renewed lease for proof that there had been no successor.** With a stopped clock in its model check, the lease itself broke that. Once a successor has
 died or handed back, the members are free, and they granted the old claim again. They now grant only the highest epoch. Our first rule refused *lower* epochs, but
 the paused holder and its successor can have chosen the same one. And a member that has restarted knows no epoch, so a holder counts it only after the others have renewed the lease.

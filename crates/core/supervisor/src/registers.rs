@@ -12,7 +12,7 @@ pub enum Request {
     Write {
         /// What to achieve.
         change: Change,
-        /// Write no register unless the revert timer has just been found to have this length.
+        /// Write no register unless the revert timer has just been found to have this length, and the rest as last read.
         timer_s: i32,
         /// Write none from this time on.
         until: Instant,

@@ -2,7 +2,7 @@
 
 use super::Fault;
 use super::control::Control;
-use super::modbus::{Connection, Writer};
+use super::modbus::{Connection, Register, Writer};
 use feederwide_model::{Power, Resolution};
 use feederwide_supervisor::{Change, Contents, Reading};
 
@@ -74,6 +74,12 @@ impl Controls {
             Change::Release => self.release(writer).await,
             Change::Cap => self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await,
         }
+    }
+
+    /// The registers in which a successor's work shows.
+    pub fn watched(&self) -> Vec<Register> {
+        let controls = self.of_setpoint().chain(&self.separate_cap);
+        controls.flat_map(|control| [control.timer, control.value, control.enable]).collect()
     }
 
     /// Those of real and of reactive power.

@@ -19,7 +19,7 @@ use crate::{SunSpecConfig, SunSpecUnit};
 use controls::Controls;
 use feederwide_model::{Device, DeviceTiming, Site};
 use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
-use modbus::{Connection, Writer};
+use modbus::{Connection, Snapshot, Writer};
 use std::collections::HashMap;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -57,7 +57,8 @@ impl Driver for SunSpecConfig {
 }
 
 async fn serve(device: Device, unit: SunSpecUnit, mut requests: mpsc::Receiver<Request>, answers: Answers) {
-    let mut open = None;
+    // The snapshot outlives the connection, since a pause can fall between a reading and the write that rests on it.
+    let (mut open, mut expected) = (None, Snapshot::new());
     loop {
         let request = tokio::select! {
             biased;
@@ -68,11 +69,17 @@ async fn serve(device: Device, unit: SunSpecUnit, mut requests: mpsc::Receiver<R
             }
         };
         let Some(request) = request else { return };
-        answers.send(device.id, answer(&mut open, unit, &device, request).await);
+        answers.send(device.id, answer(&mut open, &mut expected, unit, &device, request).await);
     }
 }
 
-async fn answer(open: &mut Option<Opened>, unit: SunSpecUnit, device: &Device, request: Request) -> Answer {
+async fn answer(
+    open: &mut Option<Opened>,
+    expected: &mut Snapshot,
+    unit: SunSpecUnit,
+    device: &Device,
+    request: Request,
+) -> Answer {
     let mut writes = Writes::None;
     let work = async {
         // Each visit discovers afresh: scale factors can change, and so can the device behind an address.
@@ -81,7 +88,7 @@ async fn answer(open: &mut Option<Opened>, unit: SunSpecUnit, device: &Device, r
             None => Opened::new(unit, device).await?,
         };
         // After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
-        let reading = opened.carry_out(request, &mut writes).await?;
+        let reading = opened.carry_out(request, expected, &mut writes).await?;
         *open = Some(opened);
         Ok(reading)
     };
@@ -100,13 +107,19 @@ impl Opened {
         Ok(Self { controls: discovery::discover(&connection, unit.unit, device).await?, connection })
     }
 
-    async fn carry_out(&self, request: Request, writes: &mut Writes) -> Result<Reading, Fault> {
+    async fn carry_out(
+        &self,
+        request: Request,
+        expected: &mut Snapshot,
+        writes: &mut Writes,
+    ) -> Result<Reading, Fault> {
         if let Request::Write { change, timer_s, until } = request {
             let mark = (self.controls.real.timer, timer_s);
             self.controls
-                .write(&mut Writer { device: &self.connection, mark, until, writes }, change)
+                .write(&mut Writer { device: &self.connection, mark, expected, until, writes }, change)
                 .await?;
         }
+        *expected = self.connection.snapshot(&self.controls.watched()).await?;
         self.controls.read(&self.connection).await
     }
 }

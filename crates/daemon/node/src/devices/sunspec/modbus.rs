@@ -17,7 +17,7 @@ use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 const ANSWER_TIME: Duration = DeviceTiming::ANSWER_TIME;
 
 /// Where a device keeps one point of one or two registers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Register {
     pub name: &'static str,
     address: u16,
@@ -29,7 +29,20 @@ impl Register {
     pub fn of<M: Model, T: Value>(name: &'static str, model: ModelAddr<M>, point: Point<M, T>) -> Self {
         Self { name, address: model.addr + point.offset, is_wide: point.length == 2 }
     }
+
+    fn end(self) -> u16 {
+        self.address + 1 + u16::from(self.is_wide)
+    }
+
+    /// Every point is taken as signed. No value that we write to an unsigned one reaches its top bit.
+    fn decode(self, words: &[u16]) -> i32 {
+        let high = i32::from(words[0].cast_signed());
+        if self.is_wide { high << 16 | i32::from(words[1]) } else { high }
+    }
 }
+
+/// Some registers of one model, and what they held at one instant.
+pub(super) type Snapshot = Vec<(Register, i32)>;
 
 #[derive(Clone)]
 pub(super) struct Connection(Arc<Mutex<Context>>);
@@ -39,6 +52,8 @@ pub(super) struct Writer<'a> {
     pub device: &'a Connection,
     /// The register of the revert timer, and what it must hold.
     pub mark: (Register, i32),
+    /// What the controls held at the last reading, with our own writes since.
+    pub expected: &'a mut Snapshot,
     pub until: Instant,
     pub writes: &'a mut Writes,
 }
@@ -57,14 +72,18 @@ impl Connection {
         Ok(Self(Arc::new(Mutex::new(tcp::attach_slave(stream, Slave(unit.unit))))))
     }
 
-    /// Every point is taken as signed. No value that we write to an unsigned one reaches its top bit.
     pub async fn read(&self, register: Register) -> Result<i32, Fault> {
-        let failed = |error| Fault::Modbus { verb: "read", point: register.name, error };
-        let words =
-            self.read_words(register.address, 1 + u16::from(register.is_wide)).await.map_err(failed)?;
-        Ok(words[1..]
-            .iter()
-            .fold(words[0].cast_signed().into(), |high: i32, &low| high << 16 | i32::from(low)))
+        Ok(self.snapshot(&[register]).await?[0].1)
+    }
+
+    /// Reads them all in one round trip. There must be at least one.
+    pub async fn snapshot(&self, registers: &[Register]) -> Result<Snapshot, Fault> {
+        let failed = |error| Fault::Modbus { verb: "read", point: registers[0].name, error };
+        let start = registers.iter().fold(u16::MAX, |start, register| start.min(register.address));
+        let end = registers.iter().fold(0, |end, register| register.end().max(end));
+        let words = self.read_words(start, end - start).await.map_err(failed)?;
+        let value = |register: Register| register.decode(&words[usize::from(register.address - start)..]);
+        Ok(registers.iter().map(|&register| (register, value(register))).collect())
     }
 
     async fn call(&self, request: Request<'_>) -> Result<Result<Response, ExceptionCode>, ModbusError> {
@@ -92,9 +111,12 @@ impl Writer<'_> {
         let request =
             Request::WriteMultipleRegisters(register.address, words[usize::from(!register.is_wide)..].into());
         let failed = |error| Fault::Modbus { verb: "write", point: register.name, error };
-        // A successor's mark stops a request that was paused halfway. Nothing may be waited for from here to the write.
+        // Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
+        // Nothing may be waited for from here to the write.
         let asked = clock::now();
-        let is_ours = self.device.read(self.mark.0).await? == self.mark.1;
+        let watched: Vec<_> = self.expected.iter().map(|&(register, _)| register).collect();
+        let is_ours =
+            self.expected.contains(&self.mark) && self.device.snapshot(&watched).await? == *self.expected;
         if !is_ours || clock::now() >= self.until.min(asked + ANSWER_TIME) {
             return Err(Fault::Outdated);
         }
@@ -108,6 +130,9 @@ impl Writer<'_> {
         let read = self.device.read(register).await?;
         if read != value {
             return Err(Fault::ReadBack { point: register.name, written: value, read });
+        }
+        if let Some((_, expected)) = self.expected.iter_mut().find(|(watched, _)| *watched == register) {
+            *expected = value;
         }
         *self.writes = settled;
         Ok(())

@@ -1,7 +1,9 @@
 //! The driver against a device of model 704 that is nothing but its registers.
 
 use super::*;
-use feederwide_model::{DeviceId, DeviceKind};
+use feederwide_model::{DeviceId, DeviceKind, Power, Session};
+use feederwide_supervisor::{Change, Terms};
+use sunspec::models::model704::Model704;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -39,6 +41,52 @@ async fn unit(mut respond: impl FnMut(&[u8]) -> Option<Vec<u8>> + Send + 'static
 async fn a_silent_device_costs_one_timeout() {
     let (asked, requests) = mpsc::unbounded_channel();
     let unit = unit(move |_| asked.send(()).ok().and(None)).await;
-    assert!(answer(&mut None, unit, &DEVICE, Request::Read).await.is_err());
+    assert!(answer(&mut None, &mut Snapshot::new(), unit, &DEVICE, Request::Read).await.is_err());
     assert_eq!(requests.len(), 1);
+}
+
+/// Orders a setpoint. Once the device has taken `writes_before` writes, successors with the same mark give it theirs.
+/// Returns the outcome, and the number of writes after that.
+async fn hold_overtaken(writes_before: usize) -> (Answer, usize) {
+    const BASE: usize = 40_000;
+    const LENGTH: u16 = 65;
+    let at = |offset: u16| BASE + 4 + usize::from(offset);
+    let mut words = vec![0_u16; at(LENGTH) + 2];
+    words[BASE..at(0)].copy_from_slice(&[0x5375, 0x6e53, 704, LENGTH]);
+    words[at(LENGTH)] = 0xffff;
+    words[at(Model704::W_SET_RVRT_TMS.offset + 1)] = 30;
+    let (written, writes) = mpsc::unbounded_channel();
+    let mut writes_left = writes_before;
+    let unit = unit(move |request| {
+        let word = |index: usize| u16::from_be_bytes([request[index], request[index + 1]]);
+        let span = usize::from(word(1))..usize::from(word(1) + word(3));
+        if request[0] == 3 {
+            let bytes = words[span.clone()].iter().flat_map(|word| word.to_be_bytes());
+            return Some([3, 2 * span.len() as u8].into_iter().chain(bytes).collect());
+        }
+        span.enumerate().for_each(|(index, address)| words[address] = word(6 + 2 * index));
+        match writes_left {
+            0 => written.send(()).unwrap(),
+            1 => words[at(Model704::W_SET.offset + 1)] = 777,
+            _ => {}
+        }
+        writes_left = writes_left.saturating_sub(1);
+        Some(request[..5].to_vec())
+    })
+    .await;
+    let mut expected = Snapshot::new();
+    answer(&mut None, &mut expected, unit, &DEVICE, Request::Read).await.unwrap();
+    let change = Change::Hold(Session(1), Power { p: 0.001, q: 0.002 });
+    let request = Request::Write { change, timer_s: 30, until: Terms::UNLIMITED.change_until };
+    (answer(&mut None, &mut expected, unit, &DEVICE, request).await, writes.len())
+}
+
+#[tokio::test]
+async fn a_change_that_was_paused_halfway_stops_although_the_mark_has_come_round() {
+    let (undisturbed, all_writes) = hold_overtaken(0).await;
+    assert!(undisturbed.unwrap().contents.is_whole);
+    for writes_before in 1..all_writes {
+        let (outcome, writes_after) = hold_overtaken(writes_before).await;
+        assert_eq!((outcome.is_ok(), writes_after), (false, 0), "paused after {writes_before} writes");
+    }
 }
