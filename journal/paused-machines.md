@@ -20,6 +20,10 @@ The daemon, the simulator and `feederwide run` now share it. Without their tests
 code showed a fault that the model had hidden by using true time: a clock that jumped 5.7 s forward confirmed a release while the device still held its setpoint (seed 2376).
 A supervisor that is late for its own timer no longer counts that time, and counts the revert timer from the first visit that failed.
 
+That mend took every request of more than 2 s for a stall. The simulated driver never needs more, but real discovery waited 2 s at each of three base addresses, so in
+the audit a silent device held up its neighbours for 62 to 70 s instead of 34. Discovery now gives up at the first timeout, and a supervisor keeps a timer of 2 s
+running while it waits for an answer. The price is that a device must refuse a base address that it does not have, and not ignore it.
+
 ## Writes
 Twelve sessions on 1,200 buses, from `feederwide generate CASE --buses 1200 --depth 60 --sessions 12` and
 `feederwide sim CASE --failover --machines 100 --links field`:
@@ -32,6 +36,9 @@ Twelve sessions on 1,200 buses, from `feederwide generate CASE --buses 1200 --de
 The device is the one thing that both holders touch, so it can carry the evidence. A successor already changed the timer's length to stop a former
 copy's renewals. Now it always does, also on a released device. The first option would survive successors whose marks and values come round to the same, which the
 second does not. With two marks that happened in about 6 of 100,000 seeds with standbys, so there are now five.
+
+At first the driver checked only the mark between the registers of one change. The audit paused a holder there until the marks had come round, and it finished the
+whole change. It now compares every timer, value and switch with the last reading. They lie in one model, so that is still one round trip for each write, and one more for each reading.
 
 **We took a renewed lease for proof that there had been no successor.** With a stopped clock in its model check, the lease itself broke that. Once a successor has
 died or handed back, the members are free, and they granted the old claim again. They now grant only the highest epoch. Our first rule refused *lower* epochs, but
