@@ -65,6 +65,15 @@ With paused machines in 40% of the scripts, 44 of the first 4,000 seeds failed, 
 
 At first only a controller that had caught up waited for its lease before it answered a restarted neighbour. But a machine can be paused just after a boot, or reload as it wakes, and
 three sweep seeds in 100,000 then fed a neighbour old iterates. Now every link out of a shard waits, which adds a round trip to each takeover.
+The kept case `woken-before-catching-up` has such a script. With `feederwide sim --links radio --period-s 150 --machines 4 --failover` and seeds 1 to 1,000, it broke
+promise 4 thirty times at `404356e`, before that mend, and never at `a645348`.
+
+A device that was out of reach hid a takeover (`--failover` seed 154086 at `a645348`). The holder was paused with a setpoint still to write, and woke as the device came back, before
+its standby could mark it. It found the registers as it had left them, and wrote a setpoint two sessions old. Now a failed read voids that evidence, so the first write to a device that
+has come back waits for a renewal. A device that goes out of reach only during the pause still hides a takeover.
+
+Seed 71789 at `a645348` is left failing, as "no recovery". After a clock had stood still for 54.1 s, the next two sessions, 20 s apart, were each given up after 5.9 s. So some bus took their forecasts
+for older by the length of the pause, as in [seed 204342](one-host.md), though we did not trace which. With five sessions added to the case, all five apply.
 
 On seeds that played no part in those mends:
 

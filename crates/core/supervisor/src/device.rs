@@ -348,6 +348,9 @@ impl Device {
                 if self.status.problem.is_none() {
                     self.lapse.note_lost(asked);
                 }
+                if change.is_none() {
+                    self.permit.lost();
+                }
                 // A write follows a reading that may have shown a setpoint, which is judged as of then.
                 let asked = if change.is_none() { turn.now } else { asked };
                 self.tell(DeviceCondition::OutOfReach, turn);

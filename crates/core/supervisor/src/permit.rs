@@ -76,6 +76,11 @@ impl Permit {
         self.seen = Some((contents, None));
     }
 
+    /// The device could not be read. Nor could a successor have marked it then, so finding it unchanged will prove nothing.
+    pub fn lost(&mut self) {
+        self.seen = None;
+    }
+
     pub fn contents(&self) -> Option<Contents> {
         self.seen.map(|(contents, _)| contents)
     }

@@ -180,6 +180,24 @@ fn a_holder_whose_clock_stood_still_leaves_its_successor_s_device_alone_whatever
 }
 
 #[test]
+fn a_holder_whose_clock_stood_still_leaves_a_device_alone_that_had_been_out_of_reach() {
+    for is_succeeded in [true, false] {
+        let (mut bench, mut own) = Bench::following();
+        own.release();
+        bench.seconds_to_confirm(&mut own);
+        bench.device.cut_off(true);
+        own.apply(2);
+        bench.run(&mut own, 10.0);
+        // A successor could not have marked it.
+        own.is_cut_off = is_succeeded;
+        bench.device.cut_off(false);
+        bench.modes.clear();
+        bench.run(&mut own, 10.0);
+        assert_eq!(bench.modes.contains(&holding(2)), !is_succeeded);
+    }
+}
+
+#[test]
 fn the_one_write_that_was_on_its_way_is_put_right_within_a_second_and_a_round_trip() {
     let (mut bench, mut own) = Bench::following();
     bench.change_over(&mut own, 2);
