@@ -71,6 +71,8 @@ promise 4 thirty times at `404356e`, before that mend, and never at `a645348`.
 A device that was out of reach hid a takeover (`--failover` seed 154086 at `a645348`). The holder was paused with a setpoint still to write, and woke as the device came back, before
 its standby could mark it. It found the registers as it had left them, and wrote a setpoint two sessions old. Now a failed read voids that evidence, so the first write to a device that
 has come back waits for a renewal. A device that goes out of reach only during the pause still hides a takeover.
+`feederwide sweep --from 810000 --seeds 3000` applies 9,413 sessions before this mend and 9,420 after it, and with `--failover` 10,984 and 10,979. The same two seeds fail before and after, and are
+left failing. In `--failover` 810084 a bus is in doubt without a vote. In 811222 a commit comes after 64 s: the centre's clock stood still, and its neighbour restarted with a wall clock that was 181 s behind.
 
 Seed 71789 at `a645348` is left failing, as "no recovery". After a clock had stood still for 54.1 s, the next two sessions, 20 s apart, were each given up after 5.9 s. So some bus took their forecasts
 for older by the length of the pause, as in [seed 204342](one-host.md), though we did not trace which. With five sessions added to the case, all five apply.
