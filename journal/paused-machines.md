@@ -20,6 +20,10 @@ The daemon, the simulator and `feederwide run` now share it. Without their tests
 code showed a fault that the model had hidden by using true time: a clock that jumped 5.7 s forward confirmed a release while the device still held its setpoint (seed 2376).
 A supervisor that is late for its own timer no longer counts that time, and counts the revert timer from the first visit that failed.
 
+That mend took every request of more than 2 s for a stall. The simulated driver never needs more, but real discovery waited 2 s at each of three base addresses, so in
+the audit a silent device held up its neighbours for 62 to 70 s instead of 34. Discovery now gives up at the first timeout, and a supervisor keeps a timer of 2 s
+running while it waits for an answer. The price is that a device must refuse a base address that it does not have, and not ignore it.
+
 ## Writes
 Twelve sessions on 1,200 buses, from `feederwide generate CASE --buses 1200 --depth 60 --sessions 12` and
 `feederwide sim CASE --failover --machines 100 --links field`:
@@ -32,6 +36,9 @@ Twelve sessions on 1,200 buses, from `feederwide generate CASE --buses 1200 --de
 The device is the one thing that both holders touch, so it can carry the evidence. A successor already changed the timer's length to stop a former
 copy's renewals. Now it always does, also on a released device. The first option would survive successors whose marks and values come round to the same, which the
 second does not. With two marks that happened in about 6 of 100,000 seeds with standbys, so there are now five.
+
+At first the driver checked only the mark between the registers of one change. The audit paused a holder there until the marks had come round, and it finished the
+whole change. It now compares every timer, value and switch with the last reading. They lie in one model, so that is still one round trip for each write, and one more for each reading.
 
 **We took a renewed lease for proof that there had been no successor.** With a stopped clock in its model check, the lease itself broke that. Once a successor has
 died or handed back, the members are free, and they granted the old claim again. They now grant only the highest epoch. Our first rule refused *lower* epochs, but
@@ -65,6 +72,17 @@ With paused machines in 40% of the scripts, 44 of the first 4,000 seeds failed, 
 
 At first only a controller that had caught up waited for its lease before it answered a restarted neighbour. But a machine can be paused just after a boot, or reload as it wakes, and
 three sweep seeds in 100,000 then fed a neighbour old iterates. Now every link out of a shard waits, which adds a round trip to each takeover.
+The kept case `woken-before-catching-up` has such a script. With `feederwide sim --links radio --period-s 150 --machines 4 --failover` and seeds 1 to 1,000, it broke
+promise 4 thirty times at `404356e`, before that mend, and never at `a645348`.
+
+A device that was out of reach hid a takeover (`--failover` seed 154086 at `a645348`). The holder was paused with a setpoint still to write, and woke as the device came back, before
+its standby could mark it. It found the registers as it had left them, and wrote a setpoint two sessions old. Now a failed read voids that evidence, so the first write to a device that
+has come back waits for a renewal. A device that goes out of reach only during the pause still hides a takeover.
+`feederwide sweep --from 810000 --seeds 3000` applies 9,413 sessions before this mend and 9,420 after it, and with `--failover` 10,984 and 10,979. The same two seeds fail before and after, and are
+left failing. In `--failover` 810084 a bus is in doubt without a vote. In 811222 a commit comes after 64 s: the centre's clock stood still, and its neighbour restarted with a wall clock that was 181 s behind.
+
+Seed 71789 at `a645348` is left failing, as "no recovery". After a clock had stood still for 54.1 s, the next two sessions, 20 s apart, were each given up after 5.9 s. So some bus took their forecasts
+for older by the length of the pause, as in [seed 204342](one-host.md), though we did not trace which. With five sessions added to the case, all five apply.
 
 On seeds that played no part in those mends:
 
