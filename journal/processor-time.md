@@ -67,3 +67,21 @@ A poll no longer looks into every link for a rival or every scenario for its nex
 datagrams that bring no news. The functions that it would skip have under a tenth of the profile, and parts of a poll rely on being run again soon.
 
 That does not bring it back. With these changes but the last, and with the whole host and the encryption, the third session took 4,241 samples.
+
+## Where it stands
+Three alternating runs of each commit on 32 idle EPYC cores. Each cell has the least and the greatest.
+
+    feederwide generate case --sessions 4 --start 11.5 --seed 11
+    feederwide sim case --out simulated
+    feederwide run case --out real --links lan --processes 32 --period-s 8
+
+| | `d06a5ea` | `4d734e1` |
+| --- | --- | --- |
+| `sim`: processor time | 289 to 342 s | 415 to 472 s |
+| `sim`: wall time | 13.5 to 17.8 s | 15.4 to 18.5 s |
+| `sim`: median and slowest session, and kB a link | 37.2 s, 39.1 s, 423 | 32.3 s, 37.9 s, 509 |
+| `run`: warm sessions | 0.95 to 1.18 s | 1.04 to 1.45 s |
+| `run`: processor time | 108 to 120 s | 123 to 137 s |
+| `run`: memory of a node, and time until all are ready | 20 MB, 0.9 s | 28 MB, 5.9 s |
+
+So sessions on `field` are faster, but the simulator takes 40% more processor time, and `lan` is slower again.
