@@ -72,3 +72,6 @@ Some figures came from programs that are not in the repository, or no longer are
 - [The deadline](deadline.md): where it was met and where not, from commit to commit, and on 120,000 buses.
 - [Many machines](many-machines.md): runs on up to 1,000 real machines.
 - [Standard words](words.md): the key to the terms that older passages use.
+
+## Bugs
+The folder `journal/bugs` has an entry for each bug found in 0.2.0: how it showed, its cause, the fix and what that cost, and the test that shows it.
