@@ -65,7 +65,6 @@ class Record:
         summary = json.loads((self.folder / "summary.json").read_text(encoding="utf-8"))
         self.sessions = pd.DataFrame(summary["sessions"])
         """One row for each tree and session: its `outcome`, when the last bus applied it (`applied_s`), and the `reason` for a failure."""
-        self._breaches_seen = summary["breaches"]
 
     @property
     def folder(self) -> Path:
@@ -107,8 +106,7 @@ class Record:
         """Checks every promise, with an AC power flow and a central solver that the controllers never saw."""
         with long_work("verifying", threads, progress) as job:
             verdict = json.loads(self._case.verify(self.folder, job))
-        # The simulator also watches disks and links, which the record's files do not show.
-        breaches = pd.DataFrame(verdict["breaches"] + self._breaches_seen, columns=["promise", "source", "session", "detail"])
+        breaches = pd.DataFrame(verdict["breaches"], columns=["promise", "source", "session", "detail"])
         return Verdict(pd.DataFrame(verdict["sessions"]), breaches)
 
     def report(

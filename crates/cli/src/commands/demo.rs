@@ -12,7 +12,7 @@ use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_model::{HostId, Session};
 use feederwide_node::{BusStatus, NodeStatus};
-use feederwide_record::{Allowances, Breach, SessionRow, report};
+use feederwide_record::{Allowances, SessionRow, report};
 use feederwide_sim::{Faults, MachineStatus, Options};
 use feederwide_watch::Watch;
 use std::collections::BTreeMap;
@@ -83,28 +83,26 @@ pub fn run(args: &Args) -> Result<Exit> {
     let mut options = Options { period, machines: Some(hosts), failover: true, ..Options::default() };
     let host_of = options.machine_of(&case)?;
     options.faults = Faults::Scripted(plan_failure(&case, &host_of)?);
-    let seen_while_running = if are_real {
+    if are_real {
         let run = Run::new(&case, hosts, options)?;
         let _watch = offer(run.division(), TITLE)?;
         run.perform(&record, &output::progress)?;
-        Vec::new()
     } else {
-        in_simulator(&case, &options, &host_of, &record)?
-    };
+        in_simulator(&case, &options, &host_of, &record)?;
+    }
 
     say!("\nThe record, checked against an AC power flow and a central solver:\n")?;
     let report = report::write(&case, &record, &Allowances::read(&record)?, TITLE, UNWATCHED)?;
     let rows: Vec<_> = report.verdict.sessions.iter().map(|row| Row::of(&case, row)).collect();
     output::print(&rows, Format::Table)?;
-    let breaches = [report.verdict.breaches, seen_while_running].concat();
+    let breaches = report.verdict.breaches;
     breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     say!("\n{} promises broken. The case and the record are in {}.", breaches.len(), args.out.display())?;
     say!("To see the report, open {} in a browser.", report.path.display())?;
     Ok(if breaches.is_empty() { Exit::Success } else { Exit::CheckFailed })
 }
 
-/// Returns the broken promises that only the simulator can see, and no record shows.
-fn in_simulator(case: &Case, options: &Options, host_of: &[usize], record: &Path) -> Result<Vec<Breach>> {
+fn in_simulator(case: &Case, options: &Options, host_of: &[usize], record: &Path) -> Result<()> {
     let hosts = options.machines.expect("the demo says how many");
     let addresses = vec!["simulated".to_owned(); hosts];
     let watch = announce(Watch::serve(case, addresses, host_of, TITLE, ANY_PORT)?)?;
@@ -121,7 +119,8 @@ fn in_simulator(case: &Case, options: &Options, host_of: &[usize], record: &Path
             watch.show(host, machine.map(|machine| snapshot_of(case, machine)));
         }
     };
-    Ok(feederwide_sim::record_in_view(case, options, record, UNWATCHED, Some(&mut viewer))?.breaches)
+    feederwide_sim::record_in_view(case, options, record, UNWATCHED, Some(&mut viewer))?;
+    Ok(())
 }
 
 /// Says that the host of the centre, where sessions are decided, is to be killed, and returns that fault.

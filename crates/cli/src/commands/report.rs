@@ -21,6 +21,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<Exit> {
     let (case, allowances) = (read(&args.case)?, args.circumstances.allowances(&args.record)?);
     let report = report::write(&case, &args.record, &allowances, &title_of(&args.case)?, UNWATCHED)?;
+    report.verdict.breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     say!("To see it, open {} in a browser.", report.path.display())?;
     Ok(Exit::Success)
 }

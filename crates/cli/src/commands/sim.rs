@@ -66,7 +66,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
     let each_s = started.elapsed().as_secs_f64() / sessions as f64;
     say!("Simulated in {each_s:.2} s a session. The record is in {}.", out.display())?;
-    Ok(Exit::Success)
+    Ok(if summary.breaches.is_empty() { Exit::Success } else { Exit::CheckFailed })
 }
 
 fn print(summary: &Summary) -> Result<()> {

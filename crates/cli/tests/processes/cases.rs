@@ -117,3 +117,21 @@ fn a_state_of_charge_is_a_share() {
     bench.edit("case/devices.csv", |text| text.replace(",0.5\n", ",50\n"));
     bench.refuses("check case", "soc is `50`, but must be from 0 to 1");
 }
+
+#[test]
+fn a_breach_that_only_the_simulator_saw_fails_verify_and_heads_the_report() {
+    let bench = Bench::generated("--buses 20 --depth 4 --sessions 1");
+    bench.succeed("sim case --out out");
+    let breach =
+        r#""breaches": [{"promise": "recovery", "source": 0, "session": 1, "detail": "a stale iterate"}]"#;
+    bench.edit("out/summary.json", |text| text.replace(r#""breaches": []"#, breach));
+    assert_says(
+        &bench.exits("verify case out", 1),
+        "BROKEN: promise 4, source 0, session 1: a stale iterate",
+    );
+    assert_says(&bench.succeed("report case out"), "a stale iterate");
+    assert!(bench.read("out/report.html").contains("a stale iterate"));
+
+    bench.edit("out/summary.json", |text| text[..text.len() / 2].to_owned());
+    bench.refuses("verify case out", "summary.json");
+}

@@ -57,10 +57,9 @@ def verified(case, record):
             row = judged.get((source, session), {"feasible": True, "exact": True, "unproved": False})
             facts = {name: row.get(name) for name in ["feasible", "exact", "seconds", "gap_percent", "unproved", "reason"]}
             sessions.append({"source": source, "session": session, "depth": tree["depth"], "diameter": tree["diameter"]} | facts)
-    breaches = verdict["breaches"] + summary["breaches"]
     result = {
         "sessions": sessions,
-        "broken": [f"session {breach['session']}, {breach['promise']}: {breach['detail']}" for breach in breaches],
+        "broken": [f"session {breach['session']}, {breach['promise']}: {breach['detail']}" for breach in verdict["breaches"]],
         "link_kb": summary["traffic"]["mean_bytes"] / 1000,
     }
     if (record / "comparison.csv").exists():

@@ -20,6 +20,8 @@ pub const EXCURSIONS: &str = "excursions.csv";
 pub const COMPARISON: &str = "comparison.csv";
 /// The forecasts that the controllers were given, in a run where those were not the case's own.
 pub const ISSUED: &str = "issued.csv";
+/// The simulator's figures, with the breaches that it saw on disks, links and devices, and which no row shows.
+pub const SUMMARY: &str = "summary.json";
 
 /// The name of a file, and its columns.
 pub(crate) type Format<const N: usize> = (&'static str, [&'static str; N]);
@@ -56,7 +58,7 @@ impl Files {
     pub fn create(folder: &Path, network: &Network) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let tables = [ASSUMED.0, CHARGES.0, EXCEEDED.0, MACHINES.0, POSITIONS.0];
-        let optional = tables.into_iter().chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED]);
+        let optional = tables.into_iter().chain([ALLOWANCES, COMPARISON, EXCURSIONS, ISSUED, SUMMARY]);
         optional.map(|name| folder.join(name)).filter(|path| path.exists()).try_for_each(fs::remove_file)?;
         let has_curves = network.has_curves();
         let columns = if has_curves { &SETPOINTS.1 } else { &SETPOINTS.1[..BASIC_COLUMNS] };

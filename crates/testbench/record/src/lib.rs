@@ -19,7 +19,7 @@ mod votes;
 
 pub use allowances::{Allowances, StoppedClock};
 pub use entry::{Entry, What};
-pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, write_machines};
+pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
 pub use recorder::Recorder;
 pub use rows::{
     AssumedRow, ChargeRow, EventRow, ExceededRow, FallbackRow, Kind, PositionRow, Record, Row, SetpointRow,

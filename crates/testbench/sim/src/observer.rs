@@ -7,11 +7,12 @@ use crate::outcome::OutcomeCounter;
 use crate::run::{LONGEST_STRETCH, Run};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
-use crate::{Error, Options, Summary, Traffic, Verdict};
+use crate::{Error, Options, Outcome, Summary, Traffic, Verdict};
 use feederwide_controller::ForecastError;
 use feederwide_grid::Case;
 use feederwide_model::Session;
-use feederwide_record::{Recorder, Sink, StoppedClock};
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_record::{Breach, Promise, Recorder, Sink, StoppedClock};
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
@@ -90,12 +91,28 @@ impl<'a, S: Sink> Observer<'a, S> {
             traffic_by_session,
             work_by_session,
             undatable: run.posed.sessions().filter(is_undatable).collect(),
+            breaches: self
+                .watch
+                .breaches
+                .into_iter()
+                .chain(sessions.iter().filter_map(overdue_commit))
+                .collect(),
             sessions,
-            breaches: self.watch.breaches,
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
             ..Summary::default()
         };
         Ok((self.recorder.finish()?, summary))
     }
+}
+
+/// The record counts the deadline from the first forecast that a bus admits to. The simulator knows the true one.
+fn overdue_commit(session: &Outcome) -> Option<Breach> {
+    let decided_s = session.decided_s.filter(|_| session.outcome == Verdict::Late)?;
+    (decided_s > DEADLINE.as_secs_f64()).then(|| Breach {
+        promise: Promise::SafeFailure,
+        source: session.source,
+        session: session.session,
+        detail: format!("it was committed {decided_s:.3} s after its forecast was issued"),
+    })
 }

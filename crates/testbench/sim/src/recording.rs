@@ -109,5 +109,5 @@ pub(crate) fn close_record(summary: &Summary, run: &Run, options: &Options, fold
         posed.write_forecast(folder, feederwide_record::ISSUED)?;
     }
     summary.allowances(options).write(folder)?;
-    fs::write(folder.join("summary.json"), serde_json::to_string_pretty(summary)?)
+    fs::write(folder.join(feederwide_record::SUMMARY), serde_json::to_string_pretty(summary)?)
 }

@@ -6,7 +6,6 @@ use feederwide_failover::Group;
 use feederwide_faults::ScheduledFault;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
-use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Policy};
 use feederwide_record::{Allowances, AssumedRow, Breach, Promise, Record, verify};
 use rand::seq::IndexedRandom;
@@ -54,7 +53,6 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let allowances = summary.allowances(options);
     let breaches = summary.breaches.iter().cloned().chain(verify(case, &record, &allowances)?.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
-    findings.extend(summary.sessions.iter().filter_map(overdue_commit).map(Finding::Broken));
     let faults = options.draw_faults(case)?.1;
     findings.extend(needless_provisional(case, &faults, &record, &allowances).map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
@@ -91,17 +89,6 @@ fn needless_provisional(
         }
     }
     None
-}
-
-/// The record counts the deadline from the first forecast that a bus admits to. The simulator knows the true one.
-fn overdue_commit(session: &Outcome) -> Option<Breach> {
-    let decided_s = session.decided_s.filter(|_| session.outcome == Verdict::Late)?;
-    (decided_s > DEADLINE.as_secs_f64()).then(|| Breach {
-        promise: Promise::SafeFailure,
-        source: session.source,
-        session: session.session,
-        detail: format!("it was committed {decided_s:.3} s after its forecast was issued"),
-    })
 }
 
 /// A small network with its links, period and faults, all drawn from one seed.

@@ -13,7 +13,7 @@ mod frame;
 mod takeovers;
 
 use crate::files::{MACHINES, as_issued, read_charges, read_optional};
-use crate::verify::{History, as_posed, judge, read_histories};
+use crate::verify::{History, as_posed, judge_folder, read_histories};
 use crate::{Allowances, COMPARISON, EXCURSIONS, SessionRow, Verdict, VerifyError};
 use feederwide_grid::progress::{JobCounter, Progress};
 use feederwide_grid::{Case, InputError};
@@ -84,7 +84,7 @@ fn render(
     let histories = read_histories(&posed, folder)?;
     // Verifying counts as the first half of the work, and the frames as the second.
     let (first_half, second_half) = (|share| progress(share / 2.0), |share| progress(0.5 + share / 2.0));
-    let verdict = judge(&histories, allowances, &first_half)?;
+    let verdict = judge_folder(&histories, folder, allowances, &first_half)?;
     let counter = JobCounter::new(&second_half, case.sessions().len());
     let frames = Vec::from_iter(case.sessions()).into_par_iter().map(|session| {
         let frame = Frame::of(case, &histories, session);

@@ -2,7 +2,7 @@
 //!
 //! Each tree is judged on its own. [`switching`] replays who applied what across sessions, and [`session`] judges
 //! one session's votes, deadline and setpoints. A record cannot show what was on disk or on the wire, so the
-//! simulator checks that part of the fourth promise itself.
+//! simulator checks that part of the fourth promise itself, and leaves what it finds in the record's folder.
 
 mod left_out;
 mod session;
@@ -69,7 +69,33 @@ pub fn verify_with_progress(
 ) -> Result<Verdict, VerifyError> {
     let case = &files::as_issued(case, folder)?;
     let case = &as_posed(case, &files::read_charges(folder)?, allowances)?;
-    judge(&read_histories(case, folder)?, allowances, progress)
+    judge_folder(&read_histories(case, folder)?, folder, allowances, progress)
+}
+
+/// Judges the histories that were read from a folder, and adds the breaches that the simulator has left there.
+pub(crate) fn judge_folder(
+    histories: &[History],
+    folder: &Path,
+    allowances: &Allowances,
+    progress: Progress,
+) -> Result<Verdict, VerifyError> {
+    let seen = seen_while_running(&folder.join(files::SUMMARY))?;
+    let mut verdict = judge(histories, allowances, progress)?;
+    verdict.breaches.extend(seen);
+    Ok(verdict)
+}
+
+fn seen_while_running(path: &Path) -> Result<Vec<Breach>, InputError> {
+    #[derive(serde::Deserialize)]
+    struct Summary {
+        breaches: Vec<Breach>,
+    }
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    let json = std::fs::read(path).map_err(|error| InputError::in_file(path, error))?;
+    let summary: Summary = serde_json::from_slice(&json).map_err(|error| InputError::in_file(path, error))?;
+    Ok(summary.breaches)
 }
 
 /// The history of each tree, from the record in a folder.
@@ -103,11 +129,7 @@ pub(crate) fn as_posed<'a>(
     Ok(posed)
 }
 
-pub(crate) fn judge(
-    histories: &[History],
-    allowances: &Allowances,
-    progress: Progress,
-) -> Result<Verdict, VerifyError> {
+fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> Result<Verdict, VerifyError> {
     let mut verdict = Verdict::default();
     for history in histories {
         let (breaches, longest_changeover_s) = switching::check(history, allowances.clock_error_s);
