@@ -95,6 +95,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let report = report::write(&case, &record, &Allowances::read(&record)?, TITLE, UNWATCHED)?;
     let rows: Vec<_> = report.verdict.sessions.iter().map(|row| Row::of(&case, row)).collect();
     output::print(&rows, Format::Table)?;
+    report.verdict.sessions.iter().filter_map(SessionRow::skipped).try_for_each(|line| say!("{line}"))?;
     let breaches = report.verdict.breaches;
     breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     say!("\n{} promises broken. The case and the record are in {}.", breaches.len(), args.out.display())?;

@@ -82,6 +82,7 @@ pub fn run(args: &Args) -> Result<Exit> {
             bar.suspend(|| eprintln!("{lines}{}", replay_command(args, seed)));
             args.keep.as_deref().map_or(Ok(()), |folder| keep(&case, &options, folder))?;
         }
+        trial.skipped.iter().for_each(|line| bar.suspend(|| eprintln!("{line} (seed {seed})")));
         bar.inc(1);
         Ok(trial)
     };

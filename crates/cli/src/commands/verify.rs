@@ -110,6 +110,11 @@ impl Args {
 
     fn summarise(&self, verdict: &Verdict, out: &mut dyn Write) -> io::Result<()> {
         verdict.breaches.iter().try_for_each(|breach| writeln!(out, "BROKEN: {breach}"))?;
+        verdict
+            .sessions
+            .iter()
+            .filter_map(SessionRow::skipped)
+            .try_for_each(|line| writeln!(out, "{line}"))?;
         for row in verdict.sessions.iter().filter(|row| row.unproved) {
             let proved =
                 row.certified_gap_percent.map_or("no gap".to_owned(), |gap| format!("a gap of {gap:.2}%"));

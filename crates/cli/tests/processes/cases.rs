@@ -135,3 +135,18 @@ fn a_breach_that_only_the_simulator_saw_fails_verify_and_heads_the_report() {
     bench.edit("out/summary.json", |text| text[..text.len() / 2].to_owned());
     bench.refuses("verify case out", "summary.json");
 }
+
+/// Its one load exceeds a rating by less than the tolerance, so the buses commit and the central solver finds nothing.
+#[test]
+fn verify_says_when_it_has_no_optimum_for_a_commit() {
+    let bench = Bench::new(1);
+    bench.write(
+        "case/buses.csv",
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,1e-4,1e-4,0.0999,0.9,1.1\n",
+    );
+    bench.write("case/devices.csv", "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n");
+    bench.write("case/sessions.csv", "session,energy_price,loss_price\n1,60,50\n");
+    bench.write("case/forecast.csv", "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,100,0,,\n");
+    assert_says(&bench.succeed("sim case --out out"), "1 of 1 applied");
+    assert_says(&bench.succeed("verify case out"), "SKIPPED: promise 5, source 0, session 1");
+}

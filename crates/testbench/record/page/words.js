@@ -17,7 +17,7 @@ function whyFailed(session) {
 function remark(session) {
   if (outcomeOf(session) === "failed") return whyFailed(session);
   const provisional = session.provisional && `${count(session.provisional, "bus", "buses")} on a provisional forecast`;
-  return [session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
+  return [session.exceeded && `${count(session.exceeded, "limit")} exceeded`, session.unproved && "safe but unproved", session.cost_skipped && "cost not checked", session.binding && `at the limit for ${limitsHeld(session)}`, provisional].filter(Boolean).join("; ");
 }
 
 /** What the setpoints do under the real forecast, if they were proved for a provisional one. */
@@ -40,7 +40,7 @@ function story(session) {
   if (!session.began) return "No bus received this forecast.";
   if (outcomeOf(session) === "failed") return `Why: ${whyFailed(session)}. Every bus kept its last setpoints.${doubt}`;
   const applied = session.seconds === null ? "never applied everywhere" : `applied everywhere after ${figure(session.seconds)} s`;
-  const proof = costProof(session);
+  const proof = costProof(session) + (session.cost_skipped ? ` Its cost could not be checked: ${session.cost_skipped}.` : "");
   const without = session.left_out ? ` It left out ${count(session.left_out, "device")} that could not be reached, each at its fallback.` : "";
   const exceeded = session.exceeded ? ` It exceeds ${count(session.exceeded, "limit")} that could not be kept. At worst, ${session.worst_excess}.` : "";
   return `Committed after ${figure(session.decided_s)} s, ${applied}.${proof}${exceeded}${without}${exposure(session)}${doubt}`;

@@ -7,7 +7,7 @@ use feederwide_faults::ScheduledFault;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::{BusId, Policy};
-use feederwide_record::{Allowances, AssumedRow, Breach, Promise, Record, verify};
+use feederwide_record::{Allowances, AssumedRow, Breach, Promise, Record, SessionRow, verify};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -23,6 +23,8 @@ pub struct Trial {
     pub record: Record,
     /// All that was wrong.
     pub findings: Vec<Finding>,
+    /// What could not be judged, in words.
+    pub skipped: Vec<String>,
 }
 
 /// Something that must never happen.
@@ -51,7 +53,9 @@ impl fmt::Display for Finding {
 pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let (record, summary) = run(case, options, Record::default())?;
     let allowances = summary.allowances(options);
-    let breaches = summary.breaches.iter().cloned().chain(verify(case, &record, &allowances)?.breaches);
+    let verdict = verify(case, &record, &allowances)?;
+    let skipped = verdict.sessions.iter().filter_map(SessionRow::skipped).collect();
+    let breaches = summary.breaches.iter().cloned().chain(verdict.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     let faults = options.draw_faults(case)?.1;
     findings.extend(needless_provisional(case, &faults, &record, &allowances).map(Finding::Broken));
@@ -66,7 +70,7 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
         let lost = pairs.filter(|(faulty, calm)| is_applied(calm) && !is_applied(faulty));
         findings.extend(lost.map(|(faulty, _)| Finding::NoRecovery(faulty.source, faulty.reason.clone())));
     }
-    Ok(Trial { summary, record, findings })
+    Ok(Trial { summary, record, findings, skipped })
 }
 
 /// The record does not say whose forecasts were held up, so `verify` lets any fault excuse a provisional one.

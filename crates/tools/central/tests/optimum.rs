@@ -120,3 +120,11 @@ fn an_unbalanced_feeder_is_solved_when_only_its_losses_cost_anything() {
     let idle = problem.assess(&problem.preferred_setpoints());
     assert!(optimum(&problem).unwrap().unwrap().cost < 0.9 * idle.cost);
 }
+
+/// Setpoints that keep all its limits have been found at a cost of 0.28043.
+#[test]
+fn an_unbalanced_descent_in_slowly_shrinking_steps_is_followed_to_its_end() {
+    let case = Case::read(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/slow-descent").as_ref()).unwrap();
+    let found = optimum(&case.problem(&case.network().trees()[0], Session(1))).unwrap().unwrap();
+    assert!(found.physical.within_limits() && found.cost <= 0.28043, "{found:?}");
+}

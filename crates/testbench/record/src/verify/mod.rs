@@ -15,10 +15,9 @@ pub(crate) use timeline::{Change, Event, History};
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};
 
 use crate::{Allowances, ChargeRow, Record, files};
-use feederwide_central::Stalled;
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress, UNWATCHED};
 use feederwide_grid::{Case, InputError};
-use feederwide_model::{BusId, Charge, Policy, Session};
+use feederwide_model::{Charge, Policy};
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::path::Path;
@@ -39,9 +38,6 @@ pub enum VerifyError {
     /// It names a bus or device that the case lacks.
     #[error("the record is not of this case: {0}")]
     Foreign(String),
-    /// There is no optimum to measure the cost against.
-    #[error("source {0}, session {1}: {2}")]
-    Central(BusId, Session, Stalled),
     /// The caller stopped it.
     #[error(transparent)]
     Cancelled(#[from] Cancelled),
@@ -141,7 +137,7 @@ fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> 
         histories.iter().flat_map(|history| history.case.sessions().map(move |n| (history, n))).collect();
     let counter = JobCounter::new(progress, jobs.len());
     let judged = jobs.into_par_iter().map(|(history, number)| {
-        let judged = session::judge(history, number, allowances)?;
+        let judged = session::judge(history, number, allowances);
         counter.count()?;
         Ok(judged)
     });

@@ -1,11 +1,9 @@
 //! Judging one session of one tree: its votes, its deadline, its reports and its setpoints.
 
 use super::timeline::SessionHistory;
-use super::{
-    Allowances, Breach, Change, Event, History, NEVER, Promise, ROUNDING_S, SessionRow, VerifyError,
-};
+use super::{Allowances, Breach, Change, Event, History, NEVER, Promise, ROUNDING_S, SessionRow};
 use crate::Kind;
-use feederwide_central::Optimum;
+use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{
     Curve, Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance,
@@ -23,15 +21,8 @@ const CENTRAL_ACCURACY: f64 = 5e-4;
 /// A bus that votes this soon does not think that the session is late. Only a fault can make it so mistaken.
 const SURELY_EARLY_S: f64 = 12.0;
 
-pub fn judge(
-    history: &History,
-    session: Session,
-    allowances: &Allowances,
-) -> Result<(SessionRow, Vec<Breach>), VerifyError> {
+pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (SessionRow, Vec<Breach>) {
     let (source, own) = (history.bus_id(0), &history.sessions[&session]);
-    let solve = |problem| {
-        feederwide_central::optimum(&problem).map_err(|why| VerifyError::Central(source, session, why))
-    };
     // A session that was not committed is judged in the positions of the last that was.
     let positions = history.sessions.range(..=session).flat_map(|(_, earlier)| earlier.positions.clone());
     let positions: BTreeMap<_, _> = positions.collect();
@@ -41,16 +32,19 @@ pub fn judge(
     let assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
     let posed =
         Problem::new(history.case.network(), history.tree, &assumed).without(own.left_out.iter().copied());
-    let (problem, optimum) = (posed.problem(), solve(posed.problem())?);
+    let problem = posed.problem();
+    let (optimum, stalled) =
+        central::optimum(&problem).map_or_else(|why| (None, Some(why)), |found| (found, None));
     // What a session did without must not take it out of the figures.
     let is_exact = |optimum: &Option<Optimum>| optimum.as_ref().is_some_and(|optimum| optimum.is_exact);
     let has_assumptions = !(own.left_out.is_empty() && own.provisional.is_empty());
-    let unassumed = if has_assumptions && !is_exact(&optimum) { solve(whole)? } else { None };
+    let unassumed =
+        if has_assumptions && !is_exact(&optimum) { central::optimum(&whole).ok().flatten() } else { None };
     let mut check = SessionCheck { history, own, problem, session, allowances, breaches: Vec::new() };
     let mut row = SessionRow {
         source,
         session,
-        feasible: optimum.is_some() || unassumed.is_some(),
+        feasible: optimum.is_some() || stalled.is_some() || unassumed.is_some(),
         exact: is_exact(&optimum) || is_exact(&unassumed),
         binding: optimum.iter().flat_map(|optimum| optimum.physical.binding()).collect::<Vec<_>>().join("+"),
         in_doubt: check.first(Kind::InDoubt).iter().filter(|&&time| time < NEVER).count(),
@@ -64,10 +58,15 @@ pub fn judge(
         ..SessionRow::default()
     };
     check.run(optimum.as_ref(), &mut row);
+    if row.decided_s.is_some() && optimum.is_none() {
+        let infeasible =
+            || "the central solver finds no setpoints that keep the limits without their tolerances".into();
+        row.cost_skipped = Some(stalled.map_or_else(infeasible, |why| why.to_string()));
+    }
     if !own.provisional.is_empty() {
         check.check_provisional(whole, &mut row);
     }
-    Ok((row, check.breaches))
+    (row, check.breaches)
 }
 
 struct SessionCheck<'a> {

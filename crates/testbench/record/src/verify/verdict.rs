@@ -48,7 +48,7 @@ pub struct SessionRow {
     pub source: BusId,
     /// The session.
     pub session: Session,
-    /// Whether the relaxation has a solution.
+    /// Whether the relaxation has a solution, or may have one for all that the central solver can tell.
     pub feasible: bool,
     /// Whether the relaxation's own optimum is right in the AC power flow.
     pub exact: bool,
@@ -62,6 +62,8 @@ pub struct SessionRow {
     pub floors: Option<f64>,
     /// How far the committed setpoints cost more than the optimum.
     pub gap_percent: Option<f64>,
+    /// Why the cost of a commit was not judged, if there is no optimum to compare it with.
+    pub cost_skipped: Option<String>,
     /// The bound on that which the controllers proved.
     pub certified_gap_percent: Option<f64>,
     /// Whether it was committed as safe, although that bound is not within the tolerance. Its cost is then held only to
@@ -94,6 +96,14 @@ pub struct SessionRow {
 }
 
 impl SessionRow {
+    /// A line that says what was not judged, if anything.
+    pub fn skipped(&self) -> Option<String> {
+        let Self { source, session, cost_skipped, .. } = self;
+        cost_skipped
+            .as_ref()
+            .map(|why| format!("SKIPPED: promise 5, source {source}, session {session}: {why}"))
+    }
+
     /// Whether it was applied everywhere by the deadline.
     pub fn is_on_time(&self) -> bool {
         self.seconds.is_some_and(|seconds| seconds <= tolerance::DEADLINE.as_secs_f64())

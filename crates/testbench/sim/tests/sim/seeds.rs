@@ -54,3 +54,11 @@ fn a_second_try_finds_the_bound_that_settled_multipliers_lack() {
     let case = case.unbalanced(7103247).with_voltage_dependent_loads(7103247).with_steppers(7103247);
     clean_sweep(7103247..7103248, |_| (case.clone(), options.clone()));
 }
+
+#[test]
+fn the_central_solver_gets_past_a_first_factorisation_that_fails() {
+    let (case, options) = small_scenario(20201066);
+    let case = case.unbalanced(options.seed);
+    feederwide_central::solve_sessions(&case, None, feederwide_grid::progress::UNWATCHED).unwrap();
+    assert!(crate::passed(&case, &options).skipped.is_empty());
+}
