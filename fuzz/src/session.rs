@@ -114,6 +114,13 @@ fn record() -> Recording {
     let (mut recording, mut incarnations) = (Recording::default(), [[[0; 17]; BUSES]; BUSES]);
     let sites = Vec::from_iter((0..BUSES).map(|bus| config(bus).site));
     let trees = Vec::from_iter(Fingerprint::of_trees(&sites).into_iter().flatten().collect::<BTreeSet<_>>());
+    // The sessions after the recorded ones have them too, so that a neighbour's word can start a bus on one.
+    for (bus, site) in buses.iter_mut().zip(&sites) {
+        for session in 1..=4 {
+            let record = ForecastRecord::new(site, ForecastKind::Provisional, unix_time(now), Vec::new(), forecast(site.bus.0 as usize, session));
+            bus.on_forecast(now, record).expect("the forecast is sound");
+        }
+    }
     for session in 0..=2 {
         for (bus, site) in buses.iter_mut().zip(&sites).filter(|_| session > 0) {
             let record = ForecastRecord::new(site, ForecastKind::Real, unix_time(now), trees.clone(), forecast(site.bus.0 as usize, session));
