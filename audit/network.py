@@ -114,7 +114,9 @@ class Problem:
         ranges = {row["device"]: (row["p_kw"], row["p_min_kw"], row["p_max_kw"]) for row in forecast["rows"] if "device" in row}
         self.p_ref, self.p_min, self.p_max = np.array([ranges[device] for device in network.devices]).T / 1e3
         is_fixed = np.isin(network.devices, left_out)
-        fallback = np.clip(np.minimum(self.p_ref, network.cap), self.p_min, self.p_max)
+        rating = network.s_max / np.hypot(np.nan_to_num(network.q_per_p), 1)
+        fallback = np.clip(np.minimum(self.p_ref, network.cap), -rating, rating)
+        fallback = np.where(network.is_solar, fallback, np.clip(fallback, np.minimum(self.p_min, 0), np.maximum(self.p_max, 0)))
         self.p_min, self.p_max = (np.where(is_fixed, fallback, bound) for bound in (self.p_min, self.p_max))
         self.q_per_p = np.where(is_fixed, np.nan_to_num(network.q_per_p), network.q_per_p)
 

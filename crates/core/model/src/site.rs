@@ -152,9 +152,16 @@ impl Device {
         self.s_max_mva / self.q_per_p.unwrap_or(0.0).hypot(1.0)
     }
 
-    /// What it injects when it is left to itself: its preferred power, capped, and then moved into `range`.
+    /// What it injects when it is left to itself: its preferred power, capped, and within its rating.
+    ///
+    /// Only a setpoint could hold it in `range`. But the range of a battery or a load is also all that it can do, besides
+    /// standing idle: a full battery does not charge, whatever it prefers.
     pub fn fallback(&self, range: DeviceRange) -> Power {
-        let p = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY)).min(range.p_max).max(range.p_min);
+        let capped = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY));
+        let mut p = capped.min(self.most_p()).max(-self.most_p());
+        if self.kind != DeviceKind::Solar {
+            p = p.min(range.p_max.max(0.0)).max(range.p_min.min(0.0));
+        }
         Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
     }
 

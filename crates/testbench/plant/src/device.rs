@@ -1,9 +1,9 @@
 //! How one device moves.
 //!
-//! It heads for its setpoint, within its present range and no faster than its ramp limit. Without a setpoint it
+//! It heads for its setpoint, as far as it physically can and no faster than its ramp limit. Without a setpoint it
 //! heads for its preferred injection, corrected by the default volt-var and volt-watt curves of IEEE 1547-2018
 //! (category B) and held under any cap, and follows that with a first-order lag. A device that is left out of the
-//! sessions heads for exactly the fallback that the case format defines.
+//! sessions heads for its preferred injection under its cap. What a proof assumes of it plays no part here.
 //!
 //! A device in [`ControlMode::Curve`] takes its reactive power from its setpoint's curve, or else from its fallback
 //! curve, with the response times that the driver sets. That has priority over real power, which rises only slowly
@@ -124,7 +124,7 @@ impl Unit {
     /// As [`set_range`](Self::set_range), but an inverter also takes up a rise of its sun at once, unless it is released
     /// with a slow ramp.
     pub fn follow_range(&mut self, range: DeviceRange) {
-        let rise = range.p_max - self.range.p_max;
+        let rise = range.p_ref - self.range.p_ref;
         self.set_range(range);
         let is_slowed = (self.device.control, self.mode) == (ControlMode::Curve, Mode::Local);
         if self.device.kind == DeviceKind::Solar && !is_slowed {
@@ -212,8 +212,9 @@ impl Unit {
 
     fn target(&self) -> Power {
         let slope = |from: f64, to: f64| ((self.v_pu - from) / (to - from)).clamp(0.0, 1.0);
+        let own_p = self.device.fallback_mw.map_or(self.range.p_ref, |cap| cap.min(self.range.p_ref));
         let local = || Power {
-            p: self.device.fallback(self.range).p.min(self.device.s_max_mva * (1.0 - slope(1.06, 1.10))),
+            p: own_p.min(self.device.s_max_mva * (1.0 - slope(1.06, 1.10))),
             q: self.device.s_max_mva * VOLT_VAR_SHARE * (slope(0.98, 0.92) - slope(1.02, 1.08)),
         };
         self.possible(match self.mode {
@@ -221,12 +222,23 @@ impl Unit {
                 Power { p: self.shed_mw.unwrap_or(setpoint.told_p()), q: setpoint.curve().at(self.v_pu) }
             }
             _ if self.device.control == ControlMode::Curve => {
-                let p = self.device.fallback(self.range).p.min(self.cap_share * self.device.s_max_mva);
+                let p = own_p.min(self.cap_share * self.device.s_max_mva);
                 Power { p, q: self.local.volt_var.at(self.v_pu) }
             }
             Mode::Local => local(),
-            Mode::Fallback => self.device.fallback(self.range),
+            Mode::Fallback => Power { p: own_p, q: 0.0 },
         })
+    }
+
+    /// The real power that it physically can inject. It knows nothing of a bound that only the forecast sets, such as a
+    /// limit on an inverter's export, or the least that a load should get.
+    fn ability(&self) -> DeviceRange {
+        let (DeviceRange { p_ref, p_min, p_max }, rating) = (self.range, self.device.most_p());
+        let (p_min, p_max) = match self.device.kind {
+            DeviceKind::Solar => (p_min.min(p_ref), p_max.max(p_ref)),
+            DeviceKind::Battery | DeviceKind::Flex => (p_min, p_max),
+        };
+        DeviceRange { p_ref, p_min: p_min.clamp(-rating, 0.0), p_max: p_max.clamp(0.0, rating) }
     }
 
     /// The nearest that it can come to `wanted`. An empty battery does not discharge, nor a full one charge.
@@ -235,7 +247,7 @@ impl Unit {
             let room = (self.device.s_max_mva.powi(2) - wanted.q.powi(2)).max(0.0).sqrt();
             wanted.p = wanted.p.clamp(-room, room);
         }
-        let nearest = self.device.nearest(self.range, wanted);
+        let nearest = self.device.nearest(self.ability(), wanted);
         match self.store {
             Some(store) if store.lasts_s(nearest.p) == 0.0 => {
                 self.device.nearest(DeviceRange { p_min: 0.0, p_max: 0.0, ..self.range }, wanted)
@@ -281,6 +293,17 @@ mod tests {
         assert!((total(&unit).lowest_soc - 0.25).abs() < 1e-12 && total(&unit).cut_off == 0);
         unit.advance(2000.0);
         assert_eq!((total(&unit).lowest_soc, total(&unit).cut_off, unit.output.p), (0.0, 1, 0.0));
+    }
+
+    #[test]
+    fn without_a_setpoint_it_knows_its_rating_but_no_limit_on_its_export() {
+        let left_out = |p_ref| {
+            let mut unit = Unit { mode: Mode::Fallback, ..inverter() };
+            unit.set_range(DeviceRange { p_ref, p_min: 0.0, p_max: 0.3 });
+            unit.advance(9.0);
+            unit.output.p
+        };
+        assert_eq!([0.8, 1.2].map(left_out), [0.8, 1.0]);
     }
 
     #[test]

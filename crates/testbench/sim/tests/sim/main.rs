@@ -9,6 +9,7 @@ mod devices;
 mod failover;
 mod kept;
 mod meters;
+mod obedience;
 mod planted_bugs;
 mod policy;
 mod provisional;

@@ -1,0 +1,66 @@
+//! What is proved is what the devices then do, as the plant sees it.
+
+use crate::Verdict::Applied;
+use crate::{passed, script, verdicts, with_plant, with_script};
+use feederwide_grid::Case;
+use feederwide_plant::Stage;
+use feederwide_sim::Options;
+
+fn case_of(files: [&str; 4]) -> Case {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in ["buses", "devices", "sessions", "forecast"].into_iter().zip(files) {
+        let text = String::from_iter(text.lines().map(|line| format!("{}\n", line.trim())));
+        std::fs::write(folder.path().join(format!("{name}.csv")), text).unwrap();
+    }
+    Case::read(folder.path()).unwrap()
+}
+
+/// A chain of two weak lines, or of these `buses`, with the same `forecast` rows in each of three sessions.
+fn small_case(buses: Option<&str>, devices: &str, forecast: &str) -> Case {
+    let weak = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu
+                0,,,,,1.02,1.02
+                1,0,0.3,0.15,0.2,0.95,1.05
+                2,1,0.9,0.3,0.05,0.95,1.05";
+    let rows = (1..=3).flat_map(|n| forecast.lines().map(move |row| format!("{n},{}\n", row.trim())));
+    let forecast = format!("session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n{}", String::from_iter(rows));
+    let sessions = "session,energy_price,loss_price\n1,50,50\n2,50,50\n3,50,50";
+    case_of([buses.unwrap_or(weak), devices, sessions, &forecast])
+}
+
+const SOLAR_AND_BATTERY: &str = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq
+                                 0,2,solar,70,,-15,150,30
+                                 1,2,battery,40,,55,3000,100";
+
+fn losing(device: u32, from_session: u32) -> Options {
+    with_script(&script(
+        &format!("who = {{ devices = [{device}] }}; session = {from_session}"),
+        "'unreachable'",
+    ))
+}
+
+/// Every session is applied, and the plant is then within its limits.
+fn assert_limits_hold(case: &Case, options: &Options) {
+    let (summary, _) = with_plant(case, options);
+    assert!(verdicts(&summary.sessions).iter().all(|&one| one == Applied), "{:?}", summary.sessions);
+    assert_eq!(summary.plant.excursions.iter().find(|total| total.stage == Stage::Applied), None);
+    passed(case, options);
+}
+
+#[test]
+fn a_lost_inverter_is_proved_at_its_sun_and_not_at_its_limit_on_export() {
+    let forecast = "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,20\n2,1,0,,-40,40";
+    assert_limits_hold(&small_case(None, SOLAR_AND_BATTERY, forecast), &losing(0, 2));
+}
+
+#[test]
+fn a_lost_battery_that_is_full_is_not_proved_to_charge() {
+    let forecast = "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,-20,,0,40";
+    assert_limits_hold(&small_case(None, SOLAR_AND_BATTERY, forecast), &losing(1, 2));
+}
+
+#[test]
+fn a_lost_inverter_with_more_sun_than_its_rating_stops_no_session() {
+    let devices = SOLAR_AND_BATTERY.replace("solar,70", "solar,5");
+    let forecast = "1,,30,10,,\n2,0,5.01,,0,5.01\n2,1,0,,-40,40";
+    assert_limits_hold(&small_case(None, &devices, forecast), &losing(0, 2));
+}
