@@ -265,10 +265,12 @@ impl Problem {
         let injection = |(index, &wanted): (usize, &Power)| {
             let (device, range) = (&self.site.devices[index], self.narrowed[index]);
             let Some(resolution) = self.resolutions[index] else { return device.fallback(range) };
-            let whole = Power { p: range.p_ref, ..wanted };
-            let is_nearly_whole = whole.p - wanted.p < LEAST_CURTAILMENT_SHARE * device.s_max_mva
+            // Near the top of its circle, a little more real power costs much of the reactive power.
+            let whole = device.nearest(range, Power { p: range.p_ref, ..wanted });
+            let change = (range.p_ref - wanted.p).max((whole.q - wanted.q).abs());
+            let is_nearly_whole = change < LEAST_CURTAILMENT_SHARE * device.s_max_mva
                 && resolution.lifted_cap(device, self.forecast.ranges[index]).is_some();
-            let wanted = if is_nearly_whole { device.nearest(range, whole) } else { wanted };
+            let wanted = if is_nearly_whole { whole } else { wanted };
             let leaning = sensitivity.as_ref().map(|by| by.lean(index, device, resolution, wanted));
             resolution.round(device, range, leaning.unwrap_or(wanted))
         };

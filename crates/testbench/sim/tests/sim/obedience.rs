@@ -1,7 +1,7 @@
 //! What is proved is what the devices then do, as the plant sees it.
 
 use crate::Verdict::Applied;
-use crate::{passed, script, verdicts, with_plant, with_script};
+use crate::{endings, passed, script, verdicts, with_plant, with_script};
 use feederwide_grid::Case;
 use feederwide_plant::Stage;
 use feederwide_sim::Options;
@@ -63,4 +63,41 @@ fn a_lost_inverter_with_more_sun_than_its_rating_stops_no_session() {
     let devices = SOLAR_AND_BATTERY.replace("solar,70", "solar,5");
     let forecast = "1,,30,10,,\n2,0,5.01,,0,5.01\n2,1,0,,-40,40";
     assert_limits_hold(&small_case(None, &devices, forecast), &losing(0, 2));
+}
+
+/// One inverter of 5 MVA on a three-phase feeder, which has this much sun and this load beside it.
+fn large_plant(q_per_p: &str, sun_kw: f64, load_kw: f64) -> Case {
+    let matrix = |[a, b, c, ab, ac, bc]: [f64; 6], times: f64| {
+        [a, ab, ac, ab, b, bc, ac, bc, c].map(|z| (times * z).to_string()).join(" ")
+    };
+    let line = |times| {
+        let r = matrix([0.0168, 0.0174, 0.0165, 0.0058, 0.0055, 0.0057], times);
+        format!("{r},{}", matrix([0.0365, 0.0376, 0.0382, 0.0179, 0.0139, 0.0150], times))
+    };
+    let files = [
+        format!(
+            "bus,parent,phases,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu,angle_deg\n0,,123,,,,1.03,1.03,0 -120 120\n\
+             1,0,123,{},,0.95,1.05,\n2,1,123,{},,0.95,1.05,\n3,2,123,{},,0.95,1.05,\n",
+            line(0.3),
+            line(1.0),
+            line(2.0)
+        ),
+        format!(
+            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,control\n\
+             0,3,123,solar,5000,{q_per_p},-15,2,0.4,curve\n"
+        ),
+        "session,energy_price,loss_price\n1,70,50\n".to_owned(),
+        format!(
+            "session,bus,device,connection,p_kw,q_kvar,p_min_kw,p_max_kw\n\
+             1,3,0,123,{sun_kw},,0,{sun_kw}\n1,3,,123,{load_kw},{},,\n",
+            0.33 * load_kw
+        ),
+    ];
+    case_of(files.each_ref().map(String::as_str))
+}
+
+/// The solver gives up a few kW for much reactive power, and the vote must not undo that.
+#[test]
+fn an_inverter_with_as_much_sun_as_its_rating_stops_no_session() {
+    assert_eq!(endings(&large_plant("", 5000.0, 3000.0), &Options::default()), [Applied]);
 }
