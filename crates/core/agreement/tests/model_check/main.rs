@@ -64,6 +64,7 @@ keeps_every_promise! {
     overlapping_sessions: CHAIN_OF_3 { sessions: 2, in_flight: 2 };
     overlapping_deadlines: PAIR { sessions: 2, deadline: true };
     one_restart_in_two_sessions: PAIR { sessions: 2, restarts: 1 };
+    a_lost_disk_in_two_sessions: PAIR { sessions: 2, restarts: 1, lossy_disks: true, deadline: true };
     late_forecasts: CHAIN_OF_3 { deadline: true };
     one_restart_in_a_star: STAR_OF_4 { restarts: 1 };
     one_lost_disk: CHAIN_OF_4 { history: 1, restarts: 1, lossy_disks: true };
@@ -147,7 +148,7 @@ keeps_every_promise! {
     deep_a_shard_whose_centre_moves: MOVED_CENTRE { shard: 0b011, history: 1, changed_in: 2 };
     deep_change_that_moves_the_centre_at_the_deadline: MOVED_CENTRE { history: 1, broadcast: true, deadline: true };
     deep_change_that_joins_two_trees_at_the_deadline: JOINED_PAIRS { history: 1, broadcast: true, deadline: true };
-    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, broadcast: true, deadline: true };
+    deep_change_that_moves_a_bus_between_overlapping_sessions: MOVED_BUS { history: 1, sessions: 2, changed_in: 3, deadline: true };
     deep_three_restarts: CHAIN_OF_3 { history: 1, restarts: 3 };
     deep_three_restarts_and_late_clocks: CHAIN_OF_3 { restarts: 3, late_clock: true, broadcast: true };
     deep_a_second_copy_at_the_deadline: CHAIN_OF_3 { restarts: 1, lossy_disks: true, second_copy: true, deadline: true };

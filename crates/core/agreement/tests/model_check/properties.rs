@@ -113,8 +113,13 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
             |following: Option<SessionId>| following.is_none() && (scenario.lossy_disks || restarted > 1);
         world.buses.iter().all(|bus| bus.following.map(meant) == Some(session) || is_excused(bus.following))
     });
+    // A status tells only of the newest session. That an older one was written off shows in the outcomes.
+    let is_written_off = |session: SessionId| {
+        may_forget && world.buses.iter().all(|bus| bus.agreement.message(0).outcomes.forgotten >= session)
+    };
     let failures_are_reported = (world.history.stories()).all(|(session, story)| {
         story.committed.is_some()
+            || is_written_off(session)
             || world.has_just_woken()
             || owing(world, session, story) & !story.failed == 0
     });

@@ -4,9 +4,9 @@
 //! need no contact between regions.
 
 use super::wire::{End, Impairment};
-use super::{HANDLING, Machine, Wire};
+use super::{Bus, HANDLING, Machine, Wire};
 use crate::engine::{EventQueue, Input};
-use crate::log::HostEvent;
+use crate::log::{HostEvent, Outage};
 use feederwide_channel::Profile;
 
 use feederwide_faults::{Change, Delivery, Direction, Effect, ScheduledFault, Trigger};
@@ -225,7 +225,11 @@ impl Machine {
             }
             Effect::ClockStep { by_s } => {
                 self.clock.step(by_s, queue.now);
-                for bus in self.buses.iter().filter(|bus| by_s < 0.0 && bus.outage.is_none()) {
+                let now = queue.now;
+                let has_controller = |&(place, bus): &(usize, &Bus)| {
+                    bus.outage.is_none() || (bus.outage == Some(Outage::Pause) && self.is_running(place, now))
+                };
+                for (_, bus) in self.buses.iter().enumerate().filter(has_controller).filter(|_| by_s < 0.0) {
                     queue.log(bus.index, HostEvent::ClockStopped(Duration::from_secs_f64(-by_s)));
                 }
             }

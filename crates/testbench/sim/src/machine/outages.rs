@@ -45,7 +45,7 @@ impl Machine {
         }
     }
 
-    fn is_running(&self, place: usize, now: Instant) -> bool {
+    pub(super) fn is_running(&self, place: usize, now: Instant) -> bool {
         let bus = self.config.buses[place].site.bus;
         self.process.as_ref().is_some_and(|process| process.host.is_running(bus, self.clock.read(now)))
     }

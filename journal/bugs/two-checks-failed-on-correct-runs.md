@@ -1,0 +1,10 @@
+# Two checks failed on correct runs
+
+K8 and K15. Neither was a fault of the controllers.
+
+- **Sweep seed 20031622** used a provisional forecast, since a bus whose clocks had stood still refused the real one. The simulator did not log the stopped clock, because the bus was
+  paused already. It now does for any bus that has a controller. Test: `kept::a_clock_that_stops_during_a_pause_explains_a_refusal`.
+- **`deep_one_lost_disk_in_two_sessions`** broke `Recovers`. The check looked for a forgotten session in the status, which tells only of the newest. It now asks the outcomes about each session.
+  Test: the search `a_lost_disk_in_two_sessions`.
+
+`deep_change_that_moves_a_bus_between_overlapping_sessions` had been eased, by giving each forecast to all buses at once. It has every order of arrival again.
