@@ -86,5 +86,7 @@ recovers! {
     a_tree_on_one_host_recovers_once_a_clock_that_was_ahead_is_put_right: "lone-clock-put-right", 300 s, Field, 5700139, 3 machines;
     a_tree_that_was_saved_before_the_first_commit_costs_no_later_session: "stale-first-tree", 2 s, Field, 8067866;
     a_woken_holder_writes_nothing_although_the_marks_have_come_round: "marks-come-round", 300 s, Field, 8212949, 3 machines;
+    buses_that_restart_after_an_infeasible_session_drop_its_iterate_too: "restart-after-infeasible", 70 s, Uniform, 9327128, 4 machines;
+    a_clock_that_stops_during_a_pause_explains_a_refusal: "stopped-while-paused", 70 s, Bursty, 20031622;
     best_effort_recovers_from_a_session_without_devices: "left-out-iterate", 300 s, Radio, 30150 => BestEffort;
 }
