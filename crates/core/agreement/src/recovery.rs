@@ -34,9 +34,20 @@ pub struct RecoveryReply {
     pub watermark: Option<SessionId>,
     /// For a receiver in the same shard: the highest watermark among the buses just outside that.
     pub border: SessionId,
+    /// If either rests on a bus that has found no survivor: the tree in which that bus looked for one.
+    pub searched: Option<Fingerprint>,
 }
 
 impl RecoveryReply {
+    /// The same without what it claims to recall, if that comes from a search of some other `tree`, which may have
+    /// been only a part of this one.
+    pub(crate) fn within(self, tree: Fingerprint) -> Self {
+        if self.searched.is_none_or(|searched| searched == tree) {
+            return self;
+        }
+        Self { watermark: None, border: SessionId(u64::MAX), ..self }
+    }
+
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
     pub(crate) fn relayed(saved_vote: SessionId, other: impl Iterator<Item = Self> + Clone) -> Self {
         let from_survivor =
@@ -45,7 +56,7 @@ impl RecoveryReply {
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         let (voted, unknown_up_to) =
             from_survivor.map_or((on_disks, None), |reply| (reply.voted, reply.unknown_up_to));
-        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId(u64::MAX) }
+        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId(u64::MAX), searched: None }
     }
 }
 
@@ -130,12 +141,14 @@ impl Watermark {
 
     /// The answer to a neighbour, from a bus whose own newest vote, or that neighbour's, was in `voted`.
     pub fn reply(self, voted: SessionId) -> RecoveryReply {
+        let unknown = self.unknown_up_to.unwrap_or_default();
         RecoveryReply {
             voted: self.voted.max(voted),
             seen_vote: self.seen_vote.max(voted),
             unknown_up_to: self.unknown_up_to,
-            watermark: Some(self.voted),
-            border: self.border,
+            watermark: Some(self.voted.max(unknown)),
+            border: self.border.max(unknown),
+            searched: None,
         }
     }
 }

@@ -69,6 +69,9 @@ impl<P: Payload> Agreement<P> {
         if lacks_boots && self.open_sessions.holds_one_from_before(booted) {
             return;
         }
+        for peer in &mut self.peers {
+            peer.recovery_reply = peer.recovery_reply.map(|reply| reply.within(self.view));
+        }
         let border = self.peers.iter().map(Peer::border_watermark).max().unwrap_or_default();
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
         let watermark = Watermark::new(self.votes.session(), &replies, border);

@@ -4,7 +4,7 @@ use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
 use crate::{Message, MessageTiming, Output, Payload, Reason, RecoveryReply, Subtree, Vote, VoteRef};
-use feederwide_model::{Instant, Port};
+use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
 
 /// Obstacles are normal while a session is young, and passing them on would only load the links.
@@ -139,8 +139,17 @@ impl<P: Payload> Agreement<P> {
         let Some(watermark) = self.watermark else {
             let replies = self.peers_except(Some(port)).filter_map(|peer| peer.recovery_reply);
             let border = self.peers_except(Some(port)).map(Peer::border_watermark).max().unwrap_or_default();
-            return RecoveryReply { border, ..RecoveryReply::relayed(self.votes.session(), replies) };
+            let searches = replies.clone().filter_map(|reply| reply.searched);
+            let searched = searches.clone().min();
+            // Sides that searched different trees cannot all be right.
+            let border = if searched == searches.max() { border } else { SessionId(u64::MAX) };
+            return RecoveryReply {
+                border,
+                searched,
+                ..RecoveryReply::relayed(self.votes.session(), replies)
+            };
         };
-        watermark.reply(self.votes.session().max(self.peers[port].voted))
+        let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
+        RecoveryReply { searched: reply.unknown_up_to.is_none().then_some(self.view), ..reply }
     }
 }

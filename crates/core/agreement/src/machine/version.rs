@@ -107,7 +107,8 @@ impl<P: Payload> Agreement<P> {
 
     fn set_version(&mut self, version: Fingerprint) {
         if self.version.replace(version).is_some_and(|former| former != version) {
-            self.outcomes = self.outcomes.only_commit();
+            // The tree may change back, and its centre would then close a forgotten session as failed.
+            self.outcomes = Outcomes { forgotten: self.outcomes.forgotten, ..self.outcomes.only_commit() };
         }
         self.on_setpoints_changed();
     }
@@ -141,7 +142,9 @@ impl<P: Payload> Agreement<P> {
         {
             self.add_commit(commit, tree, chosen);
         }
-        if versions.session == self.version {
+        // "Closed" means failed only above their commit. So it must wait while a commit of this same version does.
+        let lacks_commit = theirs.committed() > self.outcomes.committed() && versions.commit == self.version;
+        if versions.session == self.version && !lacks_commit {
             self.add_outcomes(&Outcomes { commit: None, ..theirs }, None);
         }
         let is_left = versions.session != self.version || theirs.committed() > self.outcomes.committed();

@@ -13,6 +13,7 @@ mod obedience;
 mod planted_bugs;
 mod policy;
 mod provisional;
+mod restarts;
 mod scenarios;
 mod scripted;
 mod seeds;

@@ -1,0 +1,77 @@
+//! What restarts and lost disks must not do to a commit.
+
+use crate::{at_bus, events, passed, script, with_script};
+use feederwide_channel::Profile;
+use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_model::Session;
+use feederwide_record::{EventRow, Kind, Record};
+use feederwide_sim::Options;
+use std::collections::BTreeSet;
+
+fn chain(buses: usize, sessions: usize) -> Case {
+    let shape = Shape::Chain;
+    generate(&Recipe { buses, depth: buses - 1, shape, sessions, start_hour: 12.0, ..Recipe::default() })
+        .unwrap()
+}
+
+/// The records of some seeds, each of which passes every check.
+fn records(case: &Case, faults: &[String]) -> impl Iterator<Item = Record> {
+    let options = Options { links: Profile::Bursty, ..with_script(&faults.concat()) };
+    (1..=5).map(move |seed| passed(case, &Options { seed, ..options.clone() }).record)
+}
+
+fn in_second_session(record: &Record, kind: Kind) -> impl Iterator<Item = &EventRow> {
+    events(record, kind).filter(|row| row.session == Some(Session(2)))
+}
+
+fn assert_second_commit_is_not_disowned(case: &Case, faults: &[String]) {
+    for record in records(case, faults) {
+        assert!(in_second_session(&record, Kind::Release).count() > 0);
+        assert_eq!(in_second_session(&record, Kind::Failed).count(), 0);
+    }
+}
+
+const WIPE: &str = "'kill', disk = 'empty'";
+const OPEN_SWITCH: &str = "'old_bundle', change = 'switch', is_forced = true";
+
+/// Buses 0 and 1 commit behind a cut and lose their disks. For 10 s they then take themselves for the whole tree.
+#[test]
+fn a_search_of_part_of_the_tree_does_not_let_the_centre_decide_again() {
+    let faults = [
+        at_bus(1, "session = 2; on = 'converged'; for_s = 8", "'cut', neighbour = 2, direction = 'out'"),
+        at_bus("0, 1", "session = 2; after_s = 3; for_s = 2", WIPE),
+        at_bus(1, "session = 2; after_s = 4; for_s = 11", OPEN_SWITCH),
+    ];
+    for record in records(&chain(4, 3), &faults) {
+        let releases = in_second_session(&record, Kind::Release);
+        assert_eq!(BTreeSet::from_iter(releases.map(|row| row.candidate)).len(), 1);
+    }
+}
+
+/// The leaves take the decision and lose their disks, while the centre hears nothing.
+#[test]
+fn a_forgotten_session_stays_so_when_the_tree_changes_and_changes_back() {
+    let faults = [
+        script("session = 2; on = 'converged'; for_s = 70; who = 'centre'", "'cut', direction = 'in'"),
+        at_bus("0, 2", "session = 2; after_s = 10; for_s = 2", WIPE),
+        at_bus(
+            2,
+            "session = 2; after_s = 200; for_s = 110",
+            "'old_bundle', change = 'limit', is_forced = true",
+        ),
+        script("session = 3; for_s = 20; who = 'centre'", "'forecast', delivery = 'late'"),
+    ];
+    assert_second_commit_is_not_disowned(&chain(3, 4), &faults);
+}
+
+/// Only the paused bus 3 recalls the commit. The others have saved an old bundle's tree as theirs.
+#[test]
+fn a_commit_that_is_set_aside_does_not_look_passed_over() {
+    let faults = [
+        at_bus(3, "session = 2; after_s = 5; for_s = 400", "'pause'"),
+        at_bus("0, 1, 2", "session = 2; after_s = 6; for_s = 2", WIPE),
+        at_bus("0, 1, 2", "session = 2; after_s = 70; for_s = 10", OPEN_SWITCH),
+    ];
+    assert_second_commit_is_not_disowned(&chain(4, 4), &faults);
+}
