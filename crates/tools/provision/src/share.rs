@@ -47,8 +47,9 @@ impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
         let revisions = Vec::from_iter((0..self.groups.len()).map(|home| self.next_revision(old, home)));
+        let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
-        let parts: Vec<_> = present.map(|host| (HostId(host as u32), self.part_of(host))).collect();
+        let parts: Vec<_> = present.map(|host| (HostId(host as u32), self.part_of(host, fleet))).collect();
         let mut fleet_keys = FleetKeys::kept_from(old);
         let share = |(host, mut part): (HostId, Part)| {
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
@@ -66,13 +67,13 @@ impl Division<'_> {
         parts.into_iter().map(share).collect()
     }
 
-    fn part_of(&self, host: usize) -> Part {
+    fn part_of(&self, host: usize, fleet: u32) -> Part {
         let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         let peers = foreign.map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()));
         let own = buses.iter().map(|&bus| sites[bus].clone());
-        Part { sites: own.collect(), peers: peers.collect(), failover: self.failover_plan(host) }
+        Part { fleet, sites: own.collect(), peers: peers.collect(), failover: self.failover_plan(host) }
     }
 
     /// The revision that the home of a shard has for it now, or the next if any of the shard's buses differs.

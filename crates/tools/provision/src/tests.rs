@@ -44,6 +44,15 @@ fn a_bundle_tells_of_its_own_buses_and_their_neighbours_only() {
 }
 
 #[test]
+fn each_fleet_has_a_number_of_its_own() {
+    let numbers = || {
+        let dir = tempfile::tempdir().unwrap();
+        BTreeSet::from_iter(provision(dir.path()).iter().map(|bundle| bundle.part.fleet))
+    };
+    assert_eq!(numbers().union(&numbers()).count(), 2);
+}
+
+#[test]
 fn each_link_has_a_key_of_its_own() {
     let dir = tempfile::tempdir().unwrap();
     let ends = ends(&provision(dir.path()));

@@ -35,10 +35,14 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;
 
         let data_dir = args.data_dir.clone().unwrap_or_else(|| bundle.resolve(&bundle.config.data_dir));
-        let finding = match check_store(&data_dir) {
+        let finding = match check_store(&data_dir, bundle.part.fleet) {
             Ok(true) => "the store can be read".to_owned(),
             Ok(false) => "there is no store. The node would start with an empty one".to_owned(),
             Err(StoreError::InUse) => "a running node is too busy with the store for a check".to_owned(),
+            Err(StoreError::OtherFleet) => {
+                "the store is of another fleet. The node would set it aside, and start with an empty one"
+                    .to_owned()
+            }
             Err(StoreError::Damaged(damage)) => {
                 exit = Exit::CheckFailed;
                 format!(

@@ -59,6 +59,9 @@ pub struct Bundle {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
+    /// Drawn when the fleet was provisioned, and the same on all its hosts. A node believes no store of another fleet.
+    #[serde(default)]
+    pub fleet: u32,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
     /// The `host:port` of each adjacent bus that another node controls.

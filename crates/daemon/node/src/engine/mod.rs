@@ -48,7 +48,7 @@ impl Engine {
     /// Boots the bundle's host from its store. Nothing is sent before [`run`](Self::run).
     pub fn boot(bundle: Bundle, extensions: Extensions, commit: &'static str) -> Result<(Self, Handle)> {
         let wire = Wire::bind(&bundle, extensions.scheduler)?;
-        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir))?;
+        let (store, saved) = Store::open(&bundle.resolve(&bundle.config.data_dir), bundle.part.fleet)?;
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
@@ -215,6 +215,8 @@ impl Engine {
         let fixed = |bundle: &Bundle| (bundle.config.links.listen, bundle.config.data_dir.clone());
         let is_possible = fixed(&bundle) == fixed(&self.bundle);
         ensure!(is_possible, "failed to reload: a new links.listen or data_dir needs a restart");
+        let is_same_fleet = bundle.part.fleet == self.bundle.part.fleet;
+        ensure!(is_same_fleet, "failed to reload: a bundle that was provisioned anew needs a restart");
         let driver = extensions.driver.or_else(|| configured(&bundle.config.devices));
         let config = bundle.host_config(driver.as_ref().map(|driver| driver.timing()))?;
         ensure!(
@@ -244,6 +246,18 @@ fn first_broker_problem(bundle: &Bundle) -> Option<String> {
 mod tests {
     use super::*;
     use crate::{BrokerConfig, Part};
+
+    /// Its controllers would carry the votes of one fleet into the other, in which buses may have other hosts.
+    #[tokio::test]
+    async fn a_bundle_of_another_fleet_is_not_reloaded() {
+        let dir = tempfile::tempdir().unwrap();
+        let of =
+            |fleet| Bundle { dir: dir.path().into(), ..Bundle::for_test(Part { fleet, ..Part::default() }) };
+        let (mut engine, _) = Engine::boot(of(1), Extensions::default(), "").unwrap();
+        assert!(
+            engine.reload(of(2), Extensions::default()).unwrap_err().to_string().contains("needs a restart")
+        );
+    }
 
     #[tokio::test]
     async fn a_reload_that_removes_the_broker_removes_its_problem() {

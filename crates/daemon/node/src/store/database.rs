@@ -53,6 +53,9 @@ pub enum StoreError {
     /// It is damaged. That stops a node only if the empty store that takes its place is damaged too.
     #[error("{0}")]
     Damaged(String),
+    /// A node of another fleet wrote it, so its votes and commits mean nothing here.
+    #[error("the store is of another fleet")]
+    OtherFleet,
     /// The disk refused. One that is full or forbidden may hold a perfectly good store, which must not be set aside.
     #[error("{0}")]
     Disk(String),
@@ -83,20 +86,27 @@ pub(super) struct Database {
 }
 
 impl Database {
-    /// Opens the store in `dir` and reads all of it. A damaged one is set aside, and an empty one takes its place.
-    pub fn open(dir: &Path) -> Result<(Self, Saved)> {
+    /// Opens the store in `dir` and reads all of it. One that is damaged or not of this `fleet` is set aside, and an
+    /// empty one takes its place.
+    pub fn open(dir: &Path, fleet: u32) -> Result<(Self, Saved)> {
         let path = dir.join(FILE);
         fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
-        let mut opened = Self::load(&path);
-        if let Err(StoreError::Damaged(damage)) = &opened {
-            tracing::error!(path = %path.display(), damage, "setting a damaged store aside");
-            set_aside(dir).with_context(|| dir.display().to_string())?;
-            opened = Self::load(&path);
-        }
-        opened.with_context(|| path.display().to_string())
+        let prefix = match Self::load(&path, fleet) {
+            Err(StoreError::Damaged(damage)) => {
+                tracing::error!(path = %path.display(), damage, "setting a damaged store aside");
+                "damaged"
+            }
+            Err(StoreError::OtherFleet) => {
+                tracing::warn!(path = %path.display(), "setting the store of another fleet aside");
+                "foreign"
+            }
+            opened => return opened.with_context(|| path.display().to_string()),
+        };
+        set_aside(dir, prefix).with_context(|| dir.display().to_string())?;
+        Self::load(&path, fleet).with_context(|| path.display().to_string())
     }
 
-    fn load(path: &Path) -> Result<(Self, Saved), StoreError> {
+    fn load(path: &Path, fleet: u32) -> Result<(Self, Saved), StoreError> {
         if has_garbled_write_version(path) {
             return Err(StoreError::Damaged("its header forbids writing".to_owned()));
         }
@@ -106,12 +116,15 @@ impl Database {
             return Err(StoreError::Damaged(verdict));
         }
         match database.ask("PRAGMA user_version")? {
-            0 => database.create_table()?,
+            0 => database.create_tables(fleet)?,
             STORE_VERSION => {}
             found if database.ask::<i32>("PRAGMA application_id")? == VERSION_ECHO => {
                 return Err(StoreError::Damaged(format!("its version has become {found}")));
             }
             found => return Err(StoreError::Version(found)),
+        }
+        if database.ask::<u32>("SELECT number FROM fleet")? != fleet {
+            return Err(StoreError::OtherFleet);
         }
         let saved = database.read_all()?;
         Ok((database, saved))
@@ -133,10 +146,11 @@ impl Database {
         self.connection.query_row(query, [], |row| row.get(0))
     }
 
-    fn create_table(&self) -> rusqlite::Result<()> {
+    fn create_tables(&self, fleet: u32) -> rusqlite::Result<()> {
         self.connection.execute_batch(&format!(
             "BEGIN;
              CREATE TABLE records (bus INTEGER, slot INTEGER, content BLOB);
+             CREATE TABLE fleet AS SELECT {fleet} AS number;
              PRAGMA user_version = {STORE_VERSION};
              PRAGMA application_id = {VERSION_ECHO};
              COMMIT;"
@@ -197,19 +211,19 @@ fn has_garbled_write_version(path: &Path) -> bool {
 }
 
 /// Keeps the newest damaged store for inspection. The log goes first: it must never meet another main file.
-fn set_aside(dir: &Path) -> io::Result<()> {
-    files_in(dir).try_for_each(|name| fs::rename(dir.join(name), dir.join(format!("damaged-{name}"))))
+fn set_aside(dir: &Path, prefix: &str) -> io::Result<()> {
+    files_in(dir).try_for_each(|name| fs::rename(dir.join(name), dir.join(format!("{prefix}-{name}"))))
 }
 
 fn files_in(dir: &Path) -> impl Iterator<Item = &'static str> {
     [LOG_FILE, FILE].into_iter().filter(|name| dir.join(name).exists())
 }
 
-/// Says whether there is a store in `dir`, or why a node could not read it.
+/// Says whether there is a store in `dir`, or why a node of this `fleet` could not read it.
 ///
 /// SQLite writes to the files that it opens, and a running node has locked them. So this tries a copy. If the files
 /// keep changing, every copy may be torn, and the answer is [`StoreError::InUse`].
-pub fn check_store(dir: &Path) -> Result<bool, StoreError> {
+pub fn check_store(dir: &Path, fleet: u32) -> Result<bool, StoreError> {
     const TRIES: usize = 10;
     if !dir.join(FILE).try_exists()? {
         return Ok(false);
@@ -223,7 +237,7 @@ pub fn check_store(dir: &Path) -> Result<bool, StoreError> {
             let private = fs::Permissions::from_mode(0o700);
             let copy = tempfile::Builder::new().permissions(private).tempdir()?;
             files.iter().try_for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes))?;
-            return Database::load(&copy.path().join(FILE)).map(|_| true);
+            return Database::load(&copy.path().join(FILE), fleet).map(|_| true);
         }
     }
     Err(StoreError::InUse)
@@ -238,13 +252,13 @@ mod tests {
     }
 
     fn refusal(dir: &Path) -> StoreError {
-        Database::open(dir).map(drop).unwrap_err().downcast().unwrap()
+        Database::open(dir, 0).map(drop).unwrap_err().downcast().unwrap()
     }
 
     #[test]
     fn what_was_committed_is_read_back() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut database, _) = Database::open(dir.path()).unwrap();
+        let (mut database, _) = Database::open(dir.path(), 0).unwrap();
         for changes in [put(u64::MAX, 1, b"old"), put(u64::MAX, 1, b"new"), put(3, 2, b"other")] {
             database.commit(&changes).unwrap();
         }
@@ -253,13 +267,13 @@ mod tests {
             (BusId(3), vec![(Slot(2), b"other".to_vec())]),
             (BusId(u64::MAX), vec![(Slot(1), b"new".to_vec())]),
         ]);
-        assert_eq!(Database::open(dir.path()).unwrap().1, expected);
+        assert_eq!(Database::open(dir.path(), 0).unwrap().1, expected);
     }
 
     #[test]
     fn a_sweep_keeps_what_counts_and_revives_nothing() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut database, _) = Database::open(dir.path()).unwrap();
+        let (mut database, _) = Database::open(dir.path(), 0).unwrap();
         let all = |content: &[u8]| -> Changes {
             (0..600).map(|slot| ((BusId(1), Slot(slot)), content.to_vec())).collect()
         };
@@ -279,12 +293,12 @@ mod tests {
     fn a_damaged_store_is_set_aside() {
         for damaged in [0..100, 4096..4200] {
             let dir = tempfile::tempdir().unwrap();
-            Database::open(dir.path()).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
+            Database::open(dir.path(), 0).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
             let mut bytes = fs::read(dir.path().join(FILE)).unwrap();
             bytes[damaged].fill(0xa5);
             fs::write(dir.path().join(FILE), &bytes).unwrap();
 
-            let (mut database, saved) = Database::open(dir.path()).unwrap();
+            let (mut database, saved) = Database::open(dir.path(), 0).unwrap();
             assert!(saved.is_empty());
             assert_eq!(fs::read(dir.path().join("damaged-state.db")).unwrap(), bytes);
             database.commit(&put(1, 1, b"vote")).unwrap();
@@ -292,15 +306,25 @@ mod tests {
     }
 
     #[test]
+    fn the_store_of_another_fleet_is_set_aside() {
+        let dir = tempfile::tempdir().unwrap();
+        Database::open(dir.path(), 7).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
+        assert_eq!(Database::open(dir.path(), 7).unwrap().1.len(), 1);
+        assert!(matches!(check_store(dir.path(), 8), Err(StoreError::OtherFleet)));
+        assert!(Database::open(dir.path(), 8).unwrap().1.is_empty());
+        assert_eq!(Database::load(&dir.path().join("foreign-state.db"), 7).unwrap().1.len(), 1);
+    }
+
+    #[test]
     fn no_flipped_bit_in_the_header_keeps_a_node_from_starting_and_saving() {
         let dir = tempfile::tempdir().unwrap();
-        Database::open(dir.path()).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
+        Database::open(dir.path(), 0).unwrap().0.commit(&put(1, 1, b"vote")).unwrap();
         let sound = fs::read(dir.path().join(FILE)).unwrap();
         let is_fatal = |bit: &usize| {
             let mut bytes = sound.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
             fs::write(dir.path().join(FILE), bytes).unwrap();
-            !Database::open(dir.path())
+            !Database::open(dir.path(), 0)
                 .is_ok_and(|(mut database, _)| database.commit(&put(1, 2, b"")).is_ok())
         };
         assert_eq!((0..8 * 100).filter(is_fatal).collect::<Vec<_>>(), [0; 0]);
@@ -310,7 +334,7 @@ mod tests {
     fn another_version_is_refused_and_left_alone() {
         let dir = tempfile::tempdir().unwrap();
         let relabel = "PRAGMA user_version = 9; PRAGMA application_id = -10";
-        Database::open(dir.path()).unwrap().0.connection.execute_batch(relabel).unwrap();
+        Database::open(dir.path(), 0).unwrap().0.connection.execute_batch(relabel).unwrap();
         for _ in 0..2 {
             assert!(matches!(refusal(dir.path()), StoreError::Version(9)));
         }
@@ -319,7 +343,7 @@ mod tests {
     #[test]
     fn a_second_node_is_refused() {
         let dir = tempfile::tempdir().unwrap();
-        let _first = Database::open(dir.path()).unwrap();
+        let _first = Database::open(dir.path(), 0).unwrap();
         assert!(matches!(refusal(dir.path()), StoreError::InUse));
     }
 
@@ -327,7 +351,7 @@ mod tests {
     fn ten_thousand_sessions_take_no_more_room_than_two_thousand() {
         let dir = tempfile::tempdir().unwrap();
         let size = |name: &str| fs::metadata(dir.path().join(name)).unwrap().len();
-        let (mut database, _) = Database::open(dir.path()).unwrap();
+        let (mut database, _) = Database::open(dir.path(), 0).unwrap();
         database.connection.execute_batch("PRAGMA synchronous = OFF").unwrap();
         let mut early = 0;
         for session in 1..=10_000_u32 {

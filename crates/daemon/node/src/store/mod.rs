@@ -59,9 +59,9 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Opens the store in `dir`, and returns what it holds.
-    pub fn open(dir: &Path) -> Result<(Self, Saved)> {
-        let (database, saved) = Database::open(dir)?;
+    /// Opens the store in `dir`, and returns what it holds for this `fleet`.
+    pub fn open(dir: &Path, fleet: u32) -> Result<(Self, Saved)> {
+        let (database, saved) = Database::open(dir, fleet)?;
         let (batches, queue) = mpsc::channel();
         let (report, progress) = watch::channel(Progress::default());
         thread::Builder::new()
@@ -158,7 +158,7 @@ mod tests {
     #[tokio::test]
     async fn writes_count_as_synced_only_once_they_are_in_the_file() {
         let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let (mut store, _) = Store::open(dir.path()).unwrap();
+        let (mut store, _) = Store::open(dir.path(), 0).unwrap();
         for number in 0..100_u8 {
             store.write(BusId(1), Slot(0), vec![number]);
             store.submit();
@@ -169,6 +169,6 @@ mod tests {
         for file in std::fs::read_dir(&dir).unwrap().map(Result::unwrap) {
             std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
         }
-        assert_eq!(Database::open(copy.path()).unwrap().1[&BusId(1)], [(Slot(0), vec![99])]);
+        assert_eq!(Database::open(copy.path(), 0).unwrap().1[&BusId(1)], [(Slot(0), vec![99])]);
     }
 }
