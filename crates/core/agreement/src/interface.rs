@@ -23,6 +23,8 @@ pub struct Boot<P: Payload> {
     pub bus: BusId,
     /// Of its own line, neighbours and devices.
     pub site: Fingerprint,
+    /// What its votes are proved for: the site, and whatever else must stay the same for them to be applied.
+    pub footing: Fingerprint,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
     /// Those of them that are in this bus's shard. They must have been so for its former incarnations too, in any

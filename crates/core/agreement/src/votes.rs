@@ -39,8 +39,9 @@ pub struct Vote<S, V> {
     pub session: SessionId,
     /// The version of the tree that it is for.
     pub tree: Fingerprint,
-    /// The bus's own part of that. The setpoints mean nothing to a bus whose line, neighbours or devices have changed.
-    pub site: Fingerprint,
+    /// The bus's [footing](crate::Boot::footing). The setpoints mean nothing to a bus whose line, neighbours or devices
+    /// have changed, or that drives its devices now and only advised then.
+    pub footing: Fingerprint,
     /// This vote.
     pub id: VoteId,
     /// Its slot on the disk, which is also its place among the session's votes.
@@ -124,7 +125,7 @@ pub(crate) struct Votes<S, V> {
     cast: Vec<Vote<S, V>>,
     /// Whether the last of them is on offer to the next bus inward.
     standing: bool,
-    site: Fingerprint,
+    footing: Fingerprint,
     next_id: VoteId,
     change: Change,
     /// When the bus last tried to vote in this session, and whether it did.
@@ -134,14 +135,14 @@ pub(crate) struct Votes<S, V> {
 
 impl<S: Clone, V> Votes<S, V> {
     /// Keeps the newest session among the `saved` votes. Older ones linger in slots that it has not reused.
-    pub fn restore(mut saved: Vec<Vote<S, V>>, site: Fingerprint, entropy: u32, rate: VoteRate) -> Self {
+    pub fn restore(mut saved: Vec<Vote<S, V>>, footing: Fingerprint, entropy: u32, rate: VoteRate) -> Self {
         let newest = saved.iter().map(|vote| vote.session).max();
         saved.retain(|vote| Some(vote.session) == newest);
         saved.sort_by_key(|vote| vote.slot);
         Self {
+            standing: saved.last().is_none_or(|vote| vote.footing == footing),
             cast: saved,
-            standing: true,
-            site,
+            footing,
             next_id: VoteId(entropy),
             change: Change::Own,
             attempt: None,
@@ -158,9 +159,9 @@ impl<S: Clone, V> Votes<S, V> {
         self.cast.last()
     }
 
-    /// The fingerprint of the bus's own site, as it is now.
-    pub fn site(&self) -> Fingerprint {
-        self.site
+    /// The bus's footing, as it is now.
+    pub fn footing(&self) -> Fingerprint {
+        self.footing
     }
 
     pub fn count(&self, session: SessionId) -> usize {
@@ -234,7 +235,7 @@ impl<S: Clone, V> Votes<S, V> {
         let slot = self.next_slot(session);
         assert!((1..SLOTS).contains(&slot), "a vote has a slot, and it is not that of the commit record");
         let is_decision = summary.is_none();
-        Vote { session, tree, site: self.site, id, slot, used, setpoints, is_decision, summary }
+        Vote { session, tree, footing: self.footing, id, slot, used, setpoints, is_decision, summary }
     }
 
     pub fn add(&mut self, vote: Vote<S, V>) {

@@ -90,6 +90,7 @@ impl Bus {
             epoch,
             host,
             same_shard,
+            is_advisory: settings.devices.is_none(),
         };
         let saved = self.records.durable().iter().map(|(&slot, record)| (slot, record.to_vec())).collect();
         let since = self.since.unwrap_or(now.instant);

@@ -322,7 +322,7 @@ impl<P: Payload> Agreement<P> {
         // this one can say that it made no other.
         let known =
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
-        let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.site == self.votes.site());
+        let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.footing == self.votes.footing());
         if let Some(vote) = chosen.filter(|_| watermark.hides_no_commit(&known)) {
             self.switch.apply(commit, vote, self.peers.iter().map(|peer| peer.released), out);
         }

@@ -104,10 +104,10 @@ impl<P: Payload> Agreement<P> {
         let committed = commit_record.commit.map(|commit| commit.session);
         commit_record.chosen.take_if(|vote| Some(vote.session) != committed);
         // A bus whose site has changed must release its devices, as if it had never applied anything.
-        if commit_record.chosen.as_ref().is_some_and(|vote| vote.site != boot.site) {
+        if commit_record.chosen.as_ref().is_some_and(|vote| vote.footing != boot.footing) {
             commit_record.applied = SessionId(0);
         }
-        let votes = Votes::restore(votes, boot.site, boot.entropy, boot.rate);
+        let votes = Votes::restore(votes, boot.footing, boot.entropy, boot.rate);
         let newer_vote = votes.latest().filter(|vote| Some(vote.session) > committed);
         let mut outcomes = Outcomes { commit: commit_record.commit, ..Outcomes::default() };
         outcomes.add_failure(commit_record.failure);

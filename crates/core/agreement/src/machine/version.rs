@@ -67,7 +67,7 @@ impl<P: Payload> Agreement<P> {
 
     /// This bus's vote in the newest commit, unless its site has changed since.
     pub(super) fn applicable_vote(&self) -> Option<&Vote<P::Summary, P::Setpoints>> {
-        self.commit_record.chosen.as_ref().filter(|vote| vote.site == self.votes.site())
+        self.commit_record.chosen.as_ref().filter(|vote| vote.footing == self.votes.footing())
     }
 
     /// The tree of the newest commit, and before the first, that of the newest vote.

@@ -381,6 +381,7 @@ fn boot(
     let boot = Boot {
         bus: BusId(index as u64),
         site: network.site(index),
+        footing: network.site(index),
         trees: store.solving().map(|session| scenario.trees(session)).unwrap_or_default(),
         same_shard: buses_in(shard).map(|bus| BusId(bus as u64)).collect(),
         neighbours: network.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),

@@ -163,6 +163,7 @@ impl Tree {
             same_shard: Vec::new(),
             forecast: forecast.map(|(session, issued)| (session, Arrival::Real(issued))),
             site: Fingerprint(1),
+            footing: Fingerprint(1),
             trees: vec![Fingerprint(self.buses.len() as u64)],
             entropy: 1000 * self.incarnations,
             rate: VoteRate::default(),

@@ -47,6 +47,8 @@ pub struct Config {
     pub host: HostId,
     /// The neighbours that were provisioned on the same host as this bus, and so always run beside it.
     pub same_shard: Vec<BusId>,
+    /// Whether its host only shows the setpoints, and gives them to no device.
+    pub is_advisory: bool,
 }
 
 /// The controller of one bus, for one incarnation.
@@ -83,7 +85,8 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { mut site, method, policy, keys, link_rate_bit_s, epoch, host, same_shard } = config;
+        let Config { mut site, method, policy, keys, link_rate_bit_s, epoch, host, same_shard, is_advisory } =
+            config;
         site.softness.is_best_effort = policy == Policy::BestEffort;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
@@ -109,9 +112,12 @@ impl Controller {
             let arrival = if session == newest_real { Arrival::Real } else { Arrival::Provisional };
             (session, arrival(issued))
         });
+        // An advisory vote knows nothing of what the real devices can do, and counts on no other host's devices either.
+        let is_advice = is_advisory && site.equipment().next().is_some();
         let boot = Boot {
             bus: site.bus,
             site: Fingerprint::of(&site),
+            footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
             neighbours: site.neighbours.clone(),
             same_shard,
             saved: votes,

@@ -130,7 +130,7 @@ impl UrgentPart {
 
 impl Voting {
     pub fn boot(boot: Boot<Dispatch>, now: Instant) -> Self {
-        let applied_before_boot = boot.saved.iter().find_map(|record| applied_plan(record, boot.site));
+        let applied_before_boot = boot.saved.iter().find_map(|record| applied_plan(record, boot.footing));
         Self {
             peers: vec![VotePeer::default(); boot.neighbours.len()],
             agreement: Agreement::boot(boot, now),
@@ -328,8 +328,9 @@ fn decode(bytes: &[u8], before: Versions) -> Option<(MessageTiming, Message)> {
     Some((timing, Message { versions, ..message }))
 }
 
-fn applied_plan(record: &Record, site: Fingerprint) -> Option<(SessionId, Plan)> {
+fn applied_plan(record: &Record, footing: Fingerprint) -> Option<(SessionId, Plan)> {
     let Record::Commit(commit) = record else { return None };
-    let vote = commit.chosen.as_ref().filter(|vote| vote.session == commit.applied && vote.site == site)?;
+    let vote =
+        commit.chosen.as_ref().filter(|vote| vote.session == commit.applied && vote.footing == footing)?;
     Some((vote.session, vote.setpoints.clone()))
 }

@@ -86,6 +86,7 @@ fn config(bus: usize) -> Config {
         epoch: Epoch(0),
         host: HostId(0),
         same_shard: Vec::new(),
+        is_advisory: true,
     }
 }
 

@@ -1,7 +1,7 @@
 //! The fourth promise: a restarted bus resumes from what it saved, and injects nothing stale or reset.
 
 use crate::feeder::{Feeder, boot, port};
-use feederwide_controller::{Estimate, EventKind, ITERATE_SLOT};
+use feederwide_controller::{Estimate, EventKind, ITERATE_SLOT, Phase};
 use feederwide_model::Session;
 
 #[test]
@@ -15,6 +15,17 @@ fn a_restarted_bus_resumes_from_its_saved_iterate_and_session() {
     assert!(before.setpoints()[0].p > 0.01, "a cold iterate would pass too");
     feeder.run(2.0);
     assert!(feeder.is_applying(2));
+}
+
+#[test]
+fn a_bus_that_begins_to_drive_its_devices_does_not_apply_what_it_had_advised() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[3].config.is_advisory = false;
+    for _ in 0..2 {
+        feeder.restart(3);
+        feeder.watch(2.0, |feeder| assert!(feeder.status(3).applied.is_none()));
+        assert_eq!(feeder.status(3).phase, Phase::LocalControl);
+    }
 }
 
 /// Bus 1 holds the demand of everything beyond it. Three blank buses must never make that jump.
