@@ -67,6 +67,15 @@ pub enum Output {
         /// What is asked.
         request: Request,
     },
+    /// The request that a device has may go on writing for longer than it said.
+    Extend {
+        /// Who made it.
+        asker: Asker,
+        /// The device.
+        device: DeviceId,
+        /// Its new `until`.
+        until: Instant,
+    },
     /// A device has begun to have a problem, or is well again.
     DeviceProblem(DeviceId, Option<String>),
     /// A controller has given its devices this order. That needs no action.

@@ -157,6 +157,11 @@ impl<T: Tap> Host<T> {
                     device: id(position),
                     request,
                 }),
+                Supervised::Extend(position, until) => out.push(Output::Extend {
+                    asker: Asker { bus, position, epoch },
+                    device: id(position),
+                    until,
+                }),
                 Supervised::Problem(position, problem) => {
                     out.push(Output::DeviceProblem(id(position), problem))
                 }

@@ -1,5 +1,6 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
+use crate::fitness::Fitness;
 use crate::lapse::Lapse;
 use crate::permit::{Permit, mark_after};
 use crate::shedding::Shedding;
@@ -20,12 +21,16 @@ const CLOSEST_WATCH: Duration = Duration::from_secs(1);
 /// A write that has waited this long for the lease is reported. A host that starts needs a grant's length and two round trips.
 const LEASE_WAIT: Duration = Duration::from_secs(14);
 
-/// A renewal must be sent within this time of the reading that it rests on.
+/// A renewal must be sent within this time of the answer that it rests on.
 const READING_LASTS: Duration = Duration::from_secs(10);
 
 /// A supervisor that is this late for its own timer was not running, or its clock has jumped.
 const STALL: Duration = Duration::from_millis(500);
 
+/// A device is reported when this many writes in a row have been cut short.
+const MOST_CUTS: u8 = 3;
+
+const CUT: &str = "its writes keep being cut short, as when it answers too slowly";
 const CHANGED: &str =
     "it no longer did as it was told: it has restarted or reverted, or something else has written to it";
 const NO_LEASE: &str =
@@ -82,6 +87,11 @@ pub(crate) struct DeviceVisits {
     doubted_at: Instant,
     /// Since when a write has been waiting for the lease.
     blocked_since: Option<Instant>,
+    /// While the driver has a write that needs the lease: until when it may go on.
+    permitted_until: Option<Instant>,
+    /// How many writes have been cut short since a visit last ended.
+    cuts: u8,
+    fitness: Fitness,
     resolution: Resolution,
     pub shedding: Shedding,
     /// The cap that sheds, as it was last read back and as it was last written. Either may be in the device.
@@ -107,6 +117,9 @@ impl DeviceVisits {
             renewal_due: now,
             doubted_at: now,
             blocked_since: None,
+            permitted_until: None,
+            cuts: 0,
+            fitness: Fitness::default(),
             resolution: Resolution::default(),
             shedding: Shedding::new(device),
             shed_read: None,
@@ -146,7 +159,7 @@ impl DeviceVisits {
     }
 
     pub fn awaits_lease(&self) -> bool {
-        self.blocked_since.is_some()
+        self.blocked_since.is_some() || self.permitted_until.is_some()
     }
 
     pub fn status(&self, now: Instant) -> DeviceStatus {
@@ -166,17 +179,22 @@ impl DeviceVisits {
         }
         self.polled_at = now;
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
+            self.permitted_until = None;
             match answer {
                 Ok(reading) => self.take_reading(reading, since, change, turn),
                 Err(failure) => self.take_failure(failure, since, change, turn),
             }
+        }
+        if let Some(until) = self.permitted_until.as_mut().filter(|until| **until < terms.change_until) {
+            *until = terms.change_until;
+            turn.out.push(Output::Extend(self.reporter.position, *until));
         }
         // A request can take many round trips. Only a timer of our own tells that from a stall.
         let next_tick = now + DeviceTiming::ANSWER_TIME;
         if let (Stage::Resting { until }, Goal::Hold(..)) = (&mut self.stage, self.goal) {
             *until = self.shedding.due(now).map_or(*until, |due| due.min(*until));
         }
-        let is_unblocked = self.awaits_lease() && self.permit.allows_change(terms, now);
+        let is_unblocked = self.blocked_since.is_some() && self.permit.allows_change(terms, now);
         match self.stage {
             Stage::Resting { until } if now < until && !self.needs_reading && !is_unblocked => Some(until),
             Stage::Retrying { at } if now < at => Some(at),
@@ -201,6 +219,10 @@ impl DeviceVisits {
             }
         }
         self.permit.found(contents, turn.now);
+        self.fitness.note_reading(reading.reading_time, self.timing, turn.now);
+        if matches!(change, Some(Change::Rehearse(_))) {
+            self.fitness.note_rehearsal(true, self.timing, turn.now);
+        }
         if contents.is_in_force {
             self.lapse.note_in_force(asked, turn.terms);
         }
@@ -237,7 +259,9 @@ impl DeviceVisits {
                 after.timer_s == before.timer_s
                     && reading.holds(Values::of(setpoint, shed_mw, reading.resolution))
             }
-            Change::Release | Change::Fallback => after.timer_s == before.timer_s && !after.is_in_force,
+            Change::Release | Change::Fallback | Change::Rehearse(_) => {
+                after.timer_s == before.timer_s && !after.is_in_force
+            }
             Change::Renew => false,
         }
     }
@@ -294,7 +318,13 @@ impl DeviceVisits {
                 setpoint,
                 self.shedding.cap(setpoint.told_p(), reading.resolution.p),
             )),
-            _ => (!is_in_force && reading.lacks_fallback).then_some(Change::Fallback),
+            _ if is_in_force => None,
+            _ if reading.lacks_fallback => Some(Change::Fallback),
+            _ => self
+                .fitness
+                .rehearsal(self.polled_at)
+                .filter(|_| self.goal == Goal::Release)
+                .map(Change::Rehearse),
         }
     }
 
@@ -311,14 +341,16 @@ impl DeviceVisits {
         let (needed, follows) = (self.needed_change(reading), self.follows(reading));
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
-        let renew_until = terms.renew_until.min(asked + READING_LASTS);
+        let renew_until = terms.renew_until.min(now + READING_LASTS);
         let shedding = self.needed_shedding(reading).filter(|_| follows && done.is_none());
         match needed.or(shedding.filter(|_| is_permitted)) {
             Some(change) if Some(change) == done => {
-                self.tell(DeviceCondition::OutOfReach, turn);
-                self.fail("it does not keep what is written to it".into(), asked, turn)
+                self.fail_at(Some(change), "it does not keep what is written to it".into(), asked, turn)
             }
-            Some(change) if is_permitted => self.write(change, reading, terms.change_until, turn),
+            Some(change) if is_permitted => {
+                self.permitted_until = Some(terms.change_until);
+                self.write(change, reading, terms.change_until, turn)
+            }
             _ if follows && done != Some(Change::Renew) && self.renewal_due <= now && now < renew_until => {
                 self.write(Change::Renew, reading, renew_until, turn)
             }
@@ -345,7 +377,11 @@ impl DeviceVisits {
             Change::Mark(timer_s) => self.mark_s = Some(timer_s),
             Change::Hold(_, _, shed_mw) => (self.shed_read, self.shed_written) = (shed_mw, shed_mw),
             Change::Shed(_, shed_mw) => self.shed_written = shed_mw,
-            Change::Renew | Change::Release | Change::Fallback => {}
+            Change::Renew | Change::Release | Change::Fallback | Change::Rehearse(_) => {}
+        }
+        // A visit can end without a report, and `assign` must not take the device for lapsed after this write.
+        if matches!(change, Change::Hold(..)) {
+            self.reporter.status.state = DeviceState::Unconfirmed;
         }
         self.stage = Stage::Asking { since: turn.now, change: Some(change) };
         let request = Request::Write { change, timer_s: reading.contents.timer_s, until };
@@ -353,7 +389,8 @@ impl DeviceVisits {
     }
 
     fn note_writes(&mut self, change: Change, writes: Writes, turn: &Turn) {
-        if writes == Writes::None || self.is_mark_of_released(change) {
+        if writes == Writes::None || self.is_mark_of_released(change) || matches!(change, Change::Rehearse(_))
+        {
             return;
         }
         if writes == Writes::InDoubt {
@@ -379,7 +416,22 @@ impl DeviceVisits {
             }
         }
         match failure.cause {
-            Cause::Outdated => self.stage = Stage::Resting { until: turn.now },
+            Cause::Outdated if self.cuts + 1 < MOST_CUTS => {
+                (self.stage, self.cuts) = (Stage::Resting { until: turn.now }, self.cuts + 1)
+            }
+            Cause::Outdated => self.fail_at(change, CUT.into(), asked, turn),
+            Cause::Faulty(_) | Cause::Inexpressible(_)
+                if matches!(change, Some(Change::Rehearse(_))) && !self.needs_reading =>
+            {
+                // The next setpoint will be one that its registers can express.
+                self.fitness.note_rehearsal(
+                    matches!(failure.cause, Cause::Inexpressible(_)),
+                    self.timing,
+                    turn.now,
+                );
+                let state = self.state_when_released(asked, turn.terms);
+                self.rest(state, asked, turn);
+            }
             Cause::Inexpressible(problem) => {
                 self.tell(DeviceCondition::Ready(self.resolution), turn);
                 self.fail(problem, asked, turn);
@@ -398,13 +450,22 @@ impl DeviceVisits {
                 if change.is_none() {
                     self.reporter.status.set_measured(None);
                     self.permit.lost();
+                    self.fitness.note_lost();
                 }
                 // A write follows a reading that may have shown a setpoint, which is judged as of then.
                 let asked = if change.is_none() { turn.now } else { asked };
-                self.tell(DeviceCondition::OutOfReach, turn);
-                self.fail(problem, asked, turn);
+                self.fail_at(change, problem, asked, turn);
             }
         }
+    }
+
+    /// Ends a visit in which the device could not be read, or has not taken this change.
+    fn fail_at(&mut self, change: Option<Change>, problem: String, asked: Instant, turn: &mut Turn) {
+        if let Some(Change::Hold(_, setpoint, _)) = change {
+            self.fitness.note_refused(setpoint, &problem);
+        }
+        self.tell(DeviceCondition::OutOfReach, turn);
+        self.fail(problem, asked, turn);
     }
 
     /// Ends a visit that has failed.
@@ -430,8 +491,18 @@ impl DeviceVisits {
         let is_stuck = state == DeviceState::Unconfirmed
             && matches!(self.goal, Goal::Hold(..) | Goal::Release)
             && self.blocked_since.is_some_and(|since| since + LEASE_WAIT <= now);
-        self.tell(DeviceCondition::Ready(self.resolution), turn);
-        self.report(state, is_stuck.then(|| NO_LEASE.into()), turn);
+        if state == DeviceState::Following {
+            self.fitness.note_taken();
+        }
+        let unfit = self.fitness.problem();
+        let condition = if unfit.is_some() {
+            DeviceCondition::OutOfReach
+        } else {
+            DeviceCondition::Ready(self.resolution)
+        };
+        self.tell(condition, turn);
+        let problem = unfit.filter(|_| state != DeviceState::Following);
+        self.report(state, is_stuck.then(|| NO_LEASE.into()).or(problem), turn);
 
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
         let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.timing.renewal_interval());
@@ -448,7 +519,7 @@ impl DeviceVisits {
     }
 
     fn report(&mut self, state: DeviceState, problem: Option<String>, turn: &mut Turn) {
-        self.reporter.status.state = state;
+        (self.reporter.status.state, self.cuts) = (state, 0);
         self.reporter.end_visit(problem, turn.now, turn.out);
     }
 }

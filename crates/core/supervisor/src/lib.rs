@@ -9,12 +9,14 @@
 //! | `registers` | what a driver is asked, and what it answers |
 //! | `permit` | whether a device may be written to: the lease, and the evidence that no successor has begun |
 //! | `lapse` | when a device has surely dropped its setpoint |
+//! | `fitness` | whether a device that answers can be counted on to take a setpoint |
 //! | `shedding` | the cap that an overloaded line brings down |
 //! | `device` | the visits to one device |
 //! | `stepper` | the visits to one regulator or capacitor |
 //! | `status` | what operators, the log and the controller are told |
 
 mod device;
+mod fitness;
 mod lapse;
 mod permit;
 mod registers;
@@ -36,6 +38,8 @@ use stepper::StepperVisits;
 pub enum Output {
     /// Have the driver carry this out, and hand its answer to [`Supervisor::on_answer`]. It must answer every request.
     Request(usize, Request),
+    /// Let the request that the driver has go on writing until then. A slow device can take longer than one term of the lease.
+    Extend(usize, Instant),
     /// Tell the controller that the devices have met this order.
     Confirmed(Ticket),
     /// Tell the controller what it can count on. Until then, that is [`DeviceCondition::Unknown`].
@@ -121,7 +125,7 @@ impl Supervisor {
         due
     }
 
-    /// Whether some write is waiting for better [`Terms`].
+    /// Whether some write is waiting for better [`Terms`], or is under way and may need them.
     pub fn awaits_lease(&self) -> bool {
         self.devices.iter().any(DeviceVisits::awaits_lease)
             || self.steppers.iter().any(StepperVisits::awaits_lease)

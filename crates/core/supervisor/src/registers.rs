@@ -3,6 +3,7 @@
 use feederwide_model::{Corner, Curve, Instant, Levels, Position, Resolution, Session, Setpoint, Terminals};
 use serde::{Deserialize, Serialize};
 use std::iter::zip;
+use std::time::Duration;
 
 /// Two corners this close differ only by floating-point error.
 const SAME_VOLTAGE_PU: f64 = 1e-9;
@@ -49,6 +50,8 @@ pub enum Change {
     Release,
     /// Put its fallback cap and curve in force.
     Fallback,
+    /// Write as much of this setpoint as can be written without putting any of it in force.
+    Rehearse(Setpoint),
 }
 
 /// How the device was found, or was left.
@@ -67,6 +70,8 @@ pub struct Reading {
     pub fallback_problem: Option<String>,
     /// What it measures, if anything. Only the answer to a [`Request::Read`] need say.
     pub terminals: Option<Terminals>,
+    /// How long a reading takes when the devices that share its line are read too.
+    pub reading_time: Duration,
     /// Whether a stepper is under its own control, or an operator's.
     pub is_local: bool,
 }

@@ -109,9 +109,9 @@ impl StepperVisits {
                     self.step.take_if(|(_, due)| *due <= since).inspect(|_| self.goal = None);
                     self.permit.lost();
                     (self.read_due, self.awaits_lease) = (now + DeviceTiming::RETRY_AFTER, false);
-                    let condition =
-                        self.resting_at.map_or(DeviceCondition::OutOfReach, DeviceCondition::Fixed);
-                    self.report(condition, Some(problem), turn);
+                    // Its own control, or someone's hand, may be moving it unseen.
+                    self.reporter.status.position = None;
+                    self.report(DeviceCondition::OutOfReach, Some(problem), turn);
                 }
             }
         }

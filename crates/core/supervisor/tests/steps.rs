@@ -2,7 +2,7 @@
 //!
 //! The agreement's own model check shows that a bus orders only what was committed, and only after its neighbours' release.
 
-use feederwide_controller::{Order, Ticket};
+use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{DeviceId, DeviceTiming, Instant, Position, Session};
 use feederwide_supervisor::{Contents, Failure, Output, Reading, Request, Supervisor, Terms};
 use std::collections::HashSet;
@@ -78,7 +78,7 @@ impl World {
             match output {
                 Output::Request(_, request) => next.request = Some(request),
                 Output::Confirmed(_) => next.licence = GOALS[next.stage],
-                Output::Condition(..) | Output::Problem(..) => {}
+                Output::Extend(..) | Output::Condition(..) | Output::Problem(..) => {}
             }
         }
         Some(next)
@@ -137,4 +137,22 @@ fn every_step_is_towards_the_position_in_force() {
     }
     println!("{} states", seen.len());
     assert!(has_come_back, "the search should reach the last order");
+}
+
+#[test]
+fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
+    for is_local in [true, false] {
+        let (now, mut outputs) = (Instant::default() + 10 * TICK, Vec::new());
+        let terms = Terms { former_until: Some(Instant::default()), ..Terms::RENEW_ONLY };
+        let mut supervisor = supervisor(now);
+        for answer in [Ok(Reading { is_local, ..Reading::default() }), Err(Failure::silence(Request::Read))] {
+            supervisor.probe();
+            supervisor.poll(now, terms, &mut outputs);
+            supervisor.on_answer(0, answer);
+            supervisor.poll(now, terms, &mut outputs);
+        }
+        let told = outputs.iter().rfind(|output| matches!(output, Output::Condition(..)));
+        assert_eq!(told, Some(&Output::Condition(0, DeviceCondition::OutOfReach)));
+        assert_eq!(supervisor.statuses(now)[0].position, None);
+    }
 }

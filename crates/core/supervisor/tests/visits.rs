@@ -1,11 +1,13 @@
 //! Incarnations of a supervisor that contend for one simulated device.
 
-use feederwide_controller::{Order, Ticket};
+use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{
     ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Overload, Power, Session, Setpoint,
 };
 use feederwide_plant::{Mode, Registers};
-use feederwide_supervisor::{Change, Failure, Output, Request, Supervisor, Terms};
+use feederwide_supervisor::{
+    Cause, Change, DeviceState, Failure, Output, Request, Supervisor, Terms, Writes,
+};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -13,6 +15,8 @@ const LEASE: Duration = Duration::from_secs(5);
 
 const INVERTER: Device =
     Device { control: ControlMode::Curve, ..Device::new(DeviceId(0), DeviceKind::Solar, 1.0) };
+
+type Refused = fn(Change) -> bool;
 
 struct Incarnation {
     supervisor: Supervisor,
@@ -26,6 +30,8 @@ struct Incarnation {
     confirmed: Option<Ticket>,
     /// When the supervisor has asked to be polled.
     due: Option<Instant>,
+    condition: DeviceCondition,
+    extended: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -37,6 +43,9 @@ struct Bench {
     slowness: Duration,
     /// Whether a mark has reached only some of the device's timers, so that it is not whole until the next.
     is_half_marked: bool,
+    /// The changes that fail, and how.
+    refusal: Option<(Refused, Cause)>,
+    reading_time: Duration,
 }
 
 fn setpoint(session: u32) -> Setpoint {
@@ -59,6 +68,8 @@ impl Incarnation {
             unanswered: None,
             confirmed: None,
             due: None,
+            condition: DeviceCondition::Unknown,
+            extended: None,
         }
     }
 
@@ -74,6 +85,14 @@ impl Incarnation {
     fn order(&mut self, order: &Order) {
         self.confirmed = None;
         self.supervisor.command(Ticket(0), order, &[]);
+    }
+
+    fn is_counted_on(&self) -> bool {
+        matches!(self.condition, DeviceCondition::Ready(..))
+    }
+
+    fn problem(&self) -> String {
+        self.supervisor.statuses(self.now).remove(0).problem.unwrap_or_default()
     }
 
     /// Another candidate for the lease is silent.
@@ -125,16 +144,44 @@ impl Bench {
             own.supervisor.on_answer(0, Err(Failure::silence(request)));
         }
         while let Some(request) = poll(own) {
+            if let (Request::Write { change, .. }, Some((is_refused, cause))) = (request, &self.refusal)
+                && is_refused(change)
+            {
+                own.supervisor.on_answer(0, Err(Failure { cause: cause.clone(), writes: Writes::InDoubt }));
+                continue;
+            }
             match self.device.serve(self.now, request) {
                 Some(mut answer) => {
                     self.is_half_marked &= !matches!(request, Request::Write { change: Change::Mark(_), .. });
                     answer.iter_mut().for_each(|reading| reading.contents.is_whole &= !self.is_half_marked);
+                    answer.iter_mut().for_each(|reading| reading.reading_time = self.reading_time);
                     own.supervisor.on_answer(0, answer)
                 }
                 None => own.unanswered = Some((request, own.now + DeviceTiming::ANSWER_TIME + self.slowness)),
             }
         }
         self.modes.extend(self.device.take_changes(self.now));
+    }
+}
+
+impl Bench {
+    /// Answers the request that the next poll makes.
+    fn serve_one(&mut self, own: &mut Incarnation) -> Request {
+        let request = poll(own).unwrap();
+        own.supervisor.on_answer(0, self.device.serve(self.now, request).unwrap());
+        request
+    }
+
+    /// An incarnation whose device has refused session 2, and has then been released.
+    fn after_refusal(is_refused: Refused, cause: Cause) -> (Self, Incarnation) {
+        let (mut bench, mut own) = Self::following();
+        bench.refusal = Some((is_refused, cause));
+        bench.release(&mut own);
+        own.apply(2);
+        bench.run(&mut own, 10.0);
+        assert!(!own.is_counted_on() && !own.problem().is_empty());
+        bench.release(&mut own);
+        (bench, own)
     }
 }
 
@@ -145,7 +192,9 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
         match output {
             Output::Request(_, request) => asked = Some(request),
             Output::Confirmed(ticket) => own.confirmed = Some(ticket),
-            Output::Condition(..) | Output::Problem(..) => {}
+            Output::Extend(_, until) => own.extended = Some(until),
+            Output::Condition(_, condition) => own.condition = condition,
+            Output::Problem(..) => {}
         }
     }
     asked
@@ -326,4 +375,76 @@ fn a_holder_without_a_lease_or_with_a_successor_sheds_nothing() {
     own.is_cut_off = true;
     bench.run(&mut Incarnation::new(), 1.0);
     assert_eq!(bench.overload(&mut own, 3), None);
+}
+
+#[test]
+fn a_write_under_way_is_extended_with_the_lease() {
+    let (mut bench, mut own) = Bench::following();
+    own.release();
+    bench.serve_one(&mut own);
+    own.unanswered = Some((poll(&mut own).unwrap(), Instant::NEVER));
+    assert!(own.supervisor.awaits_lease());
+    bench.run(&mut own, 8.0);
+    assert_eq!(own.extended, Some(own.now + LEASE));
+}
+
+#[test]
+fn a_device_that_is_too_slow_for_a_changeover_is_not_counted_on() {
+    let (mut bench, mut own) = Bench::following();
+    for (seconds, is_slow) in [(12, true), (5, false)] {
+        bench.reading_time = Duration::from_secs(seconds);
+        bench.release(&mut own);
+        assert_eq!((own.is_counted_on(), own.problem().contains("too slowly")), (!is_slow, is_slow));
+    }
+}
+
+#[test]
+fn a_device_that_refuses_a_value_is_not_counted_on_until_it_takes_that_value() {
+    let has_value = |change| matches!(change, Change::Hold(..) | Change::Rehearse(_));
+    let (mut bench, mut own) = Bench::after_refusal(has_value, Cause::Faulty("refused".into()));
+    bench.run(&mut own, 4000.0);
+    assert!(!own.is_counted_on() && own.problem().contains("refused"));
+    assert_eq!(bench.release(&mut own), TICK.as_secs_f64());
+    (bench.refusal, bench.modes) = (None, Vec::new());
+    bench.run(&mut own, 11.0);
+    assert!(own.is_counted_on() && own.problem().is_empty() && bench.modes.is_empty());
+}
+
+#[test]
+fn one_whose_setpoint_fails_only_as_it_is_put_in_force_is_rested() {
+    for cause in [Cause::Faulty("refused".into()), Cause::Outdated] {
+        let (mut bench, mut own) = Bench::after_refusal(|change| matches!(change, Change::Hold(..)), cause);
+        bench.run(&mut own, 1700.0);
+        assert!(!own.is_counted_on());
+        bench.run(&mut own, 200.0);
+        assert!(own.is_counted_on());
+    }
+}
+
+#[test]
+fn a_device_that_had_lapsed_and_has_been_given_its_setpoint_again_is_really_released() {
+    let (mut bench, mut own) = Bench::following();
+    bench.device.cut_off(true);
+    bench.run(&mut own, 60.0);
+    assert_eq!(own.supervisor.statuses(own.now)[0].state, DeviceState::Lapsed);
+    bench.device.cut_off(false);
+    own.unanswered
+        .take()
+        .into_iter()
+        .for_each(|(lost, _)| own.supervisor.on_answer(0, Err(Failure::silence(lost))));
+    loop {
+        (bench.now, own.now) = (bench.now + TICK, own.now + TICK);
+        own.confirmed_at = own.now;
+        let Some(request) = poll(&mut own) else { continue };
+        own.supervisor.on_answer(0, bench.device.serve(bench.now, request).unwrap());
+        if matches!(request, Request::Write { change: Change::Hold(..), .. }) {
+            break;
+        }
+    }
+    // The forecast's probe ends that visit without a report.
+    own.supervisor.probe();
+    assert_eq!(poll(&mut own), Some(Request::Read));
+    own.release();
+    poll(&mut own);
+    assert_eq!(own.confirmed, None);
 }

@@ -8,7 +8,9 @@ use crate::mqtt::{self, Subscription};
 use crate::wire::Wire;
 use crate::{Bundle, BundleError, Part, http};
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getppid, getrlimit, set_parent_process_death_signal, setrlimit,
+};
 use std::path::Path;
 use std::sync::Arc;
 use tokio::signal::unix::{self, SignalKind, signal};
@@ -24,6 +26,9 @@ pub fn run(
     data_dir: Option<&Path>,
     commit: &'static str,
 ) -> Result<()> {
+    // Each device has a connection while it is visited. If this is refused, they take turns.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.context("failed to start the runtime")?.block_on(serve(load, data_dir, commit))
 }

@@ -106,7 +106,7 @@ impl Registers {
             }
             Change::Renew => self.expiry = restarted,
             Change::Release => self.expiry = None,
-            Change::Fallback => {}
+            Change::Fallback | Change::Rehearse(_) => {}
         }
         self.changes.extend(Some(self.mode()).filter(|&after| after != before));
     }

@@ -66,7 +66,7 @@ impl Driver for PlantConfig {
 async fn serve(address: String, reads: HashMap<DeviceId, Call>, mut requests: Requests, answers: Answers) {
     let (mut connection, mut batch) = (None, Vec::new());
     while requests.recv_many(&mut batch, usize::MAX).await > 0 {
-        let calls = batch.drain(..).map(|(device, request)| Call { request, ..reads[&device] });
+        let calls = batch.drain(..).map(|(device, request, _)| Call { request, ..reads[&device] });
         let calls: Vec<Call> = calls.collect();
         let mut replies = exchange(&mut connection, &address, &calls).await.unwrap_or_default().into_iter();
         for Call { device, request, .. } in calls {

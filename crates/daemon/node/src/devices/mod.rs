@@ -10,6 +10,8 @@ pub use feederwide_supervisor::{DeviceState, DeviceStatus};
 use crate::DevicesConfig;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Measurement, Site};
 use feederwide_supervisor::{Answer, Request};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -26,12 +28,26 @@ pub trait Driver {
 pub(crate) fn configured(config: &DevicesConfig) -> Option<Box<dyn Driver>> {
     match config {
         DevicesConfig::Advisory {} => None,
-        DevicesConfig::Sunspec(config) => Some(Box::new(config.clone())),
+        DevicesConfig::Sunspec(config) => Some(Box::new(sunspec::SunSpec::new(config.clone()))),
     }
 }
 
 /// What a driver is asked. The queue is bounded, since a device has one request at a time.
-pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request)>;
+pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request, Extension)>;
+
+/// Until when the writes of a request may go on past its `until`, because the lease has been renewed since.
+#[derive(Clone, Default)]
+pub struct Extension(Arc<AtomicU64>);
+
+impl Extension {
+    pub(crate) fn until(&self) -> Instant {
+        Instant::from_micros(self.0.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set(&self, until: Instant) {
+        self.0.store(until.as_micros(), Ordering::Relaxed);
+    }
+}
 
 /// Where its answers go.
 #[derive(Clone)]

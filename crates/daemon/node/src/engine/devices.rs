@@ -1,8 +1,8 @@
 //! The device driver of each shard that runs here, and who is waiting for each device's answer.
 
-use crate::devices::{Answers, Driver, News};
+use crate::devices::{Answers, Driver, Extension, News};
 use feederwide_host::Asker;
-use feederwide_model::{DeviceId, DeviceTiming, HostId, Site};
+use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
 use feederwide_supervisor::{Answer, Failure, Request};
 use std::collections::{BTreeMap, HashMap};
 use std::task::Poll;
@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 /// The driver of one incarnation of a shard. Its news ends with it, so that no successor takes an answer for its own.
 struct Running {
-    requests: UnboundedSender<(DeviceId, Request)>,
+    requests: UnboundedSender<(DeviceId, Request, Extension)>,
     news: UnboundedReceiver<News>,
     _tasks: JoinSet<()>,
 }
@@ -24,7 +24,7 @@ pub(super) struct Devices {
     sites: BTreeMap<HostId, Vec<Site>>,
     shard_of: HashMap<DeviceId, HostId>,
     running: BTreeMap<HostId, Option<Running>>,
-    asked: HashMap<DeviceId, (Asker, Request)>,
+    asked: HashMap<DeviceId, (Asker, Request, Extension)>,
 }
 
 impl Devices {
@@ -41,7 +41,11 @@ impl Devices {
             self.shard_of.extend(site.equipment().map(|device| (device, shard_of[&site.bus])));
         }
         former.running.into_keys().for_each(|home| self.start(home));
-        former.asked.into_values().map(|(asker, request)| (asker, Err(Failure::silence(request)))).collect()
+        former
+            .asked
+            .into_values()
+            .map(|(asker, request, _)| (asker, Err(Failure::silence(request))))
+            .collect()
     }
 
     pub fn start(&mut self, home: HostId) {
@@ -63,8 +67,17 @@ impl Devices {
     pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request) {
         let running = self.running[&self.shard_of[&device]].as_ref();
         let running = running.expect("only a node with a driver has supervisors");
-        running.requests.send((device, request)).expect("a driver serves until it is stopped");
-        self.asked.insert(device, (asker, request));
+        let extension = Extension::default();
+        running
+            .requests
+            .send((device, request, extension.clone()))
+            .expect("a driver serves until it is stopped");
+        self.asked.insert(device, (asker, request, extension));
+    }
+
+    /// Lets the request that a device has go on writing until then.
+    pub fn extend(&self, device: DeviceId, until: Instant) {
+        self.asked.get(&device).into_iter().for_each(|(.., extension)| extension.set(until));
     }
 
     /// Waits until any driver has news, and takes all there is.
@@ -81,6 +94,6 @@ impl Devices {
 
     /// Who is waiting for the answer that `device` has given.
     pub fn take_asker(&mut self, device: DeviceId) -> Option<Asker> {
-        self.asked.remove(&device).map(|(asker, _)| asker)
+        self.asked.remove(&device).map(|(asker, ..)| asker)
     }
 }

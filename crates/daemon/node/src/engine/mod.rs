@@ -143,6 +143,7 @@ impl Engine {
             }
             Output::Write { bus, slot, record } => self.store.write(bus, slot, record.to_vec()),
             Output::Request { asker, device, request } => self.devices.request(asker, device, request),
+            Output::Extend { device, until, .. } => self.devices.extend(device, until),
             Output::DeviceProblem(device, problem) => {
                 self.event_log.note_device(device, problem, clock::now())
             }

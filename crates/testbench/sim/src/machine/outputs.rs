@@ -65,7 +65,7 @@ impl Machine {
                 process.starting.extend(places.map(|place| (place, epoch)));
             }
             Output::Stopped(_) => self.record_stops(queue),
-            Output::DeviceProblem(..) => {}
+            Output::Extend { .. } | Output::DeviceProblem(..) => {}
         }
     }
 }

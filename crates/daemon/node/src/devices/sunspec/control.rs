@@ -6,6 +6,10 @@ use feederwide_model::Levels;
 
 pub(super) const WATTS_PER_MEGAWATT: f64 = 1e6;
 
+/// A rating outside these comes from a scale factor that is garbage.
+const LEAST_RATING_W: f64 = 1e-3;
+const MOST_RATING_W: f64 = 1e10;
+
 pub(super) const DISABLED: i32 = 0;
 pub(super) const ENABLED: i32 = 1;
 
@@ -35,9 +39,9 @@ pub(super) struct Found<T> {
     pub is_set_up: bool,
 }
 
-/// The levels of a 32-bit register of W or var, times ten to the `factor`.
-pub(super) fn absolute(factor: i16) -> Levels {
-    symmetric(10_f64.powi(factor.into()), i32::MAX.into())
+/// The levels of a 32-bit register of W or var, times ten to the `factor`. SunSpec allows factors from -10 to 10.
+pub(super) fn absolute(factor: i16) -> Option<Levels> {
+    (-10..=10).contains(&factor).then(|| symmetric(10_f64.powi(factor.into()), i32::MAX.into()))
 }
 
 /// The levels of a 16-bit register of per cent of `full` W or var, times ten to the `factor`.
@@ -45,7 +49,7 @@ pub(super) fn per_cent(factor: i16, full: f64) -> Option<Levels> {
     let step = 10_f64.powi(factor.into());
     let most_counts = (100.0 / step).round().min(i16::MAX.into());
     Some(symmetric(full * step / 100.0, most_counts))
-        .filter(|levels| levels.step > 0.0 && levels.most.is_finite())
+        .filter(|_| (-10..=2).contains(&factor) && (LEAST_RATING_W..MOST_RATING_W).contains(&full))
 }
 
 /// The same for an upper limit, which cannot be negative.
@@ -122,8 +126,11 @@ mod tests {
     #[test]
     fn a_quantity_has_its_exact_count_or_none() {
         let count = |levels: Levels, watts: f64| levels.count(watts / WATTS_PER_MEGAWATT);
-        assert_eq!([-12_350.0, -12_346.0].map(|watts| count(absolute(1), watts)), [Some(-1235.0), None]);
-        assert_eq!(count(absolute(-6), 12_346.0), None);
+        assert_eq!(
+            [-12_350.0, -12_346.0].map(|watts| count(absolute(1).unwrap(), watts)),
+            [Some(-1235.0), None]
+        );
+        assert_eq!(count(absolute(-6).unwrap(), 12_346.0), None);
         let counts =
             [-5.0, 0.0, 1234.0, 1235.0, 5000.0, 6000.0].map(|watts| count(limit(-1, 5000.0).unwrap(), watts));
         assert_eq!(counts, [None, Some(0.0), None, Some(247.0), Some(1000.0), None]);

@@ -1,14 +1,14 @@
 //! All the controls of one device.
 
 use super::Fault;
-use super::control::{Control, DISABLED};
-use super::modbus::{Connection, Register, Writer};
+use super::control::{Control, DISABLED, ENABLED};
+use super::modbus::{Connection, Register, Snapshot, Writer};
 use super::volt_var::VoltVar;
 use feederwide_model::{Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
 use feederwide_supervisor::{Change, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
-const FREE_RAMP: i32 = 100;
+pub(super) const FREE_RAMP: i32 = 100;
 const RELEASED_RAMP: i32 = (100.0 * RELEASED_RAMP_SHARE) as i32;
 
 /// How to drive one device.
@@ -24,6 +24,8 @@ pub(super) struct Controls {
     /// The limit that keeps the fallback cap, unless `real` does that too. It is lifted while a setpoint is in force.
     pub separate_cap: Option<Control>,
     pub cap_problem: Option<CapProblem>,
+    /// The writes that undo what this driver set up for an earlier case.
+    pub leftovers: Snapshot,
 }
 
 /// Why a device would not keep the cap that the case gives it.
@@ -68,17 +70,19 @@ impl Controls {
             is_in_force |= found.is_in_force;
             lacks_fallback |= !found.is_set_up;
         }
+        if !device.holds(&self.leftovers).await? {
+            (is_whole, lacks_fallback) = (false, true);
+        }
         let values = Values { p: real.value, curve };
         let fixed = self.reactive.as_ref().map(|control| control.levels);
         let curved = self.volt_var.as_ref().map(|curves| curves.levels);
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
         Ok(Reading {
             contents: Contents { timer_s: real.timer_s, values, is_in_force, is_whole, position: 0 },
-            is_local: false,
             resolution: Resolution { p, q, lacks_curves: curved.is_none() },
             lacks_fallback,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
-            terminals: None,
+            ..Reading::default()
         })
     }
 
@@ -99,17 +103,20 @@ impl Controls {
                 writer.set(self.real.value, self.real.counts_of(shed_mw.unwrap_or(setpoint.told_p()))?).await
             }
             Change::Renew => {
-                for control in self.of_setpoint().chain(&self.separate_cap) {
-                    control.enable(writer).await?;
-                }
+                // Never in one write, which would carry a value.
                 if let Some(volt_var) = &self.volt_var {
                     volt_var.enable(writer).await?;
                 }
+                for control in self.reactive.iter().chain([&self.real]).chain(&self.separate_cap) {
+                    control.enable(writer).await?;
+                }
                 Ok(())
             }
+            Change::Rehearse(setpoint) => self.prepare(writer, setpoint, None).await.map(drop),
             Change::Release => self.release(writer).await,
             Change::Fallback => {
                 self.separate_cap.as_ref().unwrap_or(&self.real).keep_cap(writer).await?;
+                self.clear_leftovers(writer).await?;
                 self.fallback_curve(writer).await
             }
         }
@@ -127,31 +134,55 @@ impl Controls {
         std::iter::once(&self.real).chain(&self.reactive)
     }
 
+    /// Writes all of a setpoint that has no effect yet. Returns its real power, in counts.
+    async fn prepare(
+        &self,
+        writer: &mut Writer<'_>,
+        setpoint: Setpoint,
+        shed_mw: Option<f64>,
+    ) -> Result<i32, Fault> {
+        let wanted = [shed_mw.unwrap_or(setpoint.told_p()), setpoint.q];
+        let counts = self.of_setpoint().zip(wanted).map(|(control, value)| control.counts_of(value));
+        let counts: Vec<i32> = counts.collect::<Result<_, _>>()?;
+        if let Some(volt_var) = &self.volt_var {
+            volt_var.check(setpoint.curve())?;
+            volt_var.prepare(writer, setpoint.curve()).await?;
+        } else if setpoint.slope != 0.0 {
+            return Err(Fault::Lacks("the model 705 that it had at the vote"));
+        }
+        for (control, &counts) in self.of_setpoint().zip(&counts).filter(|(control, _)| control.cap.is_none())
+        {
+            control.prepare(writer, counts).await?;
+        }
+        Ok(counts[0])
+    }
+
+    /// Reactive power is what makes room for the real power. So unless one write can do both, it begins first and ends last.
     async fn hold(
         &self,
         writer: &mut Writer<'_>,
         setpoint: Setpoint,
         shed_mw: Option<f64>,
     ) -> Result<(), Fault> {
-        let wanted = [shed_mw.unwrap_or(setpoint.told_p()), setpoint.q];
-        let counts = self.of_setpoint().zip(wanted).map(|(control, value)| control.counts_of(value));
-        let counts: Vec<i32> = counts.collect::<Result<_, _>>()?;
-        if let Some(volt_var) = &self.volt_var {
-            volt_var.check(setpoint.curve())?;
-        } else if setpoint.slope != 0.0 {
-            return Err(Fault::Lacks("the model 705 that it had at the vote"));
-        }
+        let real_counts = self.prepare(writer, setpoint, shed_mw).await?;
         if let Some(control) = &self.displaced {
             writer.ensure(control.enable, DISABLED).await?;
         }
-        for (control, counts) in self.of_setpoint().zip(counts) {
-            control.prepare(writer, counts).await?;
-        }
-        for control in self.of_setpoint() {
-            control.enable(writer).await?;
-        }
         if let Some(volt_var) = &self.volt_var {
             volt_var.hold(writer, setpoint.curve()).await?;
+        }
+        // A device might carry out only the first part of a write that it refuses. So the first try changes nothing.
+        if writer.takes_spans.is_none() && !self.real.read(writer.device).await?.is_in_force {
+            self.switch_both(writer, DISABLED).await?;
+        }
+        if *writer.takes_spans != Some(true) || !self.switch_both(writer, ENABLED).await? {
+            if let Some(control) = &self.reactive {
+                control.enable(writer).await?;
+            }
+            if self.real.cap.is_some() {
+                self.real.prepare(writer, real_counts).await?;
+            }
+            self.real.enable(writer).await?;
         }
         if let Some(ramp) = self.ramp {
             writer.ensure(ramp, FREE_RAMP).await?;
@@ -160,6 +191,21 @@ impl Controls {
         if let Some(control) = &self.separate_cap {
             control.prepare(writer, control.counts_of(control.levels.most)?).await?;
             control.enable(writer).await?;
+        }
+        self.clear_leftovers(writer).await
+    }
+
+    /// Sets the switches of real and of reactive power in one write, if the device takes that. Returns whether it did.
+    async fn switch_both(&self, writer: &mut Writer<'_>, to: i32) -> Result<bool, Fault> {
+        let Some(reactive) = self.reactive.as_ref().filter(|_| self.real.cap.is_none()) else {
+            return Ok(false);
+        };
+        writer.try_span([self.real.enable, reactive.enable], to).await
+    }
+
+    async fn clear_leftovers(&self, writer: &mut Writer<'_>) -> Result<(), Fault> {
+        for &(register, value) in &self.leftovers {
+            writer.ensure(register, value).await?;
         }
         Ok(())
     }
@@ -171,6 +217,9 @@ impl Controls {
             outcome = writer.ensure(ramp, RELEASED_RAMP).await;
         }
         for control in self.separate_cap.iter().chain(self.of_setpoint()).chain(&self.displaced) {
+            if control.enable == self.real.enable && control.read(writer.device).await?.is_in_force {
+                outcome = outcome.and(self.switch_both(writer, DISABLED).await.map(drop));
+            }
             if control.read(writer.device).await?.is_in_force {
                 outcome = outcome.and(control.release(writer).await);
             }

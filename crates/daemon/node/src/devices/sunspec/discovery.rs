@@ -9,8 +9,8 @@
 //! A fallback cap is kept by `WMaxLimPct` of model 704, the only limit that can revert to a value.
 
 use super::control::{Control, DISABLED, ENABLED, absolute, limit, per_cent};
-use super::controls::{CapProblem, Controls};
-use super::modbus::{Connection, Register};
+use super::controls::{CapProblem, Controls, FREE_RAMP};
+use super::modbus::{Connection, Register, Snapshot};
 use super::volt_var::VoltVar;
 use super::{Fault, Target};
 use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
@@ -20,9 +20,10 @@ use sunspec::models::model704::{Model704, VarSetMod, WSetMod};
 use sunspec::models::{model121::Model121, model702::Model702, model705::Model705};
 use sunspec::{EnumValue, Model, ModelAddr};
 
-pub(super) async fn list_models(connection: &Connection, unit: u8) -> Result<AsyncDevice<Connection>, Fault> {
+pub(super) async fn list_models(connection: &Connection) -> Result<AsyncDevice<Connection>, Fault> {
     let client = AsyncClient::new(connection.clone(), Config { read_timeout: None, ..Config::default() });
-    client.device(unit).await.map_err(|error| Fault::Discovery(error.to_string()))
+    // The connection knows its unit.
+    client.device(0).await.map_err(|error| Fault::Discovery(error.to_string()))
 }
 
 pub(super) async fn discover(found: &AsyncDevice<Connection>, target: &Target) -> Result<Controls, Fault> {
@@ -52,14 +53,20 @@ async fn controls_704(
     let cap_problem = device.fallback_mw.and_then(|cap_mw| add_cap(limit.as_mut(), model, at, cap_mw).err());
     let real = watts.or_else(|| limit.take_if(|_| device.kind == DeviceKind::Solar));
     let reactive = || vars_704(model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
+    let separate_cap = limit.filter(|limit| limit.cap.is_some());
+    let mut leftovers = if volt_var.is_none() { former_curve(found, model).await } else { Vec::new() };
+    if separate_cap.is_none() && watts_704(model, at).is_some() {
+        leftovers.extend(former_cap(model, at));
+    }
     Ok(Controls {
         real: real.ok_or(Fault::Lacks("a real-power control with a revert timer in model 704"))?,
         reactive: (device.q_per_p.is_none() && volt_var.is_none()).then(reactive).transpose()?,
         displaced: volt_var.as_ref().and_then(|_| vars_704(model, at)),
         volt_var,
         ramp: has_ramp.then(|| Register::of("WRmp", at, Model704::W_RMP)),
-        separate_cap: limit.filter(|limit| limit.cap.is_some()),
+        separate_cap,
         cap_problem,
+        leftovers,
     })
 }
 
@@ -80,7 +87,29 @@ async fn controls_123(found: &AsyncDevice<Connection>, device: &Device) -> Resul
         ramp: None,
         separate_cap: None,
         cap_problem: device.fallback_mw.map(|_| CapProblem::Unsupported),
+        leftovers: Vec::new(),
     })
+}
+
+/// What undoes a cap that the case no longer has. Only this driver leaves a limit that has a timer, and reverts to being on.
+fn former_cap(model: &Model704, at: ModelAddr<Model704>) -> Snapshot {
+    let is_ours = model.w_max_lim_pct_ena_rvrt.is_some_and(|after| i32::from(after.to_repr()) == ENABLED)
+        && model.w_max_lim_pct_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
+    let switches = [
+        Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
+        Register::of("WMaxLimPctEnaRvrt", at, Model704::W_MAX_LIM_PCT_ENA_RVRT),
+    ];
+    switches.into_iter().filter(|_| is_ours).map(|switch| (switch, DISABLED)).collect()
+}
+
+/// Likewise a fallback curve, and the slow ramp that goes with it. A device without a curve does not depend on model 705.
+async fn former_curve(found: &AsyncDevice<Connection>, model: &Model704) -> Snapshot {
+    let curves = read::<Model705>(found).await.ok().flatten();
+    let Some(switch) = curves.and_then(|curves| VoltVar::left_on(&curves, found.models.m705)) else {
+        return Vec::new();
+    };
+    let ramp = model.w_rmp.map(|_| (Register::of("WRmp", found.models.m704, Model704::W_RMP), FREE_RAMP));
+    ramp.into_iter().chain([(switch, DISABLED)]).collect()
 }
 
 /// Has `limit` revert to the cap. One that lies between two levels is rounded down, and is still a problem.
@@ -117,21 +146,21 @@ async fn read<M: Model>(device: &AsyncDevice<Connection>) -> Result<Option<M>, F
 }
 
 fn watts_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
-    model.w_set_ena.and(model.w_set_rvrt_tms)?;
+    model.w_set_ena.and(model.w_set_mod).and(model.w_set).and(model.w_set_rvrt_tms)?;
     let mode = (Register::of("WSetMod", at, Model704::W_SET_MOD), WSetMod::Watts.to_repr().into());
     let afterwards = (Register::of("WSetEnaRvrt", at, Model704::W_SET_ENA_RVRT), DISABLED);
     Some(Control {
         settings: [mode].into_iter().chain(model.w_set_ena_rvrt.and(Some(afterwards))).collect(),
         timer: Register::of("WSetRvrtTms", at, Model704::W_SET_RVRT_TMS),
         value: Register::of("WSet", at, Model704::W_SET),
-        levels: absolute(model.w_set_sf?),
+        levels: absolute(model.w_set_sf?)?,
         enable: Register::of("WSetEna", at, Model704::W_SET_ENA),
         cap: None,
     })
 }
 
 fn limit_704(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> Option<Control> {
-    model.w_max_lim_pct_ena.and(model.w_max_lim_pct_rvrt_tms)?;
+    model.w_max_lim_pct_ena.and(model.w_max_lim_pct).and(model.w_max_lim_pct_rvrt_tms)?;
     let w_max = scaled(ratings.w_max.or(ratings.w_max_rtg)?, ratings.w_sf?);
     let afterwards = (Register::of("WMaxLimPctEnaRvrt", at, Model704::W_MAX_LIM_PCT_ENA_RVRT), DISABLED);
     Some(Control {
@@ -145,14 +174,14 @@ fn limit_704(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> O
 }
 
 fn vars_704(model: &Model704, at: ModelAddr<Model704>) -> Option<Control> {
-    model.var_set_ena.and(model.var_set_rvrt_tms)?;
+    model.var_set_ena.and(model.var_set_mod).and(model.var_set).and(model.var_set_rvrt_tms)?;
     let mode = (Register::of("VarSetMod", at, Model704::VAR_SET_MOD), VarSetMod::Vars.to_repr().into());
     let afterwards = (Register::of("VarSetEnaRvrt", at, Model704::VAR_SET_ENA_RVRT), DISABLED);
     Some(Control {
         settings: [mode].into_iter().chain(model.var_set_ena_rvrt.and(Some(afterwards))).collect(),
         timer: Register::of("VarSetRvrtTms", at, Model704::VAR_SET_RVRT_TMS),
         value: Register::of("VarSet", at, Model704::VAR_SET),
-        levels: absolute(model.var_set_sf?),
+        levels: absolute(model.var_set_sf?)?,
         enable: Register::of("VarSetEna", at, Model704::VAR_SET_ENA),
         cap: None,
     })
@@ -172,7 +201,7 @@ fn limit_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> O
 }
 
 fn vars_123(model: &Model123, at: ModelAddr<Model123>, ratings: &Model121) -> Option<Control> {
-    model.v_ar_pct_rvrt_tms?;
+    model.v_ar_pct_mod.and(model.v_ar_pct_rvrt_tms)?;
     let (mode, value, full) = if model.v_ar_w_max_pct.is_some() {
         let w_max = scaled(ratings.w_max, ratings.w_max_sf);
         (VArPctMod::WMax, Register::of("VArWMaxPct", at, Model123::V_AR_W_MAX_PCT), w_max)

@@ -8,6 +8,7 @@
 use super::Fault;
 use super::control::WATTS_PER_MEGAWATT;
 use super::discovery::list_models;
+use super::gateway::Route;
 use super::modbus::{Connection, Register};
 use crate::devices::{Answers, News};
 use crate::{SunSpecMeter, clock};
@@ -55,7 +56,7 @@ async fn read<const N: usize>(
     quantities: [Option<Quantity>; N],
 ) -> Result<[Option<f64>; N], Fault> {
     let registers = Vec::from_iter(quantities.iter().flatten().flat_map(|quantity| quantity.registers));
-    let mut words = device.snapshot(&registers).await?.into_iter().map(|(_, word)| word);
+    let mut words = device.excerpt(&registers).await?.into_iter().map(|(_, word)| word);
     Ok(quantities.map(|quantity| quantity?.scaled(words.next()?, words.next()?)))
 }
 
@@ -98,10 +99,10 @@ impl Sensors {
 }
 
 /// Reads a line's meter for ever. Its bus notices when the readings stop.
-pub(super) async fn watch(meter: SunSpecMeter, is_balanced: bool, answers: Answers) {
+pub(super) async fn watch(meter: SunSpecMeter, mut route: Route, is_balanced: bool, answers: Answers) {
     let mut is_failing = false;
     loop {
-        let Err(fault) = follow(meter, is_balanced, &answers, &mut is_failing).await;
+        let Err(fault) = follow(meter, &mut route, is_balanced, &answers, &mut is_failing).await;
         if !is_failing {
             tracing::warn!(bus = meter.bus.0, problem = fault.to_string(), "a meter cannot be read");
         }
@@ -112,13 +113,14 @@ pub(super) async fn watch(meter: SunSpecMeter, is_balanced: bool, answers: Answe
 
 async fn follow(
     meter: SunSpecMeter,
+    route: &mut Route,
     is_balanced: bool,
     answers: &Answers,
     is_failing: &mut bool,
 ) -> Result<Infallible, Fault> {
     use Model201 as M;
-    let connection = Connection::open(meter.address, meter.unit).await?;
-    let Models { m201, m202, m203, m204, .. } = list_models(&connection, meter.unit).await?.models;
+    let discover = |connection| async move { Ok(list_models(&connection).await?.models) };
+    let Models { m201, m202, m203, m204, .. } = route.open(discover).await?;
     let at = first_like::<M>(&[place(m201), place(m202), place(m203), place(m204)]);
     let quantities = [
         Quantity::of(at, M::W, M::W_SF),
@@ -128,12 +130,20 @@ async fn follow(
         Quantity::of(at, M::APH_B, M::A_SF),
         Quantity::of(at, M::APH_C, M::A_SF),
     ];
-    let mut ticks = interval(METER_INTERVAL);
+    let measure = |connection: Connection| async move {
+        connection.forget().await;
+        let asked = clock::now();
+        Ok((asked, read(&connection, quantities).await?, connection))
+    };
+    let (mut ticks, mut kept) = (interval(METER_INTERVAL), None);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         ticks.tick().await;
-        let asked = clock::now();
-        let [watts, mean_volts, first_volts, amperes @ ..] = read(&connection, quantities).await?;
+        let (asked, [watts, mean_volts, first_volts, amperes @ ..], connection) = match kept {
+            Some(connection) => measure(connection).await?,
+            None => route.open(measure).await?,
+        };
+        kept = Some(connection).filter(|_| !route.is_narrowed());
         let amperes = Vec::from_iter(amperes.into_iter().flatten().map(f64::abs));
         let (Some(watts), Some(volts), Some(most_amperes)) =
             (watts, mean_volts.or(first_volts), amperes.iter().copied().reduce(f64::max))

@@ -2,6 +2,7 @@
 //!
 //! | module | concern |
 //! | --- | --- |
+//! | `gateway` | the connections to one address |
 //! | `modbus` | one connection, and writes that are guarded and read back |
 //! | `discovery` | which registers control a device, from its own list of models |
 //! | `control` | setting, reading and releasing one quantity |
@@ -13,6 +14,7 @@
 mod control;
 mod controls;
 mod discovery;
+mod gateway;
 mod measuring;
 mod modbus;
 mod stepper;
@@ -20,36 +22,48 @@ mod stepper;
 mod tests;
 mod volt_var;
 
-use super::{Answers, Driver, Requests};
-use crate::{SunSpecConfig, SunSpecUnit, clock};
+use super::{Answers, Driver, Extension, Requests};
+use crate::{SunSpecConfig, clock};
 use controls::Controls;
 use feederwide_host::Now;
 use feederwide_model::{Curve, Device, DeviceTiming, Site};
 use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
+use gateway::{Gateways, REQUEST_TIME, Route};
 use measuring::Sensors;
 use modbus::{Connection, Snapshot, Writer};
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-/// One request: connecting, discovery, and all its reads and writes.
-const REQUEST_TIME: Duration = Duration::from_secs(20);
-
-/// How long a connection is kept for the next request of the same visit. Some devices take only one at a time.
+/// How long a connection is kept for the next request of the same visit, and how long if others may be waiting for it.
 const LINGER: Duration = Duration::from_millis(100);
+const SHORT_LINGER: Duration = Duration::from_millis(5);
 
-impl Driver for SunSpecConfig {
+/// The driver of all of a node's shards.
+pub(super) struct SunSpec {
+    config: SunSpecConfig,
+    gateways: RefCell<Gateways>,
+}
+
+impl SunSpec {
+    pub fn new(config: SunSpecConfig) -> Self {
+        Self { config, gateways: Gateways::new().into() }
+    }
+}
+
+impl Driver for SunSpec {
     fn timing(&self) -> DeviceTiming {
         let [revert, write_delay] =
-            [self.revert_s, self.write_delay_s].map(|s| Duration::from_secs(s.into()));
+            [self.config.revert_s, self.config.write_delay_s].map(|s| Duration::from_secs(s.into()));
         DeviceTiming { revert, write_delay }
     }
 
     /// Each device has a task, so that one that is slow holds up no other.
     fn start(&self, sites: &[Site], mut requests: Requests, answers: Answers, tasks: &mut JoinSet<()>) {
-        let mut queues = HashMap::new();
+        let (config, mut gateways, mut queues) = (&self.config, self.gateways.borrow_mut(), HashMap::new());
         let mut queue_of = |device| {
             let (queue, requests) = mpsc::channel(1);
             queues.insert(device, queue);
@@ -57,21 +71,28 @@ impl Driver for SunSpecConfig {
         };
         for site in sites {
             for &device in &site.devices {
-                let unit = self.unit_of(device.id).expect("a checked bundle has a unit for each device");
-                let target = Target { unit, device, fallback_curve: Curve::fallback(site, &device) };
-                tasks.spawn(serve(target, queue_of(device.id), answers.clone()));
+                let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
+                let target = Target { device, fallback_curve: Curve::fallback(site, &device) };
+                let visits = Visits::new(target, gateways.route(unit.address, unit.unit));
+                tasks.spawn(visits.serve(queue_of(device.id), answers.clone()));
             }
             for stepper in site.steppers() {
-                let unit = self.stepper_of(stepper.id).expect("a checked bundle lists each stepper");
-                tasks.spawn(stepper::serve(unit, queue_of(stepper.id), answers.clone()));
+                let unit = config.stepper_of(stepper.id).expect("a checked bundle lists each stepper");
+                tasks.spawn(stepper::serve(
+                    unit,
+                    gateways.route(unit.address, unit.unit),
+                    queue_of(stepper.id),
+                    answers.clone(),
+                ));
             }
-            if let Some(&meter) = self.meters.iter().find(|meter| meter.bus == site.bus) {
-                tasks.spawn(measuring::watch(meter, site.wiring.is_none(), answers.clone()));
+            if let Some(&meter) = config.meters.iter().find(|meter| meter.bus == site.bus) {
+                let route = gateways.route(meter.address, meter.unit);
+                tasks.spawn(measuring::watch(meter, route, site.wiring.is_none(), answers.clone()));
             }
         }
         tasks.spawn(async move {
-            while let Some((device, request)) = requests.recv().await {
-                queues[&device].try_send(request).expect("a device has one request at a time");
+            while let Some((device, request, extension)) = requests.recv().await {
+                queues[&device].try_send((request, extension)).expect("a device has one request at a time");
             }
         });
     }
@@ -80,100 +101,114 @@ impl Driver for SunSpecConfig {
 /// One device to drive.
 #[derive(Clone, Copy)]
 struct Target {
-    unit: SunSpecUnit,
     device: Device,
     fallback_curve: Curve,
 }
 
-/// What a write rests on. It outlives the connection, since a pause can fall between a reading and that write.
-struct Visit {
+/// The visits to one device.
+struct Visits {
+    target: Target,
+    route: Route,
+    open: Option<Opened>,
+    /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
     expected: Snapshot,
-}
-
-impl Visit {
-    fn new() -> Self {
-        Self { began: clock::read(), expected: Snapshot::new() }
-    }
-}
-
-async fn serve(target: Target, mut requests: mpsc::Receiver<Request>, answers: Answers) {
-    let (mut open, mut visit) = (None, Visit::new());
-    loop {
-        let request = tokio::select! {
-            biased;
-            request = requests.recv() => request,
-            () = tokio::time::sleep(LINGER), if open.is_some() => {
-                open = None;
-                continue;
-            }
-        };
-        let Some(request) = request else { return };
-        answers.send(target.device.id, answer(&mut open, &mut visit, &target, request).await);
-    }
-}
-
-async fn answer(open: &mut Option<Opened>, visit: &mut Visit, target: &Target, request: Request) -> Answer {
-    if request == Request::Read {
-        visit.began = clock::read();
-    }
-    let mut writes = Writes::None;
-    let work = async {
-        // Each visit discovers afresh: scale factors can change, and so can the device behind an address.
-        let opened = match open.take().filter(|_| request != Request::Read) {
-            Some(opened) => opened,
-            None => Opened::new(target).await?,
-        };
-        // After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
-        let reading = opened.carry_out(request, visit, &mut writes).await?;
-        *open = Some(opened);
-        Ok(reading)
-    };
-    let outcome = timeout(REQUEST_TIME, work).await.unwrap_or(Err(Fault::Silent));
-    outcome.map_err(|fault| Failure { cause: fault.cause(), writes })
+    takes_spans: Option<bool>,
 }
 
 struct Opened {
     connection: Connection,
     controls: Controls,
     sensors: Sensors,
+    /// What its discovery would take if all the units of its gateway were visited at once.
+    reading_time: Duration,
 }
 
-impl Opened {
-    async fn new(target: &Target) -> Result<Self, Fault> {
-        let connection = Connection::open(target.unit.address, target.unit.unit).await?;
-        let found = discovery::list_models(&connection, target.unit.unit).await?;
-        let controls = discovery::discover(&found, target).await?;
-        Ok(Self { connection, controls, sensors: Sensors::of(&found.models) })
+impl Visits {
+    fn new(target: Target, route: Route) -> Self {
+        Self { target, route, open: None, began: clock::read(), expected: Snapshot::new(), takes_spans: None }
+    }
+
+    async fn serve(mut self, mut requests: mpsc::Receiver<(Request, Extension)>, answers: Answers) {
+        loop {
+            let linger = if self.route.is_narrowed() { SHORT_LINGER } else { LINGER };
+            let request = tokio::select! {
+                biased;
+                request = requests.recv() => request,
+                () = tokio::time::sleep(linger), if self.open.is_some() => {
+                    self.open = None;
+                    continue;
+                }
+            };
+            let Some((request, extension)) = request else { return };
+            answers.send(self.target.device.id, self.answer(request, &extension).await);
+        }
+    }
+
+    async fn answer(&mut self, request: Request, extension: &Extension) -> Answer {
+        if request == Request::Read {
+            // Each visit discovers afresh: scale factors can change, and so can the device behind an address.
+            (self.began, self.open) = (clock::read(), None);
+        }
+        let mut writes = Writes::None;
+        let work = async {
+            let opened = match self.open.take() {
+                Some(opened) => opened,
+                None => self.connect().await?,
+            };
+            // After a fault the connection is reset as it is dropped, so the kernel repeats nothing.
+            let outcome =
+                timeout(REQUEST_TIME, self.carry_out(&opened, request, extension, &mut writes)).await;
+            if writes == Writes::None && request != Request::Read && opened.connection.is_cut().await {
+                return Err(Fault::Outdated);
+            }
+            let reading = outcome.unwrap_or(Err(Fault::Silent))?;
+            self.open = Some(opened);
+            Ok(reading)
+        };
+        work.await.map_err(|fault| Failure { cause: fault.cause(), writes })
+    }
+
+    async fn connect(&mut self) -> Result<Opened, Fault> {
+        let target = &self.target;
+        let discover = |connection: Connection| async move {
+            let found = discovery::list_models(&connection).await?;
+            let controls = discovery::discover(&found, target).await?;
+            let (sensors, reading_time) = (Sensors::of(&found.models), connection.busy().await);
+            Ok(Opened { connection, controls, sensors, reading_time })
+        };
+        let opened = self.route.open(discover).await?;
+        Ok(Opened { reading_time: opened.reading_time.mul_f64(self.route.crowd()), ..opened })
     }
 
     async fn carry_out(
-        &self,
+        &mut self,
+        Opened { connection, controls, sensors, reading_time }: &Opened,
         request: Request,
-        Visit { began, expected }: &mut Visit,
+        extension: &Extension,
         writes: &mut Writes,
     ) -> Result<Reading, Fault> {
-        // First, so that the controls are the last thing read before a write.
-        let terminals =
-            if request == Request::Read { self.sensors.read(&self.connection).await } else { None };
+        let mut terminals = None;
         if let Request::Write { change, timer_s, until } = request {
-            let mark = (self.controls.real.timer, timer_s);
-            self.controls
-                .write(
-                    &mut Writer {
-                        device: &self.connection,
-                        mark,
-                        expected,
-                        visited_at: *began,
-                        until,
-                        writes,
-                    },
-                    change,
-                )
-                .await?;
+            connection.forget().await;
+            let (mark, expected, visited_at) =
+                ((controls.real.timer, timer_s), &mut self.expected, self.began);
+            let writer = &mut Writer {
+                device: connection,
+                mark,
+                expected,
+                visited_at,
+                until,
+                extension,
+                writes,
+                takes_spans: &mut self.takes_spans,
+            };
+            controls.write(writer, change).await?;
+        } else {
+            terminals = sensors.read(connection).await;
         }
-        *expected = self.connection.snapshot(&self.controls.watched()).await?;
-        Ok(Reading { terminals, ..self.controls.read(&self.connection).await? })
+        self.expected = connection.snapshot(&controls.watched()).await?;
+        Ok(Reading { terminals, reading_time: *reading_time, ..controls.read(connection).await? })
     }
 }
 
@@ -184,6 +219,8 @@ enum Fault {
     Unreachable(#[from] std::io::Error),
     #[error("no answer in time")]
     Silent,
+    #[error("its gateway has had no connection free for it")]
+    Busy,
     #[error("the write is no longer permitted")]
     Outdated,
     #[error("cannot read its SunSpec models: {0}")]

@@ -1,11 +1,16 @@
 //! One Modbus TCP connection to one unit. Every write goes through a [`Writer`], which checks that it is permitted.
+//!
+//! A serial line takes tens of milliseconds for each request. So a model is read whole, and remembered until the next write.
 
 use super::Fault;
+use super::gateway::Place;
+use crate::devices::Extension;
 use crate::{PointTable, clock};
 use feederwide_host::Now;
 use feederwide_model::{DeviceTiming, Instant};
 use feederwide_supervisor::Writes;
 use rustix::net::sockopt::{set_socket_linger, set_tcp_user_timeout};
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -20,12 +25,15 @@ use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 const ANSWER_TIME: Duration = DeviceTiming::ANSWER_TIME;
 
+/// The most registers that one request can read.
+const MOST_WORDS: u16 = 125;
+
 /// Where a device keeps one point of one or two registers.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Register {
     pub name: &'static str,
-    /// The address of its model.
-    model: u16,
+    /// The address and the length of its model.
+    model: (u16, u16),
     address: u16,
     is_wide: bool,
 }
@@ -44,7 +52,7 @@ impl Register {
         point: Point<G, T>,
     ) -> Self {
         let address = model.addr + start + point.offset;
-        Self { name, model: model.addr, address, is_wide: point.length == 2 }
+        Self { name, model: (model.addr, model.len), address, is_wide: point.length == 2 }
     }
 
     fn end(self) -> u16 {
@@ -66,7 +74,19 @@ impl Register {
 pub(super) type Snapshot = Vec<(Register, i32)>;
 
 #[derive(Clone)]
-pub(super) struct Connection(Arc<Mutex<Context>>);
+pub(super) struct Connection(Arc<Mutex<Line>>);
+
+struct Line {
+    context: Context,
+    /// After the socket, so that this is given up last.
+    place: Place,
+    /// What has been read since the last write, and when the first of it was asked for.
+    words: HashMap<u16, u16>,
+    asked: Option<Instant>,
+    /// The time that its requests have taken.
+    busy: Duration,
+    is_cut: bool,
+}
 
 /// Makes the writes of one request.
 pub(super) struct Writer<'a> {
@@ -78,18 +98,40 @@ pub(super) struct Writer<'a> {
     /// The clocks before the visit's first reading. After a pause, only a new visit may write.
     pub visited_at: Now,
     pub until: Instant,
+    pub extension: &'a Extension,
     pub writes: &'a mut Writes,
+    /// Whether the device has taken a write that spans points which it may not let be written, once that has been tried.
+    pub takes_spans: &'a mut Option<bool>,
 }
 
 impl Connection {
-    pub async fn open(address: SocketAddr, unit: u8) -> Result<Self, Fault> {
+    pub async fn open(address: SocketAddr, unit: u8, place: Place) -> Result<Self, Fault> {
         let stream = timeout(ANSWER_TIME, TcpStream::connect(address)).await.map_err(|_| Fault::Silent)??;
         // Otherwise the kernel would go on repeating a write that we have given up on, and might land it after a release.
         set_socket_linger(&stream, Some(Duration::ZERO)).map_err(io::Error::from)?;
         // The same for a frozen node, which cannot give up.
         set_tcp_user_timeout(&stream, ANSWER_TIME.as_millis() as u32).map_err(io::Error::from)?;
         stream.set_nodelay(true)?;
-        Ok(Self(Arc::new(Mutex::new(tcp::attach_slave(stream, Slave(unit))))))
+        let context = tcp::attach_slave(stream, Slave(unit));
+        let line =
+            Line { context, place, words: HashMap::new(), asked: None, busy: Duration::ZERO, is_cut: false };
+        Ok(Self(Arc::new(Mutex::new(line))))
+    }
+
+    /// Whether the connection has ended, which says nothing of the unit.
+    pub async fn is_cut(&self) -> bool {
+        self.0.lock().await.is_cut
+    }
+
+    pub async fn busy(&self) -> Duration {
+        self.0.lock().await.busy
+    }
+
+    /// Has every register read afresh. Returns when the oldest reading was asked for.
+    pub async fn forget(&self) -> Option<Instant> {
+        let mut line = self.0.lock().await;
+        line.words.clear();
+        line.asked.take()
     }
 
     pub async fn read(&self, register: Register) -> Result<i32, Fault> {
@@ -101,22 +143,45 @@ impl Connection {
         Ok(self.snapshot(&registers).await? == expected)
     }
 
-    /// Reads them in one round trip for each model.
+    /// Reads the models of those that are not remembered, in the same parts as discovery does.
     pub async fn snapshot(&self, registers: &[Register]) -> Result<Snapshot, Fault> {
-        let mut snapshot = Snapshot::new();
-        for of_one_model in registers.chunk_by(|a, b| a.model == b.model) {
-            snapshot.extend(self.read_span(of_one_model).await?);
-        }
-        Ok(snapshot)
+        self.recall(registers, |Register { model: (start, length), .. }, address| {
+            let part = (address - start) / MOST_WORDS * MOST_WORDS;
+            (start + part, MOST_WORDS.min(length.saturating_sub(part)))
+        })
+        .await
     }
 
-    async fn read_span(&self, registers: &[Register]) -> Result<Snapshot, Fault> {
-        let failed = |error| Fault::Modbus { verb: "read", point: registers[0].name, error };
-        let start = registers.iter().fold(u16::MAX, |start, register| start.min(register.address));
-        let end = registers.iter().fold(0, |end, register| register.end().max(end));
-        let words = self.read_words(start, end - start).await.map_err(failed)?;
-        let value = |register: Register| register.decode(&words[usize::from(register.address - start)..]);
-        Ok(registers.iter().map(|&register| (register, value(register))).collect())
+    /// The same, but reads no more of a model than spans them.
+    pub async fn excerpt(&self, registers: &[Register]) -> Result<Snapshot, Fault> {
+        self.recall(registers, |register, _| {
+            let beside = || registers.iter().filter(|other| other.model == register.model);
+            let start = beside().fold(u16::MAX, |start, other| start.min(other.address));
+            (start, beside().fold(0, |end, other| other.end().max(end)) - start)
+        })
+        .await
+    }
+
+    /// `span` gives the start and the length of what to read, if a register's word at some address is not remembered.
+    async fn recall(
+        &self,
+        registers: &[Register],
+        span: impl Fn(Register, u16) -> (u16, u16),
+    ) -> Result<Snapshot, Fault> {
+        let mut snapshot = Snapshot::new();
+        for &register in registers {
+            let mut words = Vec::new();
+            for address in register.address..register.end() {
+                if !self.0.lock().await.words.contains_key(&address) {
+                    let (start, count) = span(register, address);
+                    let failed = |error| Fault::Modbus { verb: "read", point: register.name, error };
+                    self.read_words(start, count).await.map_err(failed)?;
+                }
+                words.push(*self.0.lock().await.words.get(&address).ok_or(Fault::Lacks(register.name))?);
+            }
+            snapshot.push((register, register.decode(&words)));
+        }
+        Ok(snapshot)
     }
 
     /// Reads one bit, or one register as a signed number.
@@ -152,13 +217,33 @@ impl Connection {
     }
 
     async fn call(&self, request: Request<'_>) -> Result<Result<Response, ExceptionCode>, ModbusError> {
-        let answer = timeout(ANSWER_TIME, async { self.0.lock().await.call(request).await }).await;
-        answer.map_err(|_| ModbusError::Timeout)?.map_err(protocol)
+        let (line, asked) = (&mut *self.0.lock().await, clock::now());
+        let answer = timeout(ANSWER_TIME, line.context.call(request)).await;
+        let took = clock::now() - asked;
+        line.busy += took.min(ANSWER_TIME);
+        match answer.map_err(|_| ModbusError::Timeout)? {
+            Ok(answer) => {
+                line.place.note_answer();
+                Ok(answer)
+            }
+            Err(tokio_modbus::Error::Transport(error)) if error.kind() != io::ErrorKind::InvalidData => {
+                // The kernel gives up on a request that is not acknowledged just when we do.
+                line.is_cut = took.abs_diff(ANSWER_TIME) > ANSWER_TIME / 4;
+                Err(if line.is_cut { protocol("the connection has ended") } else { ModbusError::Timeout })
+            }
+            Err(error) => Err(protocol(error)),
+        }
     }
 
     async fn read_words(&self, address: u16, count: u16) -> Result<Vec<u16>, ModbusError> {
+        let asked = clock::now();
         match self.call(Request::ReadHoldingRegisters(address, count)).await?.map_err(exception)? {
-            Response::ReadHoldingRegisters(words) if words.len() == usize::from(count) => Ok(words),
+            Response::ReadHoldingRegisters(words) if words.len() == usize::from(count) => {
+                let mut line = self.0.lock().await;
+                line.words.extend((address..=u16::MAX).zip(words.iter().copied()));
+                line.asked.get_or_insert(asked);
+                Ok(words)
+            }
             _ => Err(protocol("the answer does not fit the request")),
         }
     }
@@ -188,6 +273,35 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// Gives two registers of one model a value in one write, with all between them as it was. Returns whether the device took it.
+    pub async fn try_span(&mut self, ends @ [first, last]: [Register; 2], value: i32) -> Result<bool, Fault> {
+        if *self.takes_spans == Some(false) {
+            return Ok(false);
+        }
+        let word = |address| Register { address, is_wide: false, ..first };
+        let mut span = self.device.snapshot(&Vec::from_iter((first.address..last.end()).map(word))).await?;
+        span.iter_mut()
+            .filter(|(word, _)| ends.iter().any(|end| end.address == word.address))
+            .for_each(|end| end.1 = value);
+        // Only the write itself is to be judged, and not the check before it.
+        self.device.holds(self.expected).await?;
+        let sent = self.send(&span).await;
+        if let Err(Fault::Outdated) = sent {
+            return Err(Fault::Outdated);
+        }
+        *self.takes_spans = Some(false);
+        let (before, is_accepted) = match sent {
+            Err(fault) if *self.writes == Writes::InDoubt => return Err(fault),
+            Err(_) => (*self.writes, false),
+            Ok(before) => (before, true),
+        };
+        // It may have carried out a part.
+        let found = self.device.snapshot(&ends).await?;
+        self.settle(&Vec::from_iter(found.iter().copied().filter(|&(_, found)| found == value)), before);
+        *self.takes_spans = Some(is_accepted && found.iter().all(|&(_, found)| found == value));
+        Ok(*self.takes_spans == Some(true))
+    }
+
     /// Makes a write, which is in doubt until it is [settled](Self::settle). Returns how the earlier ones stood.
     pub async fn send(&mut self, values: &[(Register, i32)]) -> Result<Writes, Fault> {
         let register = values[0].0;
@@ -196,12 +310,10 @@ impl Writer<'_> {
         let failed = |error| Fault::Modbus { verb: "write", point: register.name, error };
         // Whatever a successor has changed stops a request that was paused halfway, even if the marks have come round.
         // Nothing may be waited for from here to the write.
-        let asked = clock::now();
         let is_ours = self.expected.contains(&self.mark) && self.device.holds(self.expected).await?;
-        let now = clock::read();
-        if !is_ours
-            || now.instant >= self.until.min(asked + ANSWER_TIME)
-            || now.shows_pause_since(self.visited_at)
+        let asked = self.device.forget().await.unwrap_or_default();
+        let (now, until) = (clock::read(), self.until.max(self.extension.until()));
+        if !is_ours || now.instant >= until.min(asked + ANSWER_TIME) || now.shows_pause_since(self.visited_at)
         {
             return Err(Fault::Outdated);
         }

@@ -1,38 +1,44 @@
 //! Regulators and capacitors. SunSpec has no model for them, so the bundle names their registers.
 
+use super::gateway::Route;
 use super::modbus::Connection;
-use super::{Answers, Fault};
+use super::{Answers, Extension, Fault};
 use crate::{Point, StepperUnit, clock};
 use feederwide_host::Now;
 use feederwide_model::DeviceTiming;
 use feederwide_supervisor::{Contents, Failure, Reading, Request, Writes};
 use tokio::sync::mpsc;
 
-pub(super) async fn serve(stepper: StepperUnit, mut requests: mpsc::Receiver<Request>, answers: Answers) {
+pub(super) async fn serve(
+    stepper: StepperUnit,
+    mut route: Route,
+    mut requests: mpsc::Receiver<(Request, Extension)>,
+    answers: Answers,
+) {
     let mut visited_at = clock::read();
-    while let Some(request) = requests.recv().await {
+    while let Some((request, extension)) = requests.recv().await {
         if request == Request::Read {
             visited_at = clock::read();
         }
         let mut writes = Writes::None;
-        let outcome = carry_out(&stepper, request, visited_at, &mut writes).await;
+        let outcome = carry_out(&stepper, &mut route, request, &extension, visited_at, &mut writes).await;
         answers.send(stepper.device, outcome.map_err(|fault| Failure { cause: fault.cause(), writes }));
     }
 }
 
 async fn carry_out(
     stepper: &StepperUnit,
+    route: &mut Route,
     request: Request,
+    extension: &Extension,
     visited_at: Now,
     writes: &mut Writes,
 ) -> Result<Reading, Fault> {
-    let StepperUnit { address, unit, .. } = *stepper;
-    let connection = Connection::open(address, unit).await?;
-    let asked = clock::now();
-    let found = read(stepper, &connection).await?;
+    let first = |connection| async move { Ok((clock::now(), read(stepper, &connection).await?, connection)) };
+    let (asked, found, connection) = route.open(first).await?;
     let Request::Step { from, to, until, .. } = request else { return Ok(found) };
     // Nothing may be waited for from here to the write.
-    let now = clock::read();
+    let (now, until) = (clock::read(), until.max(extension.until()));
     let is_in_time =
         now.instant < until.min(asked + 2 * DeviceTiming::ANSWER_TIME) && !now.shows_pause_since(visited_at);
     if found.is_local || found.contents.position != from || !is_in_time {

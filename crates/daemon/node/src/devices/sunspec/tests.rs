@@ -1,41 +1,18 @@
-//! The driver against a device of models 704 and 705 that is nothing but its registers.
+//! The driver against devices of models 704, 702 and 705 that are nothing but their registers.
 
 use super::*;
-use feederwide_model::{ControlMode, DeviceId, DeviceKind, Instant, Power, Session, UnixTime};
+use feederwide_model::{ControlMode, DeviceId, DeviceKind, Instant, Power, Session, Setpoint, UnixTime};
 use feederwide_supervisor::Change;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
 use sunspec::models::{model702::Model702, model704::Model704, model705::Model705};
+use sunspec::{Group, Point, Value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
-const DEVICE: Device = Device::new(DeviceId(0), DeviceKind::Solar, 1.0);
-
-/// Serves Modbus TCP. `respond` gets each request from its function code on, and may stay silent.
-async fn unit(mut respond: impl FnMut(&[u8]) -> Option<Vec<u8>> + Send + 'static) -> Target {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    tokio::spawn(async move {
-        while let Ok((mut stream, _)) = listener.accept().await {
-            let mut header = [0; 7];
-            while stream.read_exact(&mut header).await.is_ok() {
-                let mut request = vec![0; usize::from(header[5]) - 1];
-                stream.read_exact(&mut request).await.unwrap();
-                let Some(response) = respond(&request) else { continue };
-                header[5] = response.len() as u8 + 1;
-                stream.write_all(&[&header[..], &response].concat()).await.unwrap();
-            }
-        }
-    });
-    let unit = SunSpecUnit { device: DEVICE.id, address, unit: 1 };
-    Target { unit, device: DEVICE, fallback_curve: Curve::flat(0.0) }
-}
-
-#[tokio::test]
-async fn a_silent_device_costs_one_timeout() {
-    let (asked, requests) = mpsc::unbounded_channel();
-    let unit = unit(move |_| asked.send(()).ok().and(None)).await;
-    assert!(answer(&mut None, &mut Visit::new(), &unit, Request::Read).await.is_err());
-    assert_eq!(requests.len(), 1);
-}
+const DEVICE: Device = Device::new(DeviceId(0), DeviceKind::Solar, 0.01);
+const CURVED: Device = Device { control: ControlMode::Curve, ..DEVICE };
 
 const BASE: usize = 40_000;
 const CURVE_WORDS: usize = 18;
@@ -45,6 +22,34 @@ const RATINGS: usize = CONTROLS + 65 + 2;
 const VOLT_VAR: usize = RATINGS + 50 + 2;
 const ACTIVE_CURVE: usize = VOLT_VAR + 13;
 
+/// The address of a point's last word, in a model that begins at `start`.
+fn at<G: Group, T: Value>(start: usize, point: Point<G, T>) -> usize {
+    start + usize::from(point.offset + point.length - 1)
+}
+
+/// Whether a write to these addresses is taken.
+type Rule = Box<dyn FnMut(Range<usize>) -> bool + Send>;
+
+/// What is behind one address. All its units share their registers.
+struct Served {
+    words: Vec<u16>,
+    rule: Rule,
+    silent_units: Range<u8>,
+    answer_time: Duration,
+    free_connections: usize,
+    requests: usize,
+    /// After this many writes, something else changes this register.
+    overwrite: Option<(usize, usize)>,
+    /// The registers after each write that was taken.
+    history: Vec<Vec<u16>>,
+}
+
+struct Rig {
+    served: Arc<Mutex<Served>>,
+    address: SocketAddr,
+    gateways: Gateways,
+}
+
 fn registers() -> Vec<u16> {
     let end = ACTIVE_CURVE + 3 * CURVE_WORDS;
     let mut words = vec![0; end + 2];
@@ -52,73 +57,181 @@ fn registers() -> Vec<u16> {
     for (id, start, next) in [(704, CONTROLS, RATINGS), (702, RATINGS, VOLT_VAR), (705, VOLT_VAR, end + 2)] {
         words[start - 2..start].copy_from_slice(&[id, (next - 2 - start) as u16]);
     }
+    words[RATINGS..VOLT_VAR - 2].fill(0xffff);
     words[end] = 0xffff;
-    for (start, offset, value) in [
-        (CONTROLS, Model704::W_SET_RVRT_TMS.offset + 1, 30),
-        (RATINGS, Model702::VA_MAX.offset, 10_000),
-        (VOLT_VAR, Model705::N_PT.offset, 4),
-        (VOLT_VAR, Model705::N_CRV.offset, 3),
-        (VOLT_VAR, Model705::V_SF.offset, (-1_i16).cast_unsigned()),
+    for (address, value) in [
+        (at(CONTROLS, Model704::W_SET_RVRT_TMS), 30),
+        (at(RATINGS, Model702::W_MAX), 10_000),
+        (at(RATINGS, Model702::VA_MAX), 10_000),
+        (at(RATINGS, Model702::W_SF), 0),
+        (at(RATINGS, Model702::VA_SF), 0),
+        (at(VOLT_VAR, Model705::N_PT), 4),
+        (at(VOLT_VAR, Model705::N_CRV), 3),
+        (at(VOLT_VAR, Model705::V_SF), (-1_i16).cast_unsigned()),
     ] {
-        words[start + usize::from(offset)] = value;
+        words[address] = value;
     }
     words
+}
+
+impl Served {
+    /// `request` begins with its function code.
+    fn respond(&mut self, unit: u8, request: &[u8]) -> Option<Vec<u8>> {
+        self.requests += 1;
+        let word = |index: usize| u16::from_be_bytes([request[index], request[index + 1]]);
+        let span = usize::from(word(1))..usize::from(word(1) + word(3));
+        if self.silent_units.contains(&unit) {
+            return None;
+        } else if request[0] == 3 {
+            let bytes = self.words[span.clone()].iter().flat_map(|word| word.to_be_bytes());
+            return Some([3, 2 * span.len() as u8].into_iter().chain(bytes).collect());
+        } else if !(self.rule)(span.clone()) {
+            return Some(vec![request[0] | 0x80, 2]);
+        }
+        if span.start == at(VOLT_VAR, Model705::ADPT_CRV_REQ) {
+            let stored = ACTIVE_CURVE + CURVE_WORDS * usize::from(word(6) - 1);
+            self.words.copy_within(stored..stored + CURVE_WORDS, ACTIVE_CURVE);
+        }
+        span.enumerate().for_each(|(index, address)| self.words[address] = word(6 + 2 * index));
+        self.history.push(self.words.clone());
+        if let Some((_, address)) = self.overwrite.filter(|&(writes, _)| writes == self.history.len()) {
+            self.words[address] = 777;
+        }
+        Some(request[..5].to_vec())
+    }
+}
+
+async fn converse(stream: &mut TcpStream, served: &Mutex<Served>) -> std::io::Result<()> {
+    let mut header = [0; 7];
+    loop {
+        stream.read_exact(&mut header).await?;
+        let mut request = vec![0; usize::from(header[5]) - 1];
+        stream.read_exact(&mut request).await?;
+        let answer_time = served.lock().unwrap().answer_time;
+        if !answer_time.is_zero() {
+            tokio::time::sleep(answer_time).await;
+        }
+        let Some(response) = served.lock().unwrap().respond(header[6], &request) else { continue };
+        header[5] = response.len() as u8 + 1;
+        stream.write_all(&[&header[..], &response].concat()).await?;
+    }
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let served = Arc::new(Mutex::new(Served {
+            words: registers(),
+            rule: Box::new(|_| true),
+            silent_units: 0..0,
+            answer_time: Duration::ZERO,
+            free_connections: 1000,
+            requests: 0,
+            overwrite: None,
+            history: Vec::new(),
+        }));
+        let rig = Self {
+            served: Arc::clone(&served),
+            address: listener.local_addr().unwrap(),
+            gateways: Gateways::new(),
+        };
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let served = Arc::clone(&served);
+                let Some(free) = served.lock().unwrap().free_connections.checked_sub(1) else { continue };
+                served.lock().unwrap().free_connections = free;
+                tokio::spawn(async move {
+                    let _ = converse(&mut stream, &served).await;
+                    served.lock().unwrap().free_connections += 1;
+                });
+            }
+        });
+        rig
+    }
+
+    fn served(&self) -> MutexGuard<'_, Served> {
+        self.served.lock().unwrap()
+    }
+
+    fn word<T: Value>(&self, point: Point<Model704, T>) -> u16 {
+        self.served().words[at(CONTROLS, point)]
+    }
+
+    fn unit(&mut self, device: Device, unit: u8) -> Visits {
+        Visits::new(
+            Target { device, fallback_curve: Curve::flat(0.0) },
+            self.gateways.route(self.address, unit),
+        )
+    }
+
+    /// Reads this many units at once. Returns how many have answered.
+    async fn probe(&mut self, units: u8) -> usize {
+        let all = Vec::from_iter((0..units).map(|unit| self.unit(DEVICE, unit)));
+        let reads =
+            JoinSet::from_iter(all.into_iter().map(|mut unit| async move { unit.read().await.is_ok() }));
+        reads.join_all().await.into_iter().filter(|&is_read| is_read).count()
+    }
+}
+
+impl Visits {
+    async fn read(&mut self) -> Answer {
+        self.answer(Request::Read, &Extension::default()).await
+    }
+
+    async fn write(&mut self, change: Change) -> Answer {
+        self.answer(Request::Write { change, timer_s: 30, until: Instant::NEVER }, &Extension::default())
+            .await
+    }
+
+    async fn visit(&mut self, change: Change) -> Reading {
+        self.read().await.unwrap();
+        self.write(change).await.unwrap()
+    }
+}
+
+fn setpoint() -> Setpoint {
+    Power { p: 0.001, q: 0.002 }.into()
+}
+
+fn hold() -> Change {
+    Change::Hold(Session(1), setpoint(), None)
+}
+
+#[tokio::test]
+async fn a_silent_device_costs_one_timeout() {
+    let mut rig = Rig::new().await;
+    rig.served().silent_units = 0..1;
+    assert_eq!(rig.probe(1).await, 0);
+    assert_eq!(rig.served().requests, 1);
 }
 
 /// Orders a setpoint. Once the device has taken `writes_before` writes, successors with the same mark change the register
 /// `overwritten`. Returns the outcome, and the number of writes after that. The monotonic clock seems to stand still for a
 /// `pause` after the reading.
 async fn hold_overtaken(
-    control: ControlMode,
+    device: Device,
     overwritten: usize,
     writes_before: usize,
     pause: Duration,
 ) -> (Answer, usize) {
-    let (written, writes) = mpsc::unbounded_channel();
-    let (mut words, mut writes_left) = (registers(), writes_before);
-    let mut unit = unit(move |request| {
-        let word = |index: usize| u16::from_be_bytes([request[index], request[index + 1]]);
-        let span = usize::from(word(1))..usize::from(word(1) + word(3));
-        if request[0] == 3 {
-            let bytes = words[span.clone()].iter().flat_map(|word| word.to_be_bytes());
-            return Some([3, 2 * span.len() as u8].into_iter().chain(bytes).collect());
-        }
-        if span.start == VOLT_VAR + usize::from(Model705::ADPT_CRV_REQ.offset) {
-            let stored = ACTIVE_CURVE + CURVE_WORDS * usize::from(word(6) - 1);
-            words.copy_within(stored..stored + CURVE_WORDS, ACTIVE_CURVE);
-        }
-        span.enumerate().for_each(|(index, address)| words[address] = word(6 + 2 * index));
-        match writes_left {
-            0 => written.send(()).unwrap(),
-            1 => words[overwritten] = 777,
-            _ => {}
-        }
-        writes_left = writes_left.saturating_sub(1);
-        Some(request[..5].to_vec())
-    })
-    .await;
-    unit.device.control = control;
-    let mut visit = Visit::new();
-    answer(&mut None, &mut visit, &unit, Request::Read).await.unwrap();
-    visit.began.wall = UnixTime::from_micros(visit.began.wall.as_micros() - pause.as_micros() as i64);
-    let change = Change::Hold(Session(1), Power { p: 0.001, q: 0.002 }.into(), None);
-    let request = Request::Write { change, timer_s: 30, until: Instant::NEVER };
-    (answer(&mut None, &mut visit, &unit, request).await, writes.len())
+    let mut rig = Rig::new().await;
+    rig.served().overwrite = Some((writes_before, overwritten));
+    let mut unit = rig.unit(device, 1);
+    unit.read().await.unwrap();
+    unit.began.wall = UnixTime::from_micros(unit.began.wall.as_micros() - pause.as_micros() as i64);
+    (unit.write(hold()).await, rig.served().history.len() - writes_before)
 }
 
 #[tokio::test]
 async fn a_change_that_was_paused_halfway_stops_although_the_mark_has_come_round() {
-    let (real_power, last_corner) =
-        (CONTROLS + usize::from(Model704::W_SET.offset) + 1, ACTIVE_CURVE + CURVE_WORDS - 1);
-    for (control, overwritten) in [(ControlMode::Fixed, real_power), (ControlMode::Curve, last_corner)] {
-        let (undisturbed, all_writes) = hold_overtaken(control, overwritten, 0, Duration::ZERO).await;
+    let (real_power, last_corner) = (at(CONTROLS, Model704::W_SET), ACTIVE_CURVE + CURVE_WORDS - 1);
+    for (device, overwritten) in [(DEVICE, real_power), (CURVED, last_corner)] {
+        let (undisturbed, all_writes) = hold_overtaken(device, overwritten, 0, Duration::ZERO).await;
         let reading = undisturbed.unwrap();
-        assert!(
-            reading.contents.is_whole && reading.resolution.lacks_curves == (control == ControlMode::Fixed)
-        );
+        assert!(reading.contents.is_whole && reading.resolution.lacks_curves == (device == DEVICE));
         for writes_before in 1..all_writes {
             let (outcome, writes_after) =
-                hold_overtaken(control, overwritten, writes_before, Duration::ZERO).await;
+                hold_overtaken(device, overwritten, writes_before, Duration::ZERO).await;
             assert_eq!((outcome.is_ok(), writes_after), (false, 0), "paused after {writes_before} writes");
         }
     }
@@ -126,6 +239,139 @@ async fn a_change_that_was_paused_halfway_stops_although_the_mark_has_come_round
 
 #[tokio::test]
 async fn nothing_is_written_after_a_pause_that_the_wall_clock_shows() {
-    let (outcome, writes) = hold_overtaken(ControlMode::Fixed, 0, 0, Duration::from_secs(1)).await;
+    let (outcome, writes) = hold_overtaken(DEVICE, 0, 0, Duration::from_secs(1)).await;
     assert_eq!((outcome.unwrap_err().cause, writes), (Cause::Outdated, 0));
+}
+
+#[tokio::test]
+async fn a_reading_asks_for_each_model_once_and_a_write_for_those_with_controls() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..CURVED }, 1);
+    unit.read().await.unwrap();
+    // The marker, three headers, the end, and three models.
+    assert_eq!(std::mem::take(&mut rig.served().requests), 8);
+    assert!(unit.write(hold()).await.unwrap().contents.is_whole);
+    let served = rig.served();
+    assert!(served.requests <= 2 + 3 * served.history.len(), "{}", served.requests);
+}
+
+#[tokio::test]
+async fn a_change_goes_on_for_as_long_as_it_is_extended() {
+    let mut rig = Rig::new().await;
+    let (mut unit, extension) = (rig.unit(DEVICE, 1), Extension::default());
+    let request = Request::Write { change: hold(), timer_s: 30, until: Instant::default() };
+    unit.read().await.unwrap();
+    assert_eq!(unit.answer(request, &extension).await.unwrap_err().cause, Cause::Outdated);
+    extension.set(Instant::NEVER);
+    assert!(unit.answer(request, &extension).await.unwrap().contents.is_whole);
+}
+
+#[tokio::test]
+async fn units_take_turns_at_a_gateway_with_few_connections_though_one_is_dead() {
+    for (connections, dead) in [(1, 0), (4, 0), (2, 1)] {
+        let mut rig = Rig::new().await;
+        rig.served().free_connections = connections;
+        rig.served().answer_time = Duration::from_millis(2);
+        rig.served().silent_units = 0..dead;
+        assert_eq!(rig.probe(8).await, usize::from(8 - dead), "with {connections} connections");
+    }
+}
+
+#[tokio::test]
+async fn they_also_take_turns_at_the_open_files_of_the_process() {
+    let mut rig = Rig { gateways: Gateways::with_files(4), ..Rig::new().await };
+    rig.served().answer_time = Duration::from_millis(2);
+    let served = Arc::clone(&rig.served);
+    let watch = async {
+        loop {
+            // The other end may not have noticed yet that two have ended.
+            assert!(served.lock().unwrap().free_connections >= 1000 - 4);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    assert_eq!(tokio::select! { read = rig.probe(12) => read, never = watch => never }, 12);
+}
+
+#[tokio::test]
+async fn a_device_with_an_impossible_scale_or_a_missing_point_is_not_driven() {
+    let scale = at(CONTROLS, Model704::VAR_SET_SF);
+    let [mode, value] = [at(CONTROLS, Model704::VAR_SET_MOD), at(CONTROLS, Model704::VAR_SET) - 1];
+    for (address, word) in [(scale, 400), (scale, -400), (mode, -1), (value, i16::MIN)] {
+        let mut rig = Rig::new().await;
+        rig.served().words[address] = word.cast_unsigned();
+        let cause = rig.unit(DEVICE, 1).read().await.unwrap_err().cause;
+        assert!(matches!(&cause, Cause::Faulty(problem) if problem.contains("lacks VarSet")), "{cause:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_cap_and_a_curve_that_the_case_no_longer_has_are_switched_off() {
+    let former = Device { fallback_mw: Some(0.002), ..CURVED };
+    for (cap_mw, change) in [(None, hold()), (None, Change::Fallback), (Some(0.01), hold())] {
+        let mut rig = Rig::new().await;
+        for change in [Change::Fallback, hold(), Change::Release] {
+            rig.unit(former, 1).visit(change).await;
+        }
+        let left = |rig: &Rig| {
+            let curves = rig.served().words[at(VOLT_VAR, Model705::ENA)];
+            [rig.word(Model704::W_MAX_LIM_PCT_ENA), curves, rig.word(Model704::W_RMP)]
+        };
+        assert_eq!(left(&rig), [1, 1, 1]);
+        let mut unit = rig.unit(Device { fallback_mw: cap_mw, ..DEVICE }, 1);
+        assert!(unit.read().await.unwrap().lacks_fallback);
+        assert!(!unit.visit(change).await.lacks_fallback);
+        assert_eq!(left(&rig), [0, 0, 100]);
+    }
+}
+
+#[tokio::test]
+async fn an_installer_s_limit_is_left_alone() {
+    let mut rig = Rig::new().await;
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)] = 1;
+    rig.unit(DEVICE, 1).visit(hold()).await;
+    assert_eq!(rig.word(Model704::W_MAX_LIM_PCT_ENA), 1);
+}
+
+#[tokio::test]
+async fn no_write_leaves_real_power_without_its_reactive_power() {
+    let [real, reactive] = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::VAR_SET_ENA)];
+    let read_only = at(CONTROLS, Model704::W_SET_RVRT_REM);
+    for (device, takes_spans) in [(DEVICE, true), (DEVICE, false), (CURVED, true)] {
+        let mut rig = Rig::new().await;
+        rig.served().rule = Box::new(move |span| takes_spans || !span.contains(&read_only));
+        let mut unit = rig.unit(device, 1);
+        for change in [hold(), Change::Release, hold(), Change::Release] {
+            assert_eq!(unit.visit(change).await.contents.is_in_force, change == hold());
+        }
+        for words in &rig.served().history {
+            let has_reactive = words[reactive] == 1 || words[ACTIVE_CURVE + 13] != 0;
+            let is_at_once = takes_spans && device == DEVICE;
+            assert!(if words[real] == 1 { has_reactive } else { !(has_reactive && is_at_once) });
+        }
+    }
+}
+
+#[tokio::test]
+async fn reactive_power_is_renewed_first() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(DEVICE, 1);
+    unit.visit(hold()).await;
+    let (sender, written) = std::sync::mpsc::channel();
+    rig.served().rule = Box::new(move |span| sender.send(span.start).is_ok());
+    unit.visit(Change::Renew).await;
+    let switches = [at(CONTROLS, Model704::VAR_SET_ENA), at(CONTROLS, Model704::W_SET_ENA)];
+    assert_eq!(Vec::from_iter(written.try_iter()), switches);
+}
+
+#[tokio::test]
+async fn a_rehearsal_shows_a_refusal_and_puts_nothing_in_force() {
+    for device in [DEVICE, Device { fallback_mw: Some(0.002), ..CURVED }] {
+        let mut rig = Rig::new().await;
+        let mut unit = rig.unit(device, 1);
+        unit.visit(Change::Fallback).await;
+        rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_SET)));
+        assert!(unit.write(Change::Rehearse(setpoint())).await.is_err());
+        rig.served().rule = Box::new(|_| true);
+        assert!(!unit.visit(Change::Rehearse(setpoint())).await.contents.is_in_force);
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! A device follows its curve 1, which cannot be written. It *adopts* a stored curve when asked, by copying that into
 //! curve 1, and when its revert timer runs out it adopts the one that `RvrtCrv` names. So a session's curve goes through
-//! curve 2, and the fallback is kept in curve 3. The function is never switched off.
+//! curve 2, and the fallback is kept in curve 3. The function stays on for as long as the case gives the device a curve.
 
 use super::Fault;
 use super::control::{DISABLED, ENABLED, Found, per_cent};
@@ -35,6 +35,12 @@ impl VoltVar {
             model.n_pt >= 4 && (-2..=-1).contains(&model.v_sf) && (-3..=1).contains(&model.rsp_tms_sf);
         let levels = per_cent(model.dept_ref_sf, va_max).filter(|_| is_usable)?;
         Some(Self { timer: Register::of("RvrtTms", at, Model705::RVRT_TMS), levels, at, model, fallback })
+    }
+
+    /// The switch of a function that is on, and reverts as only this driver has it do.
+    pub fn left_on(model: &Model705, at: ModelAddr<Model705>) -> Option<Register> {
+        let is_ours = model.rvrt_crv == Some(FALLBACK) && model.rvrt_tms.is_some_and(|timer_s| timer_s > 0);
+        (is_ours && i32::from(model.ena.to_repr()) == ENABLED).then(|| Register::of("Ena", at, Model705::ENA))
     }
 
     /// Also tells whether the fallback is stored, and would be adopted when the timer runs out.
@@ -70,11 +76,15 @@ impl VoltVar {
         self.levels.count(q).map(drop).ok_or(Fault::inexpressible("Var", q))
     }
 
-    /// Puts a session's curve in force. The way back is prepared, and the timer is running, before it is adopted.
-    pub async fn hold(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
+    /// Stores a session's curve, and prepares the way back from it.
+    pub async fn prepare(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
         writer.ensure(self.timer, writer.mark.1).await?;
         self.store_fallback(writer).await?;
-        self.store(writer, SESSION, curve, CURVE_RESPONSE_S).await?;
+        self.store(writer, SESSION, curve, CURVE_RESPONSE_S).await
+    }
+
+    /// Puts the prepared curve in force. The timer is running before it is adopted.
+    pub async fn hold(&self, writer: &mut Writer<'_>, curve: Curve) -> Result<(), Fault> {
         if writer.device.read(self.enable_switch()).await? == DISABLED {
             self.adopt(writer, FALLBACK, &self.fallback_in(ACTIVE)).await?;
         }
@@ -128,6 +138,7 @@ impl VoltVar {
                 return Err(Fault::NotAdopted(slot));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            writer.device.forget().await;
         }
         writer.settle(active, before);
         Ok(())

@@ -1,0 +1,185 @@
+//! The connections to one address, which many units may share.
+//!
+//! Each unit gets a connection of its own while it is visited, so that a dead one holds up no other. But many gateways take
+//! only a few. One that turns a connection away while it serves others is *narrowed* to those, and its units take turns.
+
+use super::Fault;
+use super::modbus::Connection;
+use crate::clock;
+use feederwide_model::{DeviceTiming, Instant};
+use rustix::process::{Resource, getrlimit};
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+/// For connecting and discovery, and again for all the reads and writes of a request.
+pub(super) const REQUEST_TIME: Duration = Duration::from_secs(20);
+
+/// For the connections of one request.
+const ATTEMPTS: u32 = 4;
+
+/// A gateway may take this long to notice that a connection has ended.
+const CLOSING_TIME: Duration = Duration::from_millis(50);
+
+/// The cause may pass, so after this time a gateway is offered more connections again.
+const NARROWED_FOR: Duration = Duration::from_secs(600);
+
+/// All that a node's shards use.
+pub(super) struct Gateways {
+    by_address: HashMap<SocketAddr, Arc<Gateway>>,
+    /// The connections leave half of the process's open files to its store and its clients.
+    files: Arc<Semaphore>,
+}
+
+struct Gateway {
+    address: SocketAddr,
+    files: Arc<Semaphore>,
+    state: watch::Sender<State>,
+    /// Held by the unit that is next.
+    queue: Mutex<()>,
+    /// Held by a unit that has failed, so that all those together cost the others one timeout at a time.
+    doubtful: Arc<Mutex<()>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct State {
+    units: usize,
+    open: usize,
+    /// How many connections it takes, and until when that is believed.
+    narrowed: (usize, Instant),
+    answered_at: Instant,
+}
+
+/// The way to one unit.
+pub(super) struct Route {
+    gateway: Arc<Gateway>,
+    unit: u8,
+    has_failed: bool,
+}
+
+/// The right to one connection.
+pub(super) struct Place {
+    gateway: Arc<Gateway>,
+    _file: OwnedSemaphorePermit,
+    _doubtful: Option<OwnedMutexGuard<()>>,
+}
+
+impl Gateways {
+    pub fn new() -> Self {
+        Self::with_files(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize)
+    }
+
+    pub fn with_files(files: usize) -> Self {
+        Self { by_address: HashMap::new(), files: Arc::new(Semaphore::new(files / 2)) }
+    }
+
+    pub fn route(&mut self, address: SocketAddr, unit: u8) -> Route {
+        let gateway = self.by_address.entry(address).or_insert_with(|| {
+            let (state, queue, doubtful) = Default::default();
+            Arc::new(Gateway { address, files: Arc::clone(&self.files), state, queue, doubtful })
+        });
+        gateway.state.send_modify(|state| state.units += 1);
+        Route { gateway: Arc::clone(gateway), unit, has_failed: false }
+    }
+}
+
+impl State {
+    fn width(&self) -> Option<usize> {
+        let (width, until) = self.narrowed;
+        (clock::now() < until).then_some(width)
+    }
+}
+
+impl Route {
+    /// Connects, and has `read` make the first requests. It may be called again, so it must not write.
+    pub async fn open<T, F>(&mut self, read: impl Fn(Connection) -> F) -> Result<T, Fault>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let mut attempts = 0;
+        loop {
+            attempts += 1;
+            let place = timeout(REQUEST_TIME, self.wait_for_place()).await.map_err(|_| Fault::Busy)?;
+            let began = clock::now();
+            let (outcome, was_cut) = match Connection::open(self.gateway.address, self.unit, place).await {
+                Ok(connection) => {
+                    let outcome = timeout(REQUEST_TIME, read(connection.clone())).await;
+                    (outcome.unwrap_or(Err(Fault::Silent)), connection.is_cut().await)
+                }
+                Err(fault) => (Err(fault), true),
+            };
+            if outcome.is_ok() || !was_cut || attempts == ATTEMPTS || !self.make_room(began).await {
+                self.has_failed = outcome.is_err();
+                return outcome;
+            }
+        }
+    }
+
+    /// Whether other units may be waiting for the connection.
+    pub fn is_narrowed(&self) -> bool {
+        self.gateway.state.borrow().width().is_some()
+    }
+
+    /// How many units share each connection when all are visited.
+    pub fn crowd(&self) -> f64 {
+        let state = *self.gateway.state.borrow();
+        state.width().map_or(1.0, |width| (state.units as f64 / width as f64).max(1.0))
+    }
+
+    async fn wait_for_place(&self) -> Place {
+        let gateway = &self.gateway;
+        let is_doubtful = self.has_failed && self.is_narrowed();
+        let _doubtful =
+            if is_doubtful { Some(Arc::clone(&gateway.doubtful).lock_owned().await) } else { None };
+        let _next = gateway.queue.lock().await;
+        let has_room = |state: &State| state.width().is_none_or(|width| state.open < width);
+        drop(gateway.state.subscribe().wait_for(has_room).await);
+        let _file = Arc::clone(&gateway.files).acquire_owned().await.expect("it is never closed");
+        gateway.state.send_modify(|state| state.open += 1);
+        Place { gateway: Arc::clone(gateway), _file, _doubtful }
+    }
+
+    /// A connection that `began` then was refused or cut. Returns whether the gateway is alive, and so worth another try.
+    async fn make_room(&self, began: Instant) -> bool {
+        let state = &self.gateway.state;
+        let is_alive = |state: &State| state.answered_at + 4 * CLOSING_TIME >= began;
+        let others = state.borrow().open;
+        sleep(CLOSING_TIME).await;
+        let mut news = state.subscribe();
+        drop(
+            timeout(DeviceTiming::ANSWER_TIME, news.wait_for(|state| is_alive(state) || state.open == 0))
+                .await,
+        );
+        let is_alive = is_alive(&state.borrow());
+        state.send_modify(|state| {
+            if !is_alive {
+                state.narrowed = Default::default();
+            } else if others > 0 && !self.has_failed {
+                let width = state.width().map_or(others, |width| width.min(others));
+                state.narrowed = (width, clock::now() + NARROWED_FOR);
+            }
+        });
+        is_alive
+    }
+}
+
+impl Place {
+    pub fn note_answer(&self) {
+        self.gateway.state.send_modify(|state| state.answered_at = clock::now());
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.gateway.state.send_modify(|state| state.open -= 1);
+    }
+}
+
+impl Drop for Route {
+    fn drop(&mut self) {
+        self.gateway.state.send_modify(|state| state.units -= 1);
+    }
+}

@@ -1,0 +1,16 @@
+# Healthy devices were left out for want of connections
+
+D12 and S1.
+
+**How it showed.** Behind a gateway that takes four connections, four of eight inverters were left out of every session. So were 487 of a node's 1,496 devices, under a limit of 1,024 open files.
+
+**Cause.** A forecast has all devices visited at once, each over its own connection, and one refusal lasted the session.
+
+**Fix.** A gateway that refuses or closes a connection while it serves others is limited to those for ten minutes, and its units take turns, meters and steppers too. Units that have failed
+share one place, so that they cannot starve the rest. The node raises its limit of open files, and uses at most half of it for devices.
+
+One connection for each address would be simpler, but each dead unit would then hold up all the others for 2 s.
+
+**Left over.** A gateway that accepts a surplus connection and ignores it cannot be told from a dead unit.
+
+**Tests.** `units_take_turns_at_a_gateway...` and `they_also_take_turns_at_the_open_files...`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
