@@ -77,6 +77,23 @@ def test_regulators_and_capacitors_are_commanded_and_opendss_agrees_where_they_e
     assert all(abs(max(plant.excesses(session, record).values())) < 0.001 for session in range(1, 5))
 
 
+def test_the_power_flow_of_a_commit_has_its_positions(tmp_path):
+    circuit = master(tmp_path, CONTROLS)
+    case = from_opendss(circuit, shapes="daily", sessions=3)
+    case.steppers["wear"], case.limits = 0, None
+    case.write(tmp_path / "case")
+    record = case.simulate(links="lan")
+    with pytest.raises(ValueError, match="give their positions"):
+        case.power_flow(3, record.setpoints)
+    with pytest.raises(ValueError, match="has a position 99"):
+        case.power_flow(3, record.setpoints, case.steppers.assign(position=99))
+    theirs = OpenDssPlant(circuit, tmp_path / "case").excesses(3, record.folder)
+    for positions, is_right in [(record.positions, True), (case.steppers, False)]:
+        flow = case.power_flow(3, record.setpoints, positions).merge(case.buses, on="bus").query("bus > 0")
+        errors = [max(row.v_min_pu - row.v_pu, row.v_pu - row.v_max_pu) - theirs[f"{row.name}.{row.phase}"] for row in flow.itertuples()]
+        assert (max(map(abs, errors)) < 1e-4) == is_right
+
+
 def test_buses_keep_their_coordinates(tmp_path):
     case = from_opendss(master(tmp_path, "makebuslist\nsetbusxy bus=d x=300 y=40"))
     assert case.coordinates.merge(case.buses)[["name", "x", "y"]].values.tolist() == [["d", 300, 40]]

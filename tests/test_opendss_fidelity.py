@@ -132,8 +132,8 @@ def test_current_limits_leave_room_for_charging_behind_a_delta_winding(circuit, 
     assert has_note(case, "bus c", "i_max_pu is lowered")
 
 
-def test_currents_that_differ_by_more_than_can_be_left_are_warned_of(circuit):
-    with pytest.warns(ImportMismatch, match="currents differ .* at Line.cable"):
+def test_currents_that_differ_by_more_than_can_be_left_are_refused(circuit):
+    with pytest.raises(ImportMismatch, match="currents differ .* at Line.cable"):
         from_opendss(circuit(*unequal_charging(0.1)), ratings=True)
 
 
@@ -222,6 +222,20 @@ def test_a_bank_is_rated_by_its_fullest_transformer(circuit, tmp_path, lines, lo
     theirs = max(share for name, share in OpenDssPlant(master, tmp_path / "case").loadings(1).items() if name.startswith("Transformer"))
     ours = case.power_flow().merge(case.buses, on="bus").eval("i_pu / i_max_pu").max()
     assert least - 0.005 < theirs / ours < 1.005
+
+
+def test_a_bank_whose_primary_carries_a_zero_sequence_is_refused_if_it_is_rated(circuit):
+    master = circuit(DELTA.replace("[delta delta]", "[wye delta]"), "new load.pump bus1=b conn=delta kv=4.16 kw=200")
+    with pytest.raises(ImportMismatch, match="Transformer.delta: carries a zero-sequence"):
+        from_opendss(master)
+    assert error_pu(from_opendss(master, ratings=False), master) < 1e-5
+
+
+def test_a_source_that_follows_a_loadshape_is_refused_unless_that_is_flat(circuit):
+    master = circuit(LOAD, "new loadshape.grid npts=4 interval=6 mult=[1.02 1.04 1.02 1.02]", "edit vsource.source daily=grid")
+    from_opendss(master, shapes="daily", start_hour=18, sessions=3)
+    with pytest.raises(ImportMismatch, match="Vsource.source follows a loadshape, by 1.96% at hour 12"):
+        from_opendss(master, shapes="daily", start_hour=12, sessions=3)
 
 
 def test_a_transformer_that_its_load_overloads_is_named(circuit):

@@ -67,12 +67,12 @@ def test_a_commit_has_the_same_voltages_in_opendss(circuit, tmp_path, name):
 @pytest.mark.parametrize("name", ["a neutral reactor", "a floating capacitor", "a grounding bank behind a delta", "a high leg"])
 def test_the_reduction_is_exact(circuit, name):
     master = circuit(FARM, *CIRCUITS[name], "batchedit pvsystem..* irradiance=0.3 vmaxpu=2", then=WIDE_BAND)
-    assert error_pu(from_opendss(master), master) < 1e-5
+    assert error_pu(from_opendss(master, ratings="bank" not in name and "transformers"), master) < 1e-5
 
 
 def test_a_grounding_bank_may_be_further_on(circuit):
     master = circuit(DELTA, ONWARDS.replace("=1 ", "=0.02 "), BANK.format("c"), WYE_CUSTOMERS, "edit pvsystem.field vmaxpu=2", then=WIDE_BAND)
-    assert error_pu(from_opendss(master), master) < 1e-5
+    assert error_pu(from_opendss(master, ratings=False), master) < 1e-5
 
 
 def test_a_transformer_keeps_its_rating_when_its_neutral_is_eliminated(circuit):
@@ -80,10 +80,13 @@ def test_a_transformer_keeps_its_rating_when_its_neutral_is_eliminated(circuit):
     assert limits == pytest.approx([1.1, 1.1])
 
 
-def test_a_loop_is_opened_only_where_that_hardly_matters(circuit):
+def test_a_loop_is_opened_only_if_that_is_accepted_and_hardly_matters(circuit):
     ring = [f"new line.{a}{b} bus1={a} bus2={b} linecode=wire" for a, b in ["ab", "bc", "ca"]] + ["new load.b bus1=b kv=12.47 kw=900"]
+    master = circuit(*ring, "new load.c bus1=c kv=12.47 kw=880", then=WIDE_BAND)
+    with pytest.raises(ImportMismatch, match=r"(?s)Line.bc: in a loop.*accept=\['Line.bc'\]"):
+        from_opendss(master)
     with pytest.warns(ImportMismatch, match="Line.bc: in a loop, and open in the case"):
-        case = from_opendss(master := circuit(*ring, "new load.c bus1=c kv=12.47 kw=880", then=WIDE_BAND))
+        case = from_opendss(master, accept=["line.bc"])
     assert error_pu(case, master) < 1e-4
     with pytest.raises(UnsupportedElement, match="closes a loop"):
         from_opendss(circuit(*ring))
@@ -123,7 +126,10 @@ def test_the_room_in_a_limit_is_for_the_peak_of_a_series_and_for_one_phase_jumpi
     assert room_pu("bus1=a.1 phases=1 kv=7.2 kw=300 kvar=200", profiles=doubled, step_min=5, sessions=2) == pytest.approx(2 * alone, rel=0.1)
 
 
-def test_a_neutral_that_is_grounded_twice_is_warned_of_although_the_sun_is_not_up(circuit):
+def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):
     grounds = [f"new reactor.{bus} bus1={bus}.4 bus2={bus}.0 phases=1 r=1 x=0" for bus in "bc"]
-    with pytest.warns(ImportMismatch, match="in full sun"):
+    with pytest.raises(ImportMismatch, match="in full sun"):
         from_opendss(circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "edit pvsystem.field irradiance=0"))
+    battery = "new storage.depot bus1=c.2.4 phases=1 kv=2.4 kva=100 kwrated=100 %idlingkw=0"
+    with pytest.raises(ImportMismatch, match="with batteries charging"):
+        from_opendss(circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", battery))

@@ -5,6 +5,7 @@ import shutil
 import feederwide
 import numpy as np
 import pandapower as pp
+import pandas as pd
 import pytest
 import scipy.io
 from feederwide import InputError
@@ -135,7 +136,10 @@ def test_notes_say_what_was_assumed_or_left_out():
     pp.create_storage(net, 2, 0, 0.5, sn_mva=0.1, max_p_mw=0.25, controllable=True)
     pp.create_storage(net, 2, 0, np.nan, sn_mva=0.1, controllable=True)
     net.load["controllable"], net.ext_grid["max_p_mw"] = True, 3.0
-    case = feederwide.from_pandapower(net)
+    with pytest.raises(feederwide.ImportMismatch, match=r"(?s)ext_grid 0 has limits.*accept=\['ext_grid 0'\]"):
+        feederwide.from_pandapower(net)
+    with pytest.warns(feederwide.ImportMismatch, match="ext_grid 0 has limits"):
+        case = feederwide.from_pandapower(net, accept=["ext_grid 0"])
     for words in ["0.500 MWh of storage without `soc", "without `max_e_mwh`", "0.150 MW beyond", "0.500 MW of `controllable` loads", "sources"]:
         assert note(case, words)
 
@@ -161,15 +165,33 @@ def test_what_a_case_cannot_express_is_refused_by_name(create, arguments, messag
 def test_an_import_is_compared_with_pandapowers_power_flow(unbalanced):
     net = lane(load_mw=8)
     assert difference_pu(feederwide.from_pandapower(net, unbalanced=unbalanced)) < 1e-5
-    with pytest.warns(feederwide.ImportMismatch, match="could not be compared"):
+    with pytest.raises(feederwide.ImportMismatch, match="could not be compared"):
         feederwide.from_pandapower(lane(load_mw=800), unbalanced=unbalanced)
 
 
-def test_a_load_that_depends_on_the_voltage_is_warned_of_with_the_error():
+def test_a_load_that_depends_on_the_voltage_keeps_its_law():
     net = lane(load_mw=8)
-    net.load["const_z_p_percent"] = 100.0
-    with pytest.warns(feederwide.ImportMismatch, match=r"by up to 0\.00\d+ pu, at bus [12]"):
+    net.load[["const_z_p_percent", "const_i_p_percent", "const_i_q_percent"]] = 70.0, 20.0, 100.0
+    assert difference_pu(feederwide.from_pandapower(net)) < 1e-7
+    pp.create_sgen(net, 1, 0, sn_mva=1, controllable=True)
+    with pytest.raises(feederwide.ImportMismatch, match="sgen 0 shares its bus with a load that depends on the voltage"):
         feederwide.from_pandapower(net)
+
+
+@pytest.mark.parametrize("series", [{}, {"profiles": {("sgen", "p_mw"): pd.DataFrame([0.4, 0.4])}, "step_min": 60, "sessions": 1}])
+def test_an_inverter_that_is_smaller_than_its_panels_keeps_its_rating(series):
+    net = lane()
+    pp.create_sgen(net, 2, 0.3, sn_mva=0.25, controllable=True)
+    solved(net, **series)
+    assert 0.24 < np.hypot(*net.res_sgen.loc[0]) <= 0.25 + 1e-6
+
+
+def test_an_inverter_behind_a_tap_gets_no_curve_for_voltages_that_it_cannot_measure():
+    case = feederwide.from_pandapower(town())
+    assert case.devices.set_index("bus")["control"].to_dict() == {13: "curve", 21: "fixed"}
+    case.devices["control"] = "curve"
+    with pytest.raises(InputError, match="control is `curve`, but its bus has a referral"):
+        case.check()
 
 
 def town():
@@ -210,7 +232,9 @@ def test_taps_switches_and_shunts_give_pandapowers_voltages(source):
 def test_parallel_branches_add_their_ratings_and_a_switch_comes_with_its_line():
     case = feederwide.from_pandapower(town())
     buses = case.buses.set_index("bus")
-    assert buses.loc[[10, 12], "i_max_pu"].tolist() == pytest.approx([50, 2 * 0.362 * 20 * np.sqrt(3)])
+    # On this tap the primaries are full first. The rest is left for charging and magnetising currents.
+    shares = buses.loc[[10, 12], "i_max_pu"] / [50 * 0.97, 2 * 0.362 * 20 * np.sqrt(3)]
+    assert shares.tolist() == pytest.approx([0.9873, 0.9688], abs=1e-4)
     assert buses.at[3, "v_max_pu"] == pytest.approx(1.02 / 0.97)
     # 2 km of 0.313 ohms each, and the base impedance is 400 ohms.
     assert case.switches[["switch", "from_bus", "to_bus", "closed", "r_pu"]].values.tolist() == [[1, 12, 13, False, pytest.approx(2 * 0.313 / 400)]]
@@ -243,7 +267,7 @@ def test_what_cannot_be_imported_is_named(spoil, message):
 MATPOWER = {
     "baseMVA": 10,
     "bus": [[1, 3, 0, 0, 0, 0, 1, 1, 0, 110, 1, 1, 1], [5, 1, 2, 0.6, 0, 0, 1, 1, 0, 20, 1, 1.1, 0.9], [7, 2, 0.5, 0, 0, 0, 1, 1, 0, 20, 1, 1.1, 0.9]],
-    "gen": [[1, 0, 0, 9, -9, 1.03, 100, 1, 10, 0], [7, 0.2, 0, 0, 0, 1, 100, 1, 0.35, 0.05]],
+    "gen": [[1, 0, 0, 1e9, -1e9, 1.03, 100, 1, 1e9, -1e9], [7, 0.2, 0, 0, 0, 1, 100, 1, 0.35, 0.05]],
     "branch": [[5, 1, 0, 0.2, 0, 0, 0, 0, 0, 0, 1], [5, 7, 0.1, 0.1, 0, 3, 0, 0, 1.05, 0, 1]],
 }
 
@@ -255,6 +279,19 @@ def test_a_matpower_case_keeps_its_numbers_and_an_unrated_reactance_gets_a_safe_
     assert buses.loc[7, ["r_pu", "i_max_pu", "v_max_pu"]].tolist() == pytest.approx([0.01 * 1.05**2, 3 / 1.05, 1.1 * 1.05])
     assert 2 * current < buses.at[5, "i_max_pu"] < 3 * current and "feeds bus 5" in note(case, "unrated")
     assert case.forecast[["p_min_kw", "p_max_kw"]].values[-1] == pytest.approx([50, 350])
+
+
+@pytest.mark.parametrize(
+    "tables, message",
+    [
+        ({"branch": [MATPOWER["branch"][0], [5, 7, 0.1, 0.1, 0.05, 3, 0, 0, 1.05, 0, 1]]}, "transformer from bus 5 to bus 7 has a susceptance"),
+        ({"gen": [*MATPOWER["gen"], [1, 0, 0, 9, -9, 0.99, 100, 1, 10, 0]]}, "slack bus 1 have different voltages"),
+    ],
+)
+def test_what_pandapower_would_misread_in_a_matpower_case_is_refused(tmp_path, tables, message):
+    scipy.io.savemat(tmp_path / "lane.mat", {"mpc": MATPOWER | tables})
+    with pytest.raises(feederwide.UnsupportedElement, match=message):
+        feederwide.read_matpower(tmp_path / "lane.mat")
 
 
 def test_the_code_in_a_matpower_file_is_never_skipped(tmp_path):

@@ -76,3 +76,13 @@ def test_a_plant_is_planned_for_its_best_recent_reading_unless_it_was_held_at_it
     Simulation(case).forecast(planned)
     with pytest.raises(InputError, match="`p_kw` is missing"):
         feederwide.for_high_sun(rows, readings.drop(columns="p_kw"), 2000)
+
+
+def test_a_record_never_answers_with_a_later_run_in_its_folder(tmp_path):
+    case = feederwide.generate(20, 5, sessions=1)
+    first = case.simulate(tmp_path)
+    case.sessions["energy_price"] = 200
+    assert len(case.simulate(tmp_path).setpoints)
+    for read in [lambda: first.setpoints, first.verify]:
+        with pytest.raises(RuntimeError, match="has since been replaced"):
+            read()

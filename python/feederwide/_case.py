@@ -108,25 +108,33 @@ class Case:
         """Prepares the case for real weather (docs/study/weather.md), and says so in `notes`. Call it again after adding much solar power.
 
         Solar inverters and batteries get volt-var curves, and `limits` is replaced by margins that suit the network.
-        `machines` marks the devices that are no inverters, and so keep fixed setpoints.
+        `machines` marks the devices that are no inverters, and so keep fixed setpoints. So do those at a bus with a `referral`.
         """
+        if "referral" in self.buses:  # a curve would be in the case's voltages, but an inverter measures real ones
+            machines = machines | self.devices["bus"].isin(self.buses["bus"][(self.buses["referral"] - 1).abs() > 1e-4])
         self.devices["control"] = ((self.devices["kind"] == "flex") | machines).map({True: "fixed", False: "curve"})
         self.limits = pd.DataFrame(self._checked().sized_margins())
         widest_pu, share = self.limits["v_margin_pu"].max(), self.limits["i_margin_share"].max()
         note = f"{CURVES_NOTE}, and sessions aim up to {widest_pu:g} pu and {share:.0%} inside the limits. Their forecasts should assume high sun"
         self.notes = [note, *(other for other in self.notes if not other.startswith(CURVES_NOTE))]
 
-    def power_flow(self, session: int = 1, setpoints: pd.DataFrame | None = None) -> pd.DataFrame | None:
+    def power_flow(self, session: int = 1, setpoints: pd.DataFrame | None = None, positions: pd.DataFrame | None = None) -> pd.DataFrame | None:
         """The exact AC power flow of a session, or None if the voltage collapses.
 
         There is a row for each phase of each bus: `bus`, `phase`, `v_pu`, `angle_deg`, and `i_pu` for the line that feeds
         it. A balanced bus has one row, with phase 0 and no angle. Devices inject what they prefer, unless `setpoints`
-        has a row for them: `device`, `p_kw`, `q_kvar`, and optionally `session`.
+        has a row for them: `device`, `p_kw`, `q_kvar`, and optionally `session`. In a case with steppers, setpoints need the
+        `positions` that go with them: `Record.positions`, or `Case.steppers` for where they start.
         """
         require("session", session, 1)
-        rows = [] if setpoints is None else setpoints.to_dict("records")
-        told = {int(row["device"]): (row["p_kw"], row["q_kvar"]) for row in rows if row.get("session", session) == session}
-        phasors = self._checked().power_flow(session, told)
+        if setpoints is not None and positions is None and self.steppers is not None and len(self.steppers):
+            raise ValueError("the case has steppers, so give their positions too: record.positions, or case.steppers for where they start")
+
+        def rows(table: pd.DataFrame | None) -> list[dict[Any, Any]]:
+            return [] if table is None else [row for row in table.to_dict("records") if row.get("session", session) == session]
+
+        told = {int(row["device"]): (row["p_kw"], row["q_kvar"]) for row in rows(setpoints)}
+        phasors = self._checked().power_flow(session, told, {int(row["device"]): int(row["position"]) for row in rows(positions)})
         return None if phasors is None else pd.DataFrame(phasors)
 
     def solve(self, session: int | None = None, *, best_effort: bool = False, threads: int | None = None, progress: bool | None = None) -> Optimum:

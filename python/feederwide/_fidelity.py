@@ -1,39 +1,58 @@
-"""Telling the user how far an imported case is from the network that it was made of."""
+"""How far an imported case is from the network that it was made of. One that is known to differ is refused."""
 
 import warnings
+from collections.abc import Iterable
 
 import pandas as pd
 
 from . import _native
+from ._errors import UnsupportedElement
+
+MOST_LISTED = 5
 
 
-class ImportMismatch(UserWarning):
-    """The power flow of an imported case differs from that of the source tool by more than the tolerance."""
+class ImportMismatch(UnsupportedElement, UserWarning):
+    """The case would differ from its network, so that proved setpoints may break a limit there.
 
-
-def compare_voltages(ours: "pd.Series[float] | None", theirs: "pd.Series[float] | None", tool: str) -> str:
-    """Returns a note on the greatest difference, and warns with it if that is beyond the tolerance.
-
-    Both are magnitudes per unit, indexed by a name for each place. None means that no power flow was found.
+    It is raised, unless the import's `accept` names each difference. Then it is a warning.
     """
-    return _compare(ours, theirs, tool, "voltages", "{:.2g} pu", _native.VOLTAGE_TOLERANCE_PU)
 
 
-def compare_loadings(ours: "pd.Series[float] | None", theirs: "pd.Series[float] | None", tool: str) -> str:
-    """As `compare_voltages`, for currents as shares of their limits."""
-    return _compare(ours, theirs, tool, "currents", "{:.2%} of the limit", _native.CURRENT_TOLERANCE_SHARE)
+class Mismatches:
+    """The known differences of one import. Each has the name by which it is accepted."""
 
+    def __init__(self, accept: Iterable[str]) -> None:
+        self.accepted = [accept] if isinstance(accept, str) else list(accept)
+        self.found: list[tuple[str, str]] = []
 
-def _compare(
-    ours: "pd.Series[float] | None", theirs: "pd.Series[float] | None", tool: str, what: str, amount: str, tolerance: float
-) -> str:
-    if ours is None or theirs is None:
-        note = f"{what} could not be compared with {tool}, because {'the case' if ours is None else 'that'} has no power flow"
-    else:
-        differences = (ours - theirs.reindex(ours.index)).abs().fillna(float("inf"))
-        note = f"{what} differ from those of {tool} by up to {amount.format(differences.max())}, at {differences.idxmax()}"
-        if differences.max() <= tolerance:
+    def add(self, name: str, problem: str) -> str:
+        """Returns the `problem`, for a note."""
+        self.found.append((name, problem))
+        return problem
+
+    def settle(self) -> None:
+        """Refuses the import, or warns of what was accepted."""
+        accepted = {name.lower() for name in self.accepted}
+        if refused := [(name, problem) for name, problem in self.found if name.lower() not in accepted]:
+            names = list(dict.fromkeys([*self.accepted, *(name for name, _ in refused)]))
+            problems = [problem for _, problem in refused[:MOST_LISTED]]
+            raise ImportMismatch("\n".join([*problems, f"To import it all the same, and answer for these differences yourself, give accept={names}"]))
+        for _, problem in self.found:
+            warnings.warn(ImportMismatch(problem), stacklevel=3)
+
+    def compare_voltages(self, differences: "pd.Series[float] | None", tool: str) -> str:
+        """Returns a note on the greatest of the `differences`, per unit. They are indexed by place, and None without a power flow."""
+        return self._compare(differences, tool, "voltages", "{:.2g} pu", _native.VOLTAGE_TOLERANCE_PU)
+
+    def compare_loadings(self, differences: "pd.Series[float] | None", tool: str) -> str:
+        """As `compare_voltages`, for currents as shares of their limits."""
+        return self._compare(differences, tool, "currents", "{:.2%} of the limit", _native.CURRENT_TOLERANCE_SHARE)
+
+    def _compare(self, differences: "pd.Series[float] | None", tool: str, what: str, amount: str, tolerance: float) -> str:
+        if differences is None:
+            return self.add(what, f"{what} could not be compared with {tool}, because that or the case has no power flow")
+        sizes = differences.abs().fillna(float("inf"))
+        note = f"{what} differ from those of {tool} by up to {amount.format(sizes.max())}, at {sizes.idxmax()}"
+        if sizes.max() <= tolerance:
             return note
-        note += f"; the tolerance is {amount.format(tolerance)}, so setpoints that are proved for the case may break a limit there"
-    warnings.warn(note, ImportMismatch, stacklevel=4)
-    return note
+        return self.add(what, f"{note}; the tolerance is {amount.format(tolerance)}, so setpoints that are proved for the case may break a limit there")

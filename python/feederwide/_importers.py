@@ -1,6 +1,7 @@
 """Cases from other tools' networks."""
 
 import warnings
+from collections.abc import Iterable
 from os import PathLike
 from tempfile import TemporaryDirectory
 from typing import Any, Literal
@@ -10,6 +11,7 @@ import pandas as pd
 from . import opendss
 from ._case import Case
 from ._errors import require
+from ._fidelity import Mismatches
 from ._pandapower.case import Import
 from ._pandapower.profiles import follow_profiles, of_sessions, rated_for_peaks
 from ._series import Profiles, Window, session_hours
@@ -33,13 +35,14 @@ def from_pandapower(
     add_devices: float = 0.0,
     seed: int = 1,
     curves_and_margins: bool = True,
+    accept: Iterable[str] = (),
 ) -> Case:
     """Makes a case of a radial pandapower network. docs/study/import.md says what becomes of each element.
 
     Buses keep their numbers. Each `sgen`, `gen` and `storage` that is `controllable` becomes a device within its limits,
     and the columns `element_type` and `element` of `Case.devices` say which. As in `runopp`, only a `gen` is controllable by
-    default. An unsupported element or a loop raises an `UnsupportedElement` that names it, and an `ImportMismatch` warns if the
-    voltages differ from pandapower's.
+    default. An unsupported element or a loop raises an `UnsupportedElement` that names it, and a case that would differ
+    from the network raises an `ImportMismatch`.
 
     Args:
         unbalanced: Keeps the three phases apart, as `runpp_3ph` does. The network needs that function's zero-sequence data.
@@ -56,6 +59,7 @@ def from_pandapower(
         add_devices: Adds random devices, rated in all at about this multiple of the load.
         seed: The seed for added devices and for the day's weather.
         curves_and_margins: Whether to call `Case.add_curves_and_margins`. Without, setpoints are fixed and may lie on the limits.
+        accept: The differences that are only to be warned of, by the names that the `ImportMismatch` gives them.
     """
     import pandapower
 
@@ -73,7 +77,9 @@ def from_pandapower(
         window = Window(session_hours(start_hour or 0.0, sessions), step_min, profiles)
         profiles = of_sessions(net, profiles, window)
         net = rated_for_peaks(net, profiles)
-    imported = Import(net, unbalanced, (v_min_pu, v_max_pu), loss_price, add_devices, seed)
+    mismatches = Mismatches(accept)
+    imported = Import(net, unbalanced, (v_min_pu, v_max_pu), loss_price, add_devices, seed, mismatches)
+    mismatches.settle()
     if profiles is not None:
         follow_profiles(imported, net, profiles, window)
         imported.case.sessions["energy_price"] = window.of_prices(energy_price)
@@ -104,12 +110,13 @@ def from_opendss(
     sessions: int | None = None,
     start_hour: float = 0.0,
     curves_and_margins: bool = True,
+    accept: Iterable[str] = (),
 ) -> Case:
     """Makes an unbalanced case from an OpenDSS circuit. docs/study/import.md says what becomes of each element.
 
     The column `name` of `Case.buses` and `Case.devices` has OpenDSS's names. Anything that a case cannot express raises
     an `UnsupportedElement` that names it. `Case.notes` says what was approximated, and how far the case's power flow is
-    from OpenDSS's. If that is beyond the tolerance, there is an `ImportMismatch` warning.
+    from OpenDSS's. A case that would differ from the circuit by more than the tolerance raises an `ImportMismatch`.
 
     Args:
         master: The circuit's main file.
@@ -128,6 +135,7 @@ def from_opendss(
         start_hour: The hour of the first of them: OpenDSS's, and that after the profiles' first row.
         curves_and_margins: Whether to call `Case.add_curves_and_margins`, and to command the regulators and capacitors that have
             controls. Without, setpoints are fixed and may lie on the limits, and all positions are held.
+        accept: The differences that are only to be warned of, by the names that the `ImportMismatch` gives them.
     """
     require("load_scale", load_scale, 0)
     require_series(energy_price, loss_price, sessions, step_min)
@@ -142,8 +150,10 @@ def from_opendss(
         imported = opendss.import_circuit(master, folder, load_scale=load_scale, v_min_pu=v_min_pu, v_max_pu=v_max_pu, ratings=ratings, steppers=curves_and_margins)
         case = Case.read(folder)
     window = Window(session_hours(start_hour, sessions), step_min, profiles or {})
-    drawn = powers_in_sessions(imported.customers, master, load_scale, shapes, profiles, window)
-    case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn) + compare_with_opendss(case, imported)
+    mismatches = Mismatches(accept)
+    drawn = powers_in_sessions(imported.customers, master, load_scale, shapes, profiles, window, mismatches)
+    case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn) + compare_with_opendss(case, imported, mismatches)
+    mismatches.settle()
     if shapes or profiles:
         follow_series(case, imported.customers, drawn, window.hours)
         case.sessions = case.sessions.assign(**{name: value for name, value in [("shapes", shapes), ("profiles", bool(profiles))] if value})

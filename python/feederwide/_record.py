@@ -56,12 +56,18 @@ class RecordFolder:
         if path is None:
             weakref.finalize(self, shutil.rmtree, self.path, ignore_errors=True)
 
+    def identity(self) -> list[tuple[int, int, int]]:
+        """Changes when another run begins to write here."""
+        files = (self.path / name for name in ["events.csv", "summary.json"])
+        return [(found.st_ino, found.st_size, found.st_mtime_ns) for found in (file.stat() for file in files if file.exists())]
+
 
 class Record:
     """The result of `Case.simulate`. Later edits of the case do not affect it."""
 
     def __init__(self, case: _native.CheckedCase, devices: pd.DataFrame, folder: RecordFolder) -> None:
         self._case, self._devices, self._folder = case, devices, folder
+        self._identity = folder.identity()
         summary = json.loads((self.folder / "summary.json").read_text(encoding="utf-8"))
         self.sessions = pd.DataFrame(summary["sessions"])
         """One row for each tree and session: its `outcome`, when the last bus applied it (`applied_s`), and the `reason` for a failure."""
@@ -69,6 +75,8 @@ class Record:
     @property
     def folder(self) -> Path:
         """Where the record's files are. docs/study/records.md describes them."""
+        if self._folder.identity() != self._identity:
+            raise RuntimeError(f"the record in {self._folder.path} has since been replaced or removed; give each run a folder of its own")
         return self._folder.path
 
     @cached_property
@@ -80,6 +88,13 @@ class Record:
         rows = _tables.read(self.folder / "setpoints.csv").dropna(subset="session").astype({"session": "int64", "device": "int64"})
         first = rows.sort_values(["session", "device", "time_s"]).drop_duplicates(["session", "device"], ignore_index=True)
         return first[["session", "device", "p_kw", "q_kvar", "time_s"]]
+
+    @cached_property
+    def positions(self) -> pd.DataFrame:
+        """`session`, `device` and the committed `position` of each regulator and capacitor. A failed session has no rows."""
+        path, columns = self.folder / "positions.csv", ["session", "device", "position"]
+        rows = _tables.read(path).query("time_s.isna()") if path.exists() else pd.DataFrame(columns=columns)
+        return rows[columns].astype("int64").drop_duplicates().sort_values(columns, ignore_index=True)
 
     @cached_property
     def events(self) -> pd.DataFrame:

@@ -9,7 +9,7 @@ use feederwide_bench::outline::outline;
 use feederwide_central::solve_sessions;
 use feederwide_faults::Script;
 use feederwide_grid::Case;
-use feederwide_model::{Policy, Session, Site};
+use feederwide_model::{DeviceId, Policy, Position, Session, Site};
 use feederwide_record::{Allowances, report, verify_with_progress};
 use feederwide_sim::{Faults, Options};
 use pyo3::exceptions::PyTypeError;
@@ -89,17 +89,26 @@ impl CheckedCase {
         })
     }
 
-    /// The phasors of a session's power flow, with these devices at these kW and kvar. None if the voltage collapses.
+    /// The phasors of a session's power flow, with these devices at these kW and kvar, and these steppers in these
+    /// positions. None if the voltage collapses.
     fn power_flow(
         &self,
         py: Python,
         session: u32,
         setpoints: BTreeMap<u64, (f64, f64)>,
+        positions: BTreeMap<u64, Position>,
     ) -> PyResult<Option<Vec<Phasor>>> {
         if !self.0.has_session(Session(session)) {
             return Err(bad_argument("session", format!("the case has no session {session}")));
         }
-        Ok(py.detach(|| flow::phasors(&self.0, Session(session), &setpoints)))
+        let positions = BTreeMap::from_iter(positions.into_iter().map(|(id, at)| (DeviceId(id), at)));
+        for (id, &at) in &positions {
+            if !self.0.network().steppers().any(|(_, stepper)| stepper.id == *id && stepper.has(at)) {
+                return Err(bad_argument("positions", format!("no stepper {} has a position {at}", id.0)));
+            }
+        }
+        let moved = (!positions.is_empty()).then(|| Case::clone(&self.0).with_steppers_fixed(&positions));
+        Ok(py.detach(|| flow::phasors(moved.as_ref().unwrap_or(&self.0), Session(session), &setpoints)))
     }
 
     /// Writes a record into `folder`.

@@ -1,19 +1,21 @@
 """Putting together the case of a pandapower network."""
 
+import copy
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 import pandas as pd
 
 from .. import _native
 from .._case import Case
-from .._fidelity import compare_voltages
+from .._fidelity import Mismatches
 from .._series import Changes, session_hours
 from .customers import KW_PER_MW, LOADS, Customer, Tally, read_customers
 from .model import Model
 from .network import bus_table, coordinate_table, grow_trees, switch_table
+from .room import narrowed, note_on
 
 DEVICE_COLUMNS = "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq capacity_kwh soc element_type element".split()
 FORECAST_COLUMNS = "session bus device connection p_kw q_kvar p_min_kw p_max_kw".split()
@@ -25,11 +27,18 @@ class Import:
     """A pandapower network, and the `case` of its own state. `feederwide.from_pandapower` explains the options."""
 
     def __init__(
-        self, net: Any, unbalanced: bool, band_pu: tuple[float | None, float | None], loss_price: float, add_devices: float, seed: int
+        self, net: Any, unbalanced: bool, band_pu: tuple[float | None, float | None], loss_price: float, add_devices: float, seed: int, mismatches: Mismatches
     ) -> None:
         self.seed, self.model, tally = seed, Model(net, unbalanced), Tally()
         self.buses = grow_trees(self.model)
-        customers = list(read_customers(net, self.model, tally))
+        table = bus_table(net, self.model, self.buses, *band_pu)
+        inner = table if unbalanced else None if self.model.laws else narrowed(table, self.model, self.buses)
+        self.phased_buses: pd.DataFrame | None = None
+        """What replaces the balanced buses in the end, if powers depend on the voltage by more than those can allow for."""
+        if inner is None:
+            phased = self.model.in_phases()
+            self.phased_buses = bus_table(net, phased, grow_trees(phased), *band_pu)
+        customers = list(read_customers(net, self.model, tally, mismatches))
         self.fixed = [customer for customer in customers if not customer.is_device]
         self.devices: dict[int, Customer] = {}
         """The element of each device that was not added."""
@@ -38,14 +47,18 @@ class Import:
         switches, coordinates = switch_table(self.model, self.buses), coordinate_table(net, self.buses)
         unused = [] if unbalanced else ["connection"]
         self.case = Case(
-            bus_table(net, self.model, self.buses, *band_pu),
+            table,
             pd.DataFrame(devices, columns=DEVICE_COLUMNS).astype({"device": "Int64", "element": "Int64"}).drop(columns=unused),
             pd.DataFrame({"session": [1], "energy_price": 0.0, "loss_price": loss_price}),
             forecast.astype({"device": "Int64"}).drop(columns=unused),
             switches=switches if len(switches) else None,
             coordinates=coordinates if len(coordinates) else None,
         )
-        self.case.notes = [*tally.notes(), *self._notes_on_network(net, len(switches)), self._compare()]
+        notes, compared = [*tally.notes(), *self._notes_on_network(net, len(switches))], list(self._compare(mismatches))
+        if inner is not None and not unbalanced and np.any(list(self.model.shunts.values())):
+            self.case.buses = inner
+            notes.append(note_on(table, inner))
+        self.case.notes = notes + compared
 
     def _number_devices(self, units: list[Customer], add_devices: float) -> list[dict[str, Any]]:
         """The rows of the network's devices and of the added ones, in the order of their buses."""
@@ -69,9 +82,10 @@ class Import:
         loads: dict[tuple[int, str], complex] = defaultdict(complex)
         for customer in self.fixed:
             loads[customer.bus, customer.connection] -= customer.output
-        v_pu = {} if self.model.voltages is None else self.model.voltages.iloc[:, 0].to_dict()
-        for bus, shunt in [] if self.model.unbalanced else self.model.shunts.items():
-            loads[bus, ""] += KW_PER_MW * shunt[0].conjugate() * v_pu.get(bus, 1) ** 2
+        if not self.model.unbalanced and self.phased_buses is None:
+            v_pu = self.model.own_voltages().to_dict()
+            for bus, shunt in self.model.shunts.items():
+                loads[bus, ""] += KW_PER_MW * shunt[0].conjugate() * v_pu[bus] ** 2
         return ({"bus": bus, "connection": connection, "p_kw": s.real, "q_kvar": s.imag} for (bus, connection), s in loads.items() if s)
 
     def _notes_on_network(self, net: Any, switches: int) -> Iterator[str]:
@@ -80,31 +94,51 @@ class Import:
             yield f"{len(unfed)} buses that no source supplies were left out, such as bus {unfed[0]}"
         if merged := len(model.fused.keys() - self.buses.keys()):
             yield f"{merged} buses behind closed switches were merged into their neighbours"
+        if self.phased_buses is not None:
+            yield "shunts or loads depend on the voltage by more than a balanced case allows for, so it has three equal phases, and no switches"
+            return
         if referred := sum(abs(bus.referral - 1) > 1e-9 for bus in self.buses.values() if bus.feed):
-            yield f"{referred} buses have their voltages and limits referred through off-nominal ratios"
+            yield f"{referred} buses have their voltages and limits referred through off-nominal ratios, and no volt-var curves"
         if model.unbalanced:
             yield from (f"bus {bus} was added, as the ideal source behind an external grid" for bus in model.sources if bus not in model.fused)
             return
         if left_out := len(model.switches) - switches:
             yield f"{left_out} switches were left out, because their lines have a parallel, lack a supply or would need a ratio"
-        if np.any(list(model.shunts.values())):
-            yield "shunts and line charging became fixed loads, at the voltages of the network's own state"
 
-    def _compare(self) -> str:
+    def _compare(self, mismatches: Mismatches) -> Iterator[str]:
         """The case's power flow against pandapower's, with the devices injecting the same in both."""
-        outputs = np.array([self.devices[device].output if device in self.devices else 0j for device in self.case.devices["device"]], complex)
-        flow = self.case.power_flow(1, self.case.devices[["device"]].assign(p_kw=outputs.real, q_kvar=outputs.imag))
+        case, model = self._with_phases_if_needed(), self.model
+        outputs = np.array([self.devices[device].output if device in self.devices else 0j for device in case.devices["device"]], complex)
+        flow = case.power_flow(1, case.devices[["device"]].assign(p_kw=outputs.real, q_kvar=outputs.imag))
+        if flow is None or model.voltages is None:
+            yield mismatches.compare_voltages(None, "pandapower")
+            return
+        buses = case.buses.set_index("bus")
+        ours = (flow.groupby("bus")["i_pu"].max() / buses["i_max_pu"]).dropna()
+        feeds = ((feed, share) for bus, share in ours.items() if (feed := self.buses[cast(int, bus)].feed))
+        # A case may be on the safe side. Far beyond a limit, only the share of the error matters.
+        beyond = {name: (model.loadings[name] - feed.spare - share) / max(share, 1) for feed, share in feeds for name in (feed.name, *feed.beside) if name in model.loadings}
+        if beyond:
+            yield mismatches.compare_loadings(pd.Series(beyond).clip(lower=0), "pandapower")
+        flow = flow[flow["bus"].isin(list(model.fused))]
+        theirs = model.voltages.loc[flow["bus"]].to_numpy()[np.arange(len(flow)), flow["phase"] - 1 if model.unbalanced else 0]
+        real = flow["v_pu"] / (flow["bus"].map(buses["referral"]) if "referral" in buses else 1)
+        places = [f"bus {bus}, phase {' abc'[phase]}" if model.unbalanced else f"bus {bus}" for bus, phase in zip(flow["bus"], flow["phase"])]
+        yield mismatches.compare_voltages((real - theirs).set_axis(places), "pandapower")
 
-        def place(bus: Any, phase: Any) -> str:
-            return f"bus {bus}, phase {' abc'[phase]}" if self.model.unbalanced else f"bus {bus}"
-
-        ours = theirs = None
-        if flow is not None:
-            real = (row for row in flow.to_dict("records") if row["bus"] in self.model.fused)
-            ours = pd.Series({place(row["bus"], row["phase"]): row["v_pu"] / self.buses[row["bus"]].referral for row in real}, dtype=float)
-        if self.model.voltages is not None:
-            theirs = pd.Series({place(bus, phase): v for bus, *row in self.model.voltages.itertuples() for phase, v in enumerate(row, 1)}, dtype=float)
-        return compare_voltages(ours, theirs, "pandapower")
+    def _with_phases_if_needed(self) -> Case:
+        """Only a case with phases has shunts, and loads with exponents. pandapower applies a bus's law to all of its power."""
+        if self.phased_buses is None:
+            return self.case
+        case, forecast = copy.copy(self.case), self.case.forecast.assign(connection="123")
+        has_law = forecast["device"].isna() & forecast["bus"].isin(list(self.model.laws))
+        rows, parts = forecast[has_law], [forecast[~has_law]]
+        for exponent, shares in enumerate(np.array([self.model.laws[bus] for bus in rows["bus"]]).T):
+            part = rows.assign(p_kw=rows["p_kw"] * shares.real, q_kvar=rows["q_kvar"] * shares.imag, p_exponent=exponent, q_exponent=exponent)
+            parts.append(part[shares != 0])
+        case.buses, case.devices, case.switches = self.phased_buses, case.devices.assign(connection="123"), None
+        case.forecast = pd.concat(parts).sort_values("session", kind="stable", ignore_index=True)
+        return case
 
     def follow_synthetic_day(self, start_hour: float, sessions: int) -> None:
         """The network's loads are the day's evening peak. Fixed generators follow the sun, at their own power factors."""
@@ -125,7 +159,7 @@ class Import:
 
     def finish(self) -> Case:
         """Narrows the first session to the batteries' charges, which a central solver does not read, and rates lines that need it."""
-        case = self.case
+        case = self._with_phases_if_needed()
         for device, unit in ((device, unit) for device, unit in self.devices.items() if unit.capacity_kwh > 0):
             cells = case.forecast["device"].eq(device).fillna(False) & (case.forecast["session"] == 1), ["p_min_kw", "p_max_kw"]
             case.forecast.loc[cells] = case.forecast.loc[cells].clip(*_native.bearable_kw(unit.capacity_kwh, unit.soc))

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from .._errors import UnsupportedElement
+from .._fidelity import Mismatches
 from .._native import CLEAR_SKY_SHARE
 from .._tables import typical_costs
 from .model import Model, in_service, sources, value
@@ -47,9 +48,9 @@ class Customer:
 
     @property
     def s_max(self) -> float:
-        """Its rating, unless its own state or limits need more. Without one, it gets a little room for reactive power."""
+        """Its rating. Without one, it gets a little room for reactive power. A fixed injection is what it is, whatever its rating."""
         if self.rating > 0:
-            return max(self.rating, abs(self.output), abs(self.confine(0.0)))
+            return self.rating if self.is_device else max(self.rating, abs(self.output))
         return max([abs(self.output)] + [abs(limit) for limit in (self.p_min, self.p_max) if np.isfinite(limit)]) / CLEAR_SKY_SHARE
 
     def confine(self, p: Any) -> Any:
@@ -59,7 +60,7 @@ class Customer:
         """The network's limits, or else what is usual for its kind."""
         usual = (-self.s_max, self.s_max) if self.kind == "battery" else (min(self.output.real, 0), self.output.real)
         limits = [limit if np.isfinite(limit) else otherwise for limit, otherwise in zip((self.p_min, self.p_max), usual)]
-        return dict(zip(["p_kw", "p_min_kw", "p_max_kw"], self.confine([self.output.real, *np.clip(limits, -self.s_max, self.s_max)])))
+        return dict(zip(["p_kw", "p_min_kw", "p_max_kw"], self.confine(np.clip([self.output.real, *limits], -self.s_max, self.s_max))))
 
     def device_row(self) -> dict[str, Any]:
         row = {"bus": self.bus, "kind": self.kind, "s_max_kva": self.s_max, "q_per_p": np.nan if self.has_free_q else 0.0}
@@ -82,10 +83,12 @@ class Tally:
             yield f"{note.format(f'{total:.3f}')} ({len(entries)} in all, such as {entries[0][0]})"
 
 
-def read_customers(net: Any, model: Model, tally: Tally) -> Iterator[Customer]:
+def read_customers(net: Any, model: Model, tally: Tally, mismatches: Mismatches) -> Iterator[Customer]:
     for source in sources(net):
-        if np.isfinite([*limits(source, "p_mw", "a source"), *limits(source, "q_mvar", "a source")]).any():
-            tally.add("the limits on the power of sources were left out; rate the branch that they feed instead", f"that at bus {source.bus}")
+        name = f"{'gen' if value(source, 'slack') else 'ext_grid'} {source.Index}"
+        if np.isfinite([*limits(source, "p_mw", name), *limits(source, "q_mvar", name)]).any():
+            mismatches.add(name, f"{name} has limits on its power, which a case cannot keep. Remove them, and rate the branch that it feeds instead")
+            tally.add("the limits on the power of sources were left out", name)
     for table in SIGNS:
         for row in (row for row in in_service(net, table) if row.bus in model.fused and not value(row, "slack")):
             name, outputs = f"{table} {row.Index}", outputs_of(table, row, model.unbalanced)
@@ -95,6 +98,10 @@ def read_customers(net: Any, model: Model, tally: Tally) -> Iterator[Customer]:
             if model.unbalanced and (table == "storage" or table.endswith(("load", "sgen")) and value(row, "type") not in ("wye", "delta")):
                 tally.add("the case has elements that runpp_3ph ignores: storage, or a load or sgen whose type is neither wye nor delta", name)
             for part in as_load(whole, row, model.unbalanced, tally) if table in LOADS else as_unit(whole, row, tally):
+                if part.is_device and part.bus in model.laws and not part.is_reactive_part:
+                    problem = f"{name} shares its bus with a load that depends on the voltage, so pandapower makes it depend on that too"
+                    tally.add("devices have constant power, even beside loads that do not", name)
+                    mismatches.add(name, f"{problem}. Give it a bus of its own, behind a short line")
                 for connection, output in outputs.items():
                     shares = {key: getattr(part, key) / len(outputs) for key in ("rating", "p_min", "p_max")}
                     yield replace(part, connection=connection, output=0j if part.is_reactive_part else output, **shares)
@@ -122,8 +129,8 @@ def connection(row: Any, phase: str) -> str:
 
 def as_load(load: Customer, row: Any, unbalanced: bool, tally: Tally) -> list[Customer]:
     name = f"{load.table} {load.element}"
-    if any(value(row, column) for column in row._fields if column.startswith("const_")):
-        tally.add("loads that depend on the voltage became constant powers", name)
+    if unbalanced and any(value(row, column) for column in row._fields if column.startswith("const_")):
+        tally.add("loads that depend on the voltage became constant powers, as they do in runpp_3ph", name)
     if value(row, "controllable"):
         tally.add("{} MW of `controllable` loads became fixed", name, -load.output.real)
     if load.table == "asymmetric_load" and not unbalanced:
@@ -146,8 +153,10 @@ def as_unit(unit: Customer, row: Any, tally: Tally) -> list[Customer]:
     if unit.table == "gen":
         tally.add("generators became devices, which do not hold their voltage", name)
     unit.is_device, (unit.p_min, unit.p_max) = True, limits(row, "p_mw", name)
-    if unit.rating > 0 and (beyond := [abs(p) - unit.rating for p in (unit.p_min, unit.p_max) if unit.rating < abs(p) < np.inf]):
-        tally.add("limits on real power lie {} MW beyond `sn_mva`, which is kept too", name, max(beyond))
+    if 0 < unit.rating < abs(unit.confine(0.0)):
+        raise UnsupportedElement(f"{name}: its limits on real power leave nothing within sn_mva")
+    if unit.rating > 0 and (beyond := [abs(p) - unit.rating for p in (unit.p_min, unit.p_max, unit.output.real) if unit.rating < abs(p) < np.inf]):
+        tally.add("real powers or their limits lie {} MW beyond `sn_mva`, which is kept too", name, max(beyond))
     if unit.table == "storage":
         unit.capacity_kwh, unit.soc = charge(row, name, tally)
     return [part for part in split_reactive(unit, row, name, tally) if part.s_max > 0]

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from .._errors import InputError
+from .._errors import InputError, UnsupportedElement
 
 
 def read_matpower(file: str | os.PathLike[str]) -> Any:
@@ -32,6 +32,7 @@ def read_matpower(file: str | os.PathLike[str]) -> Any:
     if not {"baseMVA", "bus", "gen", "branch"} <= mpc.keys() or len(mpc.get("dcline", [])):
         raise InputError(str(file), None, "must hold a case `mpc` of format version 2, without DC lines")
     ppc = {table: np.array(mpc[table], float, ndmin=2) for table in ["bus", "gen", "branch"]}
+    check_convertible(file, ppc)
     ppc["bus"][:, BASE_KV] = ppc["bus"][:, BASE_KV].max() or 1
     ppc["gen"][:, MBASE] = np.nan  # the converter would take it for a rating
     loaded = ppc["bus"][ppc["bus"][:, [PD, QD]].any(axis=1)]
@@ -39,6 +40,22 @@ def read_matpower(file: str | os.PathLike[str]) -> Any:
     net = from_ppc(ppc | {"baseMVA": mpc["baseMVA"]})
     create_loads(net, loaded[:, BUS_I].astype(int), loaded[:, PD], loaded[:, QD])
     return net
+
+
+def check_convertible(file: str | os.PathLike[str], ppc: dict[str, Any]) -> None:
+    """Refuses what means one thing to MATPOWER and another to the converter. An import is compared only with the latter."""
+    from pandapower.pypower.idx_brch import BR_B, BR_STATUS, F_BUS, SHIFT, T_BUS, TAP
+    from pandapower.pypower.idx_bus import BUS_I, BUS_TYPE, REF
+    from pandapower.pypower.idx_gen import GEN_BUS, GEN_STATUS, VG
+
+    for row in ppc["branch"]:
+        if row[BR_STATUS] and row[BR_B] and (row[TAP] not in (0, 1) or row[SHIFT]):
+            name = f"the transformer from bus {row[F_BUS]:.0f} to bus {row[T_BUS]:.0f}"
+            raise UnsupportedElement(f"{file}: {name} has a susceptance BR_B, which pandapower misreads. Move it into the BS of its buses")
+    for bus in ppc["bus"][ppc["bus"][:, BUS_TYPE] == REF, BUS_I]:
+        generators = ppc["gen"][ppc["gen"][:, GEN_BUS] == bus]
+        if len(set(generators[generators[:, GEN_STATUS] > 0, VG]) | set(generators[:1, VG])) > 1:
+            raise UnsupportedElement(f"{file}: the generators at the slack bus {bus:.0f} have different voltages VG. Give them all the same")
 
 
 def run_in_octave(file: Path, saved: Path) -> Path:

@@ -28,6 +28,8 @@ ZERO_SEQUENCE_DATA = {
 VOLTAGE_FACTOR = 1.1
 # What pandapower's converters write for the rating of a branch that has none.
 UNRATED = 99999
+# A branch's own charging or magnetising current is allowed for up to this voltage.
+HIGHEST_PU = 1.15
 
 
 @dataclass
@@ -42,6 +44,10 @@ class Branch:
     ratio: float = 1.0
     shift_deg: float | None = None
     """Only a Dyn transformer of an unbalanced model has one. Its zero-sequence impedance is from its `end` to ground."""
+    spare: float = 0.0
+    """The share of its rating that `i_max` leaves for its own charging or magnetising current."""
+    beside: tuple[str, ...] = ()
+    """The names of the parallel branches that it includes."""
 
     def reversed(self) -> "Branch":
         referred = {"impedance": self.impedance * self.ratio**2, "i_max": self.i_max / self.ratio, "ratio": 1 / self.ratio}
@@ -52,13 +58,15 @@ class Model:
     """Runs pandapower's power flow on a copy of `net`, and reads what that was built from. It need not converge."""
 
     def __init__(self, net: Any, unbalanced: bool) -> None:
-        from pandapower.pypower.idx_bus import BS, BUS_TYPE, GS, NONE
+        from pandapower.pypower.idx_bus import BS, BUS_TYPE, CID_P, CID_Q, CZD_P, CZD_Q, GS, NONE
 
         check_elements(net, unbalanced)
         self.unbalanced, self.sequences = unbalanced, 3 if unbalanced else 1
         net = as_a_case_sees_it(net, unbalanced)
         self.voltages = power_flow(net, unbalanced)
         """pandapower's result, with a column for each phase. None if it found none."""
+        self.loadings = {} if self.voltages is None else loadings(net, unbalanced)
+        """That result's share of each branch's limit, by its name."""
         nodes = net["_ppc1" if unbalanced else "_ppc"]["bus"]
         node_of = pd.Series(net._pd2ppc_lookups["bus"][net.bus.index], net.bus.index).sort_index()
         node_of = node_of[nodes[node_of, BUS_TYPE] != NONE]
@@ -66,6 +74,9 @@ class Model:
         self.fused: dict[Any, Any] = node_of.map(bus_at).to_dict()
         """For each bus that has a supply, the lowest of those that closed switches join it to."""
         self.shunts = {bus: np.full(self.sequences, complex(*nodes[node, [GS, BS]])) for node, bus in bus_at.items()}
+        shares = {bus: nodes[node, [CID_P, CZD_P]] + 1j * nodes[node, [CID_Q, CZD_Q]] for node, bus in bus_at.items()}
+        self.laws = {bus: np.array([1 + 1j - both.sum(), *both]) for bus, both in shares.items() if both.any()}
+        """Where a bus's power depends on its voltage: the shares of p, and as imaginary parts of q, that have the exponents 0, 1 and 2."""
         self.branches: list[Branch] = []
         self.switches: list[tuple[Any, Branch]] = []
         """Each switch's row, with the branch that it is in, whether open or closed."""
@@ -73,6 +84,18 @@ class Model:
         self._read_branches(net, bus_at)
         if unbalanced:
             self._add_grid_impedances(net)
+
+    def own_voltages(self) -> "pd.Series[float]":
+        """Those of a balanced model's own state, or 1 if it has none."""
+        return pd.Series(1.0, list(self.fused)) if self.voltages is None else self.voltages["vm_pu"]
+
+    def in_phases(self) -> "Model":
+        """A balanced model as three equal phases that are not coupled."""
+        other = copy.copy(self)
+        other.unbalanced, other.sequences = True, 3
+        other.shunts = {bus: shunt.repeat(3) / 3 for bus, shunt in self.shunts.items()}
+        other.branches = [replace(branch, impedance=3 * branch.impedance.repeat(3), i_max=branch.i_max / 3) for branch in self.branches]
+        return other
 
     def _read_branches(self, net: Any, bus_at: dict[Any, Any]) -> None:
         from pandapower.pypower import idx_brch as column
@@ -90,12 +113,15 @@ class Model:
                 if not (own := matrices[0, at])[column.BR_STATUS]:
                     continue
                 start, end = bus_at.get(own[column.F_BUS]), bus_at.get(own[column.T_BUS])
-                i_max = current_limit(table, row, kv) / self.sequences
+                i_max = current_limit(table, row, kv, own[column.TAP]) / self.sequences
                 branch = Branch(f"{table} {row.Index}", start, end, impedances[:, at], i_max, own[column.TAP])  # type: ignore[arg-type]
                 if table == "trafo" and self.unbalanced:
                     if start is None and end is not None:
                         raise UnsupportedElement(f"{branch.name} is connected only on its wye side, which is unsupported")
                     branch.shift_deg, branch.impedance[2], at_end[2, at] = own[column.SHIFT], 1 / at_end[2, at], 0
+                own_current = HIGHEST_PU * abs(np.array([at_start[:, at], at_end[:, at]])).max()
+                branch.spare = min(round(own_current / i_max, 4), 0.999)
+                branch.i_max *= 1 - branch.spare
                 if table == "line":
                     closed = replace(branch, start=self.fused.get(row.from_bus, -1), end=self.fused.get(row.to_bus, -1))
                     self.switches += [(switch, closed) for switch in in_lines[row.Index]]
@@ -145,11 +171,24 @@ def ends_of(table: str, row: Any) -> tuple[int, int]:
     return (row.hv_bus, row.lv_bus) if table == "trafo" else (row.bus, row.element)
 
 
-def current_limit(table: str, row: Any, kv: dict[int, float]) -> float:
+def current_limit(table: str, row: Any, kv: dict[int, float], ratio: float) -> float:
+    """At its end. A transformer is full as soon as one of its windings is."""
     if table == "switch" or value(row, "max_i_ka" if table == "line" else "sn_mva", UNRATED) >= UNRATED:
         return np.inf
-    rated = row.max_i_ka * np.sqrt(3) * kv[row.from_bus] if table == "line" else row.sn_mva * kv[row.lv_bus] / row.vn_lv_kv
+    if table == "line":
+        rated = row.max_i_ka * np.sqrt(3) * kv[row.from_bus]
+    else:
+        rated = row.sn_mva * min(kv[row.lv_bus] / row.vn_lv_kv, ratio * kv[row.hv_bus] / row.vn_hv_kv)
     return float(rated * row.parallel * value(row, "df", 1) * (value(row, "max_loading_percent") or 100) / 100) or np.inf
+
+
+def loadings(net: Any, unbalanced: bool) -> dict[str, float]:
+    """`runpp_3ph` rates a delta by the currents in its lines, and a case by those in its windings, so those are left out."""
+    found = {}
+    for table, results in {"line": net.res_line_3ph}.items() if unbalanced else {"line": net.res_line, "trafo": net.res_trafo}.items():
+        percents = results["loading_percent"].to_dict()
+        found |= {f"{table} {row.Index}": percents[row.Index] / (value(row, "max_loading_percent") or 100) for row in in_service(net, table)}
+    return found
 
 
 def check_elements(net: Any, unbalanced: bool) -> None:

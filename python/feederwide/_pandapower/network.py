@@ -2,7 +2,7 @@
 
 A balanced case has no transformer ratios. In a radial network they can be removed exactly, by referring everything beyond one
 to its near side: with `k` the product of the ratios on the way to a bus, the case's voltages there are `k` times the real
-ones, its impedances `k²` times and its currents `1 / k` times. Powers do not change.
+ones, its impedances `k²` times and its currents `1 / k` times. Powers do not change. An unbalanced case keeps the ratios.
 """
 
 import json
@@ -47,7 +47,7 @@ def grow_trees(model: Model) -> dict[int, Bus]:
             tree[number] = bus
             for child in sorted(outgoing[number].keys() - {bus.feed and bus.feed.start}, reverse=True):
                 feed = in_parallel(outgoing[number][child])
-                pending.append((child, Bus(feed, bus.referral * feed.ratio)))
+                pending.append((child, Bus(feed, 1.0 if model.unbalanced else bus.referral * feed.ratio)))
         # The level that most buses are on keeps its real voltages.
         usual = median_high(bus.referral for bus in tree.values())
         buses |= {number: Bus(bus.feed, bus.referral / usual) for number, bus in tree.items()}
@@ -70,7 +70,8 @@ def in_parallel(branches: list[Branch]) -> Branch:
         return first
     admittances = np.array([1 / (branch.impedance + 1e-30) for branch in branches])
     shares = abs(admittances[:, 0] / admittances[:, 0].sum())
-    return replace(first, impedance=1 / admittances.sum(axis=0), i_max=min(branch.i_max / share for branch, share in zip(branches, shares)))
+    i_max, spare = min(branch.i_max / share for branch, share in zip(branches, shares)), max(branch.spare for branch in branches)
+    return replace(first, impedance=1 / admittances.sum(axis=0), i_max=i_max, spare=spare, beside=tuple(other.name for other in others))
 
 
 def bus_table(net: Any, model: Model, buses: dict[int, Bus], v_min_pu: float | None, v_max_pu: float | None) -> pd.DataFrame:
@@ -84,7 +85,7 @@ def bus_table(net: Any, model: Model, buses: dict[int, Bus], v_min_pu: float | N
         high = model.sources.get(number, highs.get(number, USUAL_BAND_PU[1]) if v_max_pu is None else v_max_pu)
         row = {"bus": number, "parent": bus.feed and bus.feed.start} | line_cells(bus.feed, bus.referral)
         row |= {"v_min_pu": low * bus.referral, "v_max_pu": high * bus.referral}
-        rows.append(row | (phase_cells(bus, model.shunts[number]) if model.unbalanced else {}))
+        rows.append(row | (phase_cells(bus, model.shunts[number]) if model.unbalanced else {"referral": round(bus.referral, 9)}))
     return pd.DataFrame(rows).astype({"parent": "Int64"})
 
 
@@ -95,14 +96,16 @@ def line_cells(branch: Branch | None, referral: float) -> dict[str, Any]:
 
 
 def phase_cells(bus: Bus, shunts: NDArray[Any]) -> dict[str, Any]:
-    shunt = in_phases(shunts / bus.referral**2)
+    shunt = in_phases(shunts)
     cells = {"phases": "123", "g_pu": matrix_cell(shunt.real), "b_pu": matrix_cell(shunt.imag), "ratio": None}
     if not bus.feed:
         return cells | {"angle_deg": "0 -120 120"}
     if bus.feed.shift_deg is not None:  # it turns the positive sequence back and the negative one forward, and blocks the zero sequence
         turn = np.exp(-1j * np.radians(bus.feed.shift_deg))
-        cells["ratio"] = matrix_cell(in_phases(np.array([turn, turn.conj(), 0])).real.round(15))
-    impedance = in_phases(bus.feed.impedance * bus.referral**2)
+        cells["ratio"] = matrix_cell(in_phases(np.array([turn, turn.conj(), 0])).real.round(15) / bus.feed.ratio)
+    elif bus.feed.ratio != 1:
+        cells["ratio"] = matrix_cell(np.eye(3) / bus.feed.ratio)
+    impedance = in_phases(bus.feed.impedance)
     return cells | {"r_pu": matrix_cell(impedance.real), "x_pu": matrix_cell(impedance.imag)}
 
 
@@ -110,7 +113,7 @@ def in_phases(sequences: NDArray[Any]) -> NDArray[Any]:
     """The matrix `Z[i][j] = (z₁ a^(j-i) + z₂ a^(i-j) + z₀) / 3`, where `a` is a rotation by 120°."""
     positive, negative, zero = sequences
     turns = np.exp(2j * np.pi / 3 * (np.arange(3) - np.arange(3)[:, None]))
-    return np.asarray((positive * turns + negative * turns.conj() + zero) / 3)
+    return np.asarray(((positive - zero) * turns + (negative - zero) * turns.conj()) / 3 + zero * np.eye(3))
 
 
 def switch_table(model: Model, buses: dict[int, Bus]) -> pd.DataFrame:

@@ -26,7 +26,7 @@ def of_sessions(net: Any, profiles: Profiles, window: Window) -> Profiles:
 
 
 def rated_for_peaks(net: Any, profiles: Profiles) -> Any:
-    """A copy in which each controllable element has at least its profile's greatest power, so that its rating covers that."""
+    """A copy in which each controllable element has at least its profile's greatest power, so that a rating that is made up covers that."""
     net = copy.deepcopy(net)
     for table in ["sgen", "gen", "storage"]:
         peaks = profiles.get((table, "p_mw"), pd.DataFrame()).abs().max()
@@ -50,6 +50,7 @@ def follow_profiles(imported: Import, net: Any, profiles: Profiles, window: Wind
                     changes.loads[place] += (consumed - kw_per_mw * getattr(row, column)) * (1 if column.startswith("p_") else 1j)
             elif column == "p_mw" and (device := devices.get((table, row.Index))) is not None:
                 unit = imported.devices[device]
+                consumed = consumed.clip(-unit.s_max, unit.s_max)
                 most_kw = np.minimum(-consumed, unit.p_max)
                 generating = {"p_kw": most_kw, "p_min_kw": np.minimum(unit.own_range()["p_min_kw"], most_kw), "p_max_kw": most_kw}
                 changes.devices[device] = {"p_kw": -consumed} if table == "storage" else generating

@@ -41,10 +41,10 @@ class Imported:
     notes: list[str]
     snapshot: Snapshot | None
     """With the load models that the case has. None if OpenDSS found no power flow."""
-    at_full_sun: Snapshot | None
-    """The same with each `PVSystem` at its `Pmpp`, if the tree only approximates the circuit."""
-    opened: list[str]
-    """The lines that were opened to break loops."""
+    extremes: dict[str, Snapshot]
+    """The same with the devices at the ends of their ranges, if the tree only approximates the circuit."""
+    mismatches: list[tuple[str, str]]
+    """The elements that the case does not do justice to, each with its problem."""
 
 
 def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings, steppers=False):
@@ -61,20 +61,21 @@ def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings, step
     if not circuit.has_settled:  # last, since anything that is refused above may be the cause
         raise InputError(None, None, f"OpenDSS finds no power flow for {master} with load_scale={load_scale:g} and loads of constant power")
     add_load_models(circuit, customers, network.no_load(source[0]), (v_min_pu, v_max_pu))
-    solved, at_full_sun = snapshot(circuit), None if network.is_exact else in_full_sun(circuit)
+    devices = sum(1 for customer in customers if customer.device)
+    rows, commanded = read_steppers(circuit, network, devices) if steppers and devices else ([], [])
+    solved, extremes = snapshot(circuit), {} if network.is_exact else dict(at_extremes(circuit, customers))
 
     out = Path(out)
     out.mkdir(parents=True, exist_ok=True)
-    write_buses(out, tree, source, {"v_min_pu": v_min_pu, "v_max_pu": v_max_pu}, RATED_CLASSES[ratings])
+    write_buses(out, tree, source, {"v_min_pu": v_min_pu, "v_max_pu": v_max_pu}, RATED_CLASSES[ratings], {row["name"] for row in rows})
     write_customers(out, customers)
-    devices = sum(1 for customer in customers if customer.device)
-    rows, commanded = read_steppers(circuit, network, devices) if steppers and devices else ([], [])
     notes += notes_on_controls(circuit, commanded)
     if rows:
         write(out / "steppers.csv", STEPPER_COLUMNS, rows)
     if places := list(read_coordinates(circuit.engine, tree)):
         write(out / "coordinates.csv", "bus x y", places)
-    return Imported(tree, customers, [*notes, *network.notes(), *notes_on_devices(customers)], solved, at_full_sun, [line.name for line in network.opened])
+    notes += [*network.notes(), *notes_on_devices(customers)]
+    return Imported(tree, customers, notes, solved, extremes, list(network.mismatches(RATED_CLASSES[ratings])))
 
 
 def add_load_models(circuit, customers, no_load, band):
@@ -95,10 +96,15 @@ def snapshot(circuit):
     return Snapshot(circuit.voltages(), {name: -consumption(circuit.engine) for _, name in circuit.each(*DEVICE_CLASSES)})
 
 
-def in_full_sun(circuit):
-    if commands := [f"edit {name} irradiance=1" for _, name in circuit.each("pvsystem")]:
+def at_extremes(circuit, customers):
+    """Idle devices hide an error, so they are tried in full sun, and batteries at full power both ways."""
+    batteries = {customer.name: customer.device["most_kw"] for customer in customers if "most_kw" in (customer.device or {})}
+    at_power = lambda sign: [f"edit {name} %reserve=0 %stored=50 dispmode=external kW={sign * kw}" for name, kw in batteries.items()]
+    sunny = [f"edit {name} irradiance=1" for _, name in circuit.each("pvsystem")]
+    for state, commands in {"with batteries charging": at_power(-1), "in full sun": sunny + at_power(1)}.items():
         circuit.engine.Text.Commands(commands)
-        return snapshot(circuit)
+        if commands and (solved := snapshot(circuit)):
+            yield state, solved
 
 
 def notes_on_left_out(circuit):
@@ -120,7 +126,7 @@ def read_coordinates(engine, tree):
             yield {"bus": bus.number, "x": engine.Bus.X(), "y": engine.Bus.Y()}
 
 
-def write_buses(out, tree, source, band, rated):
+def write_buses(out, tree, source, band, rated, commanded):
     """Bus 0 is an ideal source, and its line has the source's impedance."""
     voltages, impedance = source[0] / tree[0].kv, source[1] / tree[0].kv ** 2
     held, angles = abs(voltages).mean().round(9), np.angle(voltages, deg=True).round(7)
@@ -128,13 +134,13 @@ def write_buses(out, tree, source, band, rated):
     for bus in tree:
         shunt = np.round(sum((shunt for _, shunt in bus.shunts), 0j), 12)
         row = {"bus": bus.number, "phases": "".join(map(str, bus.nodes)), "g_pu": matrix_cell(shunt.real), "b_pu": matrix_cell(shunt.imag)}
-        feed = describe_branch(bus, rated) if bus.branch else {"parent": 0, "r_pu": matrix_cell(impedance.real), "x_pu": matrix_cell(impedance.imag)}
+        feed = describe_branch(bus, rated, commanded) if bus.branch else {"parent": 0, "r_pu": matrix_cell(impedance.real), "x_pu": matrix_cell(impedance.imag)}
         rows.append(row | feed | band | {"name": bus.name, "ungrounded_by": bus.ungrounded_by})
     columns = "bus parent phases r_pu x_pu ratio tap_side g_pu b_pu i_max_pu v_min_pu v_max_pu angle_deg name ungrounded_by"
     write(out / "buses.csv", columns, rows)
 
 
-def describe_branch(bus, rated):
+def describe_branch(bus, rated, commanded):
     branch = bus.branch
     is_line = np.allclose(branch.ratio, np.equal.outer(bus.nodes, branch.parent.nodes), rtol=0, atol=1e-9)
     tapped = branch.element.tapped_buses
@@ -144,7 +150,7 @@ def describe_branch(bus, rated):
         "x_pu": matrix_cell(branch.impedance.imag),
         "ratio": "" if is_line else matrix_cell(branch.ratio.round(12)),
         "tap_side": "secondary" if bus.name in tapped else "primary" if branch.parent.name in tapped else "",
-        "i_max_pu": current_limit(bus, rated),
+        "i_max_pu": current_limit(bus, rated, commanded),
     }
 
 

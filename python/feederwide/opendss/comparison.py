@@ -1,35 +1,32 @@
 """An imported case's power flow against OpenDSS's, with the devices injecting the same in both."""
 
-import warnings
 from itertools import combinations
 
 import numpy as np
 import pandas as pd
 
-from .._fidelity import ImportMismatch, compare_loadings, compare_voltages
 from .circuit import some
 
 TOOL = "OpenDSS with the file's load models"
 CHARGING_MARGIN = 1.25
 
 
-def compare(case, imported):
-    """Returns notes on the differences, and warns of those beyond the tolerance. May lower the case's current limits."""
+def compare(case, imported, mismatches):
+    """Returns notes on the differences, and adds those beyond the tolerance to `mismatches`. May lower the case's current limits."""
     tree, theirs = imported.tree, imported.snapshot
     limits = case.buses.set_index("bus")["i_max_pu"].dropna()
     both = own_voltages(case, theirs.injections if theirs else {}), theirs and theirs.voltages
-    notes = [compare_magnitudes(tree, *both, TOOL)]
-    if sunny := imported.at_full_sun:
-        notes.append(compare_magnitudes(tree, own_voltages(case, sunny.injections), sunny.voltages, "OpenDSS in full sun"))
-    if imported.opened:
-        notes.append(f"{some(imported.opened)}: in a loop, and open in the case. Setpoints are proved only if it is opened in the network too")
-        warnings.warn(notes[-1], ImportMismatch, stacklevel=3)
+    notes = [mismatches.add(name, problem) for name, problem in imported.mismatches]
+    notes.append(mismatches.compare_voltages(differences(tree, *both), TOOL))
+    for state, other in imported.extremes.items():
+        notes.append(mismatches.compare_voltages(differences(tree, own_voltages(case, other.injections), other.voltages), f"OpenDSS {state}"))
     if all(both):
         notes += notes_on_ungrounded(tree, *both)
         rooms = room_for_charging(tree, *both, limits)
         notes += lower_limits(case, rooms)
         if len(others := limits.drop(rooms.index)):
-            notes.append(compare_loadings(*(loadings(tree, side, others) for side in both), TOOL))
+            ours, theirs = (loadings(tree, side, others) for side in both)
+            notes.append(mismatches.compare_loadings(ours - theirs, TOOL))
     if len(limits) and (idle := own_voltages(case, {})):
         notes += notes_on_overloads(loadings(tree, idle, limits))
     return notes
@@ -37,7 +34,7 @@ def compare(case, imported):
 
 def own_voltages(case, injections):
     powers = np.array([injections.get(name, 0) for name in case.devices["name"]], complex)
-    flow = case.power_flow(1, case.devices[["device"]].assign(p_kw=powers.real, q_kvar=powers.imag))
+    flow = case.power_flow(1, case.devices[["device"]].assign(p_kw=powers.real, q_kvar=powers.imag), case.steppers)
     if flow is None:
         return None
     names = flow["bus"].map(case.buses.set_index("bus")["name"])
@@ -55,8 +52,8 @@ def magnitudes(tree, voltages):
     return pd.Series(found).rename_axis(["bus", "place"])
 
 
-def compare_magnitudes(tree, ours, theirs, tool):
-    return compare_voltages(*(side and magnitudes(tree, side).droplevel("bus") for side in (ours, theirs)), tool)
+def differences(tree, ours, theirs):
+    return (magnitudes(tree, ours) - magnitudes(tree, theirs)).droplevel("bus") if ours and theirs else None
 
 
 def between(first, second):
@@ -82,7 +79,7 @@ def room_for_charging(tree, ours, theirs, limits):
     """
     missing = lambda bus: CHARGING_MARGIN * abs(currents(bus, theirs) - currents(bus, ours)).max() / limits[bus.number]
     shares = pd.Series({bus.number: missing(bus) for bus in tree if bus.ungrounded_by and bus.number in limits.index}, dtype=float)
-    return shares[shares.between(1e-3, 0.5)].sort_values(ascending=False)  # more is no small correction, and is warned of
+    return shares[shares.between(1e-3, 0.5)].sort_values(ascending=False)  # more is no small correction, and is a mismatch
 
 
 def lower_limits(case, rooms):

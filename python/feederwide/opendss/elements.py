@@ -17,16 +17,19 @@ SHUNT_PARTS = ("%noloadloss", "%imag", "ppm_antifloat")
 NEGLIGIBLE = 1e-7
 # The same for a singular value, as of a delta winding's zero sequence.
 SINGULAR = 1e-11
+# An element's own charging or magnetising current is allowed for up to this multiple of that in the solved circuit.
+SHUNT_MARGIN = 1.15
 
 
 @dataclass
 class Rating:
-    """The normal current of an element at one of its buses."""
+    """The normal current of an element at one of its buses, less its own charging or magnetising current."""
 
     kind: str
     name: str
     bus: str
     amps: float
+    amps_on_any_tap: float
     currents: np.ndarray
     """Gives the currents there from the voltages of the `Element.nodes`."""
 
@@ -127,6 +130,7 @@ def read_elements(circuit):
     engine, elements = circuit.engine, []
     tap_windings = {f"transformer.{control.Transformer()}".lower(): control.TapWinding() for control in engine.RegControls}
     solved = {name: (admittance(engine), max(engine.CktElement.CurrentsMagAng()[::2])) for _, name in circuit.each(*NETWORK_CLASSES)}
+    volts = {name: np.array(engine.CktElement.Voltages()).view(complex) for _, name in circuit.each("line", "transformer")}
     restore = [f"edit {name} " + " ".join(f"{key}={number(engine, key)}" for key in SHUNT_PARTS) for _, name in circuit.each("transformer")]
     engine.Text.Command("batchedit transformer..* " + " ".join(f"{key}=0" for key in SHUNT_PARTS))
     engine.Solution.BuildYMatrix(2, False)
@@ -134,12 +138,15 @@ def read_elements(circuit):
         (whole, amps), ends = solved[name], conductors(engine)
         series, nodes = series_admittance(engine, kind, whole), list(dict.fromkeys(end for end in ends if end[1]))
         element = Element({kind}, name, ends, series, whole - series, [], set(), amps).on(nodes)
-        normal_amps = dict.fromkeys(element.buses, engine.CktElement.NormalAmps() if kind == "line" else 0)
+        normal_amps = dict.fromkeys(element.buses, np.full(2, engine.CktElement.NormalAmps() if kind == "line" else 0))
         if kind == "transformer":
             normal_amps, element.tapped_buses = read_windings(engine, name, tap_windings.get(name.lower()))
-        for bus in (bus for bus in element.buses if normal_amps[bus] > 0):
+        rated = [bus for bus in element.buses if normal_amps[bus][0] > 0]
+        shunt_amps = zip(ends, SHUNT_MARGIN * abs((whole - series) @ volts[name])) if rated else []
+        spare = max((own / normal_amps[bus][0] for (bus, node), own in shunt_amps if node and bus in rated), default=0)
+        for bus in rated:
             phases = [node[0] == bus and node not in circuit.neutrals for node in nodes]
-            element.ratings.append(Rating(kind, name, bus, normal_amps[bus], element.series[phases]))
+            element.ratings.append(Rating(kind, name, bus, *normal_amps[bus] * max(1 - round(spare, 4), 0.001), element.series[phases]))
         elements.append(element)
     engine.Text.Commands(restore)
     return elements
@@ -157,7 +164,7 @@ def series_admittance(engine, kind, whole):
 
 
 def read_windings(engine, name, tap_winding):
-    """The active transformer's normal current at each bus, and the bus of its tap changer.
+    """The active transformer's normal current at each bus, on its tap and on its highest one, and the bus of its tap changer.
 
     The current at a bus must suit each winding there, and its ampere-turns must suit the other windings.
     Without a RegControl, the tap changer is taken to be on a winding that is off its nominal tap, or else on the second.
@@ -168,8 +175,10 @@ def read_windings(engine, name, tap_winding):
     transformer.Name(name.split(".", 1)[1])
     kva, kv, taps = np.array([[transformer.kVA(), transformer.kV(), transformer.Tap()] for _ in map(transformer.Wdg, range(1, len(buses) + 1))]).T
     kva, kv = kva * normal_kva / kva[0], kv * (1 if phases == 1 else phases / np.sqrt(3))
-    amps = {}
+    tapped = tap_winding - 1 if tap_winding else 0 if taps[0] != 1 and taps[1] == 1 else 1
+    transformer.Wdg(tapped + 1)
+    amps, highest = {}, np.where(np.arange(len(buses)) == tapped, transformer.MaxTap(), taps)
     for bus in buses:
         is_here = np.array(buses) == bus
-        amps[bus] = min(*(kva / kv)[is_here], (kva * taps)[~is_here].sum() / (kv * taps)[is_here].sum())
-    return amps, {buses[tap_winding - 1 if tap_winding else 0 if taps[0] != 1 and taps[1] == 1 else 1]}
+        amps[bus] = np.array([min(*(kva / kv)[is_here], (kva * turns)[~is_here].sum() / (kv * turns)[is_here].sum()) for turns in (taps, highest)])
+    return amps, {buses[tapped]}

@@ -103,6 +103,15 @@ class Network:
         if self.references:
             yield f"bus {some(self.references)}: voltages are against the neutral. That is exact if it is grounded only once, or everywhere solidly"
 
+    def mismatches(self, rated):
+        """The name and the problem of each element whose limits, or whose effect on others, a case cannot keep."""
+        for line in self.opened:
+            yield line.name, f"{line.name}: in a loop, and open in the case. Setpoints are proved only if it is opened in the network too, as by `open {line.name}`"
+        for branch in (bus.branch for bus in self.tree[1:] if bus.branch.grounding is not None):
+            for name in dict.fromkeys(rating.name for rating in branch.element.ratings if rating.kind == "transformer" in rated):
+                problem = "carries a zero-sequence or circulating current that its secondary does not show, so a case cannot keep its rating"
+                yield name, f"{name}: {problem}. Let the neutral of its wye float, or give ratings=False"
+
     def _connect(self, elements):
         self.elements, self.at_bus = elements, defaultdict(list)
         for element in elements:
@@ -202,18 +211,19 @@ def apart(buses):
     return [bus for bus, count in counts.items() if count < len(buses)]
 
 
-def current_limit(bus, kinds):
+def current_limit(bus, kinds, commanded):
     """The greatest per-unit current on every phase that overloads no element of these `kinds`, or None.
 
     An element carries `Y Z I` of the branch's currents I. So its greatest current is at most the greatest sum of
     magnitudes in a row of `Y Z`, times the greatest of I. If I adds up to zero, any constant may be taken off a row first.
+    The `commanded` regulators may be on any tap.
     """
     branch, limits = bus.branch, []
     ratings = [rating for rating in branch.element.ratings if rating.kind in kinds and rating.bus != branch.parent.name]
     for rating in {rating.name: rating for rating in sorted(ratings, key=lambda rating: rating.bus == bus.name)}.values():
         shares = rating.currents[:, : len(bus.nodes)] @ branch.impedance * bus.kv**2
         if most := max((min(abs(row - constant).sum() for constant in [0, *(row if branch.has_no_ground else [])]) for row in shares), default=0):
-            limits.append(rating.amps * bus.kv / 1000 / most)
+            limits.append((rating.amps_on_any_tap if rating.name in commanded else rating.amps) * bus.kv / 1000 / most)
     return min(limits, default=None)
 
 

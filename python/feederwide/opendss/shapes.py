@@ -9,21 +9,28 @@ from .._errors import InputError
 from .._series import Changes
 from .circuit import CONSTANT_POWER, DEVICE_CLASSES, Circuit, consumption
 from .customers import solar_kw
+from .network import read_source
 
 # For each profile, what turns its values into the power that a customer draws.
 PROFILES = {("load", "kw"): 1, ("load", "kvar"): 1j, ("pvsystem", "kw"): -1, ("generator", "kw"): -1, ("storage", "kw"): -1}
+# The share by which the source's voltage may differ from the snapshot's: a tenth of a commit's tolerance.
+STEADY = 1e-4
 
 
-def powers_in_sessions(customers, master, load_scale, mode, profiles, window):
+def powers_in_sessions(customers, master, load_scale, mode, profiles, window, mismatches):
     """What each customer draws in each session, by its name in lower case. A profile overrides a loadshape."""
     drawn = {customer.name.lower(): np.full(len(window.hours), own_power(customer)) for customer in customers}
     if mode:
         circuit = Circuit(master, load_scale)
         circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
+        source = abs(read_source(circuit.engine)[0]).mean()
         circuit.use_shapes(mode)
         shaped = [customer for customer in customers if not is_battery(customer)]
-        powers = np.array([powers_at(circuit, hour, shaped) for hour in window.hours], complex)
-        drawn |= {customer.name.lower(): power for customer, power in zip(shaped, powers.T)}
+        powers, sources = zip(*((powers_at(circuit, hour, shaped), abs(read_source(circuit.engine)[0]).mean()) for hour in window.hours))
+        drawn |= {customer.name.lower(): power for customer, power in zip(shaped, np.array(powers, complex).T)}
+        if (moves := abs(np.array(sources) / source - 1)).max() > STEADY:
+            problem = f"Vsource.source follows a loadshape, by {moves.max():.2%} at hour {window.hours[moves.argmax()]:g}, but a case has one voltage at its source"
+            mismatches.add("Vsource.source", f"{problem}. Set its `pu`, and remove the shape")
     for key, frame in (profiles or {}).items():
         follow_profile(drawn, key, window.of_profile(key, frame) * (load_scale if key[0] == "load" else 1))
     return drawn

@@ -50,7 +50,7 @@ def profiles(loads, kva, sessions, random):
 
 def flows(case, is_sunny):
     told = None if is_sunny else case.devices[["device"]].assign(p_kw=0.0, q_kvar=0.0)
-    return [case.power_flow(session, told).query("bus > 0") for session in case.sessions["session"]]
+    return [case.power_flow(session, told, case.steppers).query("bus > 0") for session in case.sessions["session"]]
 
 
 def band(case, is_noon):

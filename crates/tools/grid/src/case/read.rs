@@ -12,7 +12,7 @@ use feederwide_model::{
     BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, PhaseLoad, Power,
     Session,
 };
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
 /// Each bus, with the row of `buses.csv` that it came from.
@@ -128,7 +128,7 @@ impl Case {
 pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Charge)>), InputError> {
     let path = folder.join(BUSES.0);
     let mut buses = read_buses(&path)?;
-    let charges = read_devices(&folder.join(DEVICES.0), &mut buses)?;
+    let charges = read_devices(&folder.join(DEVICES.0), &mut buses, &read_referred(&folder.join(BUSES.0))?)?;
     let mut specs: Vec<_> = buses.values().map(|(_, spec)| spec.clone()).collect();
     super::limits::read(folder, &mut specs)?;
     super::steppers::read(folder, &mut specs)?;
@@ -177,6 +177,18 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
     Ok(buses)
 }
 
+/// The buses whose voltages an importer has referred through a ratio, so that they are not the real ones.
+fn read_referred(path: &Path) -> Result<BTreeSet<BusId>, InputError> {
+    let mut table = open(path, &["bus"], &["referral"])?;
+    let mut referred = BTreeSet::new();
+    while let Some([bus, referral]) = table.next_row()? {
+        if referral.optional(Cell::positive)?.is_some_and(|factor| (factor - 1.0).abs() > 1e-4) {
+            referred.insert(BusId(bus.integer()?));
+        }
+    }
+    Ok(referred)
+}
+
 fn read_feed(
     parent: Cell,
     line: [Cell; 3],
@@ -198,7 +210,11 @@ pub(super) fn read_line([r, x, i_max]: [Cell; 3], phases: Option<&PhaseSpec>) ->
 }
 
 /// Adds the devices to their buses, and returns the charges of those that have one.
-fn read_devices(path: &Path, buses: &mut Buses) -> Result<Vec<(DeviceId, Charge)>, InputError> {
+fn read_devices(
+    path: &Path,
+    buses: &mut Buses,
+    referred: &BTreeSet<BusId>,
+) -> Result<Vec<(DeviceId, Charge)>, InputError> {
     let mut table: Table<13> =
         open(path, &DEVICES.1, &[&OPTIONAL_DEVICE_COLUMNS[..], &[CONNECTION]].concat())?;
     let (mut rows, mut charges) = (HashMap::new(), Vec::new());
@@ -230,6 +246,11 @@ fn read_devices(path: &Path, buses: &mut Buses) -> Result<Vec<(DeviceId, Charge)
             return Err(repeated(id, earlier));
         }
         let (_, spec) = buses.get_mut(&BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
+        if device.has_curve() && referred.contains(&spec.bus) {
+            return Err(
+                control.error("but its bus has a referral, so an inverter would measure other voltages")
+            );
+        }
         spec.devices.push(device);
         let connection = read_connection(connection, spec.phases.as_ref().map(|own| &own.phases))?;
         if let Some((own, connection)) = spec.phases.as_mut().zip(connection) {
