@@ -152,7 +152,7 @@ def from_opendss(
     window = Window(session_hours(start_hour, sessions), step_min, profiles or {})
     mismatches = Mismatches(accept)
     drawn = powers_in_sessions(imported.customers, master, load_scale, shapes, profiles, window, mismatches)
-    case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn) + compare_with_opendss(case, imported, mismatches)
+    case.notes = imported.notes + leave_room(case, imported.tree, imported.customers, drawn, mismatches) + compare_with_opendss(case, imported, mismatches)
     mismatches.settle()
     if shapes or profiles:
         follow_series(case, imported.customers, drawn, window.hours)

@@ -34,6 +34,8 @@ class LoadModel:
     """Whether every leg has the law that holds between `Vminpu` and `Vmaxpu`."""
     errors: dict[tuple[int, str], list[float]]
     """Where OpenDSS may follow another piece: for an end of the band, 0 or 1, and a leg, its further shares of the real and reactive power."""
+    edges: dict[tuple[int, str], float]
+    """For the same, the voltage beyond which it does."""
 
     def nominal_power(self, power):
         """The kW and kvar that the laws multiply, if OpenDSS's nominal power is this number or array."""
@@ -59,7 +61,7 @@ def read_load_model(engine, connections, voltages, no_load, band, is_steered):
     engine.Circuit.SetActiveBus(bus)
     legs = [leg for connection in connections for leg in LEGS.get(connection, [connection])]
     reach = np.array([-1, 1]) * (JUMP_REACH_PU if model in JUMPING else KINK_REACH_PU)
-    laws, pieces, errors = {}, set(), {}
+    laws, pieces, errors, beyond = {}, set(), {}, {}
     for leg in legs:
         nodes = list(map(int, leg))
         scale = nominal(no_load, bus, nodes) * engine.Bus.kVBase() / rated_kv
@@ -72,10 +74,11 @@ def read_load_model(engine, connections, voltages, no_load, band, is_steered):
         for end, limit in enumerate(band):
             if (other := piece_at(limit + reach[end])) != piece:
                 errors[end, leg] = [(value(theirs, limit) - value(ours, limit)) / len(legs) for theirs, ours in zip(laws_on(other), laws[leg])]
+                beyond[end, leg] = edges[piece if other > piece else piece - 1] / scale if (other > piece) == end else (np.inf, -np.inf)[end]
     if len(pieces) == 1:
         laws = dict.fromkeys(connections, laws[leg])
     fixed_kvar = number(engine, "kvar") if model in (FIXED_KVAR, FIXED_REACTANCE) and 0 not in pieces else None
-    return LoadModel(laws, fixed_kvar, pieces == {2}, errors)
+    return LoadModel(laws, fixed_kvar, pieces == {2}, errors, beyond)
 
 
 def value(law, v_pu):

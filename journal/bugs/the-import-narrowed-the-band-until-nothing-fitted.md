@@ -1,0 +1,18 @@
+# The import narrowed the band until nothing fitted
+
+F4 and K34. A rural feeder with four regulators, at 0.966 to 1.036 pu, got the band 0.985 to 1.014 at its far end, and committed nothing.
+
+**Cause.** The room for loads that change their law let every load jump at once, wherever its voltage lay.
+
+**Fix.** `opendss/reach.py` bounds each voltage, given that all keep their limits: a loaded line drops the voltage, unless devices can undo that. `opendss/room.py` then tries narrower rooms,
+and strikes off each load that stays short of its jump even if all the others take theirs. Rooms up to 0.005 pu are left as they were. If no power flow can size the room, the import is refused.
+
+| greatest room at the upper limit, as shipped | before | after |
+| --- | --- | --- |
+| EPRI ckt7 | 0.0178 | 0.0020 |
+| EPRI ckt5 | 0.0179 | 0.0114 |
+| IEEE 37 | 0.0114 | 0.0104 |
+
+**Cost.** Many more power flows: ckt7 takes 5.0 s to import instead of 2.8, and ckt5 took 162 flows and, under a profiler, 45 s instead of 4. The room is still an estimate with margins, from the imported loads and devices, and no proof.
+
+**Tests.** `test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band`. `tests/test_commits_hold.py` has such loads, and judges commits under OpenDSS's own laws.
