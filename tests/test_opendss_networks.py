@@ -3,6 +3,7 @@
 import pandas as pd
 import pytest
 from feederwide import ImportMismatch, UnsupportedElement, from_opendss
+from feederwide.opendss.sandbox import has_landlock
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
 
 pytestmark = pytest.mark.filterwarnings("error::feederwide.ImportMismatch")
@@ -92,6 +93,7 @@ def test_a_loop_is_opened_only_if_that_is_accepted_and_hardly_matters(circuit):
         from_opendss(circuit(*ring))
 
 
+@pytest.mark.skipif(not has_landlock(), reason="without Landlock a circuit may write nothing")
 def test_a_circuit_that_writes_a_trace_leaves_no_file_behind(circuit, tmp_path, monkeypatch):
     master = circuit(FARM, STATION.replace(".4", ".0"), "new regcontrol.station transformer=station winding=2 ptratio=20 debugtrace=yes")
     monkeypatch.chdir(tmp_path)
@@ -117,13 +119,30 @@ def test_a_limit_holds_although_a_load_jumps_to_another_law(circuit, tmp_path, l
 
 def test_the_room_in_a_limit_is_for_the_peak_of_a_series_and_for_one_phase_jumping_alone(circuit):
     def room_pu(place, **options):
-        master = circuit(f"new load.works {place} model=4 cvrwatts=0.8 cvrvars=3")
+        master = circuit(f"new load.works {place} model=4 cvrwatts=0.8 cvrvars=3", "new pvsystem.field bus1=a kv=12.47 kva=9000 irradiance=0")
         return 1.049 - from_opendss(master, **options).buses["v_max_pu"].iloc[-1]
 
     alone = room_pu("bus1=a.1 phases=1 kv=7.2 kw=300 kvar=200")
     assert alone > 0.003 and room_pu("bus1=a kv=12.47 kw=900 kvar=600") >= alone
     doubled = {("load", column): pd.DataFrame({"works": [value, 2 * value]}) for column, value in [("kw", 300), ("kvar", 200)]}
     assert room_pu("bus1=a.1 phases=1 kv=7.2 kw=300 kvar=200", profiles=doubled, step_min=5, sessions=2) == pytest.approx(2 * alone, rel=0.1)
+
+
+def test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band(circuit, tmp_path):
+    lines, before = ["edit line.first length=0.1"], "a"
+    for section, length in enumerate([0.76, 1.0, 1.4, 2.2, 4.7]):
+        lines.append(f"new transformer.r{section} buses=[{before} r{section}] kvs=[12.47 12.47] kvas=[20000 20000] xhl=0.1 %loadloss=0.01")
+        lines.append(f"new regcontrol.r{section} transformer=r{section} winding=2 vreg=124 band=1 ptratio=60")
+        before = f"r{section}"
+        for bus in (f"b{section}{at}" for at in range(4)):
+            lines.append(f"new line.{bus} bus1={before} bus2={bus} r1=0.2 x1=0.45 r0=0.5 x0=1.3 c1=0 c0=0 length={length}")
+            lines.append(f"new load.{bus} bus1={bus} kv=12.47 kw=300 pf=0.88 model=4 cvrwatts=0.8 cvrvars=3")
+            before = bus
+    master = circuit(*lines, f"new pvsystem.roof bus1={before} kv=12.47 kva=50 pmpp=40", then="set maxcontroliter=100")
+    case = from_opendss(master)
+    assert case.buses["v_min_pu"][1:].max() < 0.97 and case.buses["v_max_pu"][1:].min() > 1.03
+    plant, record = run(case, master, tmp_path)
+    assert max(plant.excesses(1, record).values()) < 0.001
 
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):

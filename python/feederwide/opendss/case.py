@@ -1,6 +1,7 @@
 """Writing the case of a circuit, with notes on what it approximates."""
 
 import csv
+import io
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import numpy as np
 
 from .._errors import InputError, UnsupportedElement
 from .._tables import matrix_cell
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, Circuit, consumption, some
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, consumption, some, with_circuit
 from .customers import Customer, notes_on_devices, place_customers, read_customers
 from .elements import NETWORK_CLASSES
 from .grounding import settle_zero_sequence
@@ -49,7 +50,15 @@ class Imported:
 
 def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings, steppers=False):
     """Writes the circuit of the file `master` as a case into the folder `out`. `feederwide.from_opendss` explains the options."""
-    circuit = Circuit(master, load_scale)
+    imported, files = with_circuit(master, load_scale, lambda circuit: read_circuit(circuit, master, (v_min_pu, v_max_pu), RATED_CLASSES[ratings], steppers))
+    Path(out).mkdir(parents=True, exist_ok=True)
+    for name, text in files.items():
+        Path(out, name).write_text(text, encoding="utf-8")
+    return imported
+
+
+def read_circuit(circuit, master, band, rated, steppers):
+    """An `Imported`, and the text of each of the case's files."""
     for kind, name in circuit.each():
         if kind not in KNOWN_CLASSES and name.lower() != "vsource.source":
             raise UnsupportedElement(f"{name} is not supported")
@@ -59,23 +68,22 @@ def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings, step
     tree, customers = network.tree, list(place_customers(customers, network.bus_of))
     settle_zero_sequence(tree, customers)
     if not circuit.has_settled:  # last, since anything that is refused above may be the cause
-        raise InputError(None, None, f"OpenDSS finds no power flow for {master} with load_scale={load_scale:g} and loads of constant power")
-    add_load_models(circuit, customers, network.no_load(source[0]), (v_min_pu, v_max_pu))
+        raise InputError(None, None, f"OpenDSS finds no power flow for {master} with load_scale={circuit.load_scale:g} and loads of constant power")
+    add_load_models(circuit, customers, network.no_load(source[0]), band)
     devices = sum(1 for customer in customers if customer.device)
     rows, commanded = read_steppers(circuit, network, devices) if steppers and devices else ([], [])
     solved, extremes = snapshot(circuit), {} if network.is_exact else dict(at_extremes(circuit, customers))
 
-    out = Path(out)
-    out.mkdir(parents=True, exist_ok=True)
-    write_buses(out, tree, source, {"v_min_pu": v_min_pu, "v_max_pu": v_max_pu}, RATED_CLASSES[ratings], {row["name"] for row in rows})
+    out = {}
+    write_buses(out, tree, source, dict(zip(["v_min_pu", "v_max_pu"], band)), rated, {row["name"] for row in rows})
     write_customers(out, customers)
     notes += notes_on_controls(circuit, commanded)
     if rows:
-        write(out / "steppers.csv", STEPPER_COLUMNS, rows)
+        write(out, "steppers.csv", STEPPER_COLUMNS, rows)
     if places := list(read_coordinates(circuit.engine, tree)):
-        write(out / "coordinates.csv", "bus x y", places)
+        write(out, "coordinates.csv", "bus x y", places)
     notes += [*network.notes(), *notes_on_devices(customers)]
-    return Imported(tree, customers, notes, solved, extremes, list(network.mismatches(RATED_CLASSES[ratings])))
+    return Imported(tree, customers, notes, solved, extremes, list(network.mismatches(rated))), out
 
 
 def add_load_models(circuit, customers, no_load, band):
@@ -137,7 +145,7 @@ def write_buses(out, tree, source, band, rated, commanded):
         feed = describe_branch(bus, rated, commanded) if bus.branch else {"parent": 0, "r_pu": matrix_cell(impedance.real), "x_pu": matrix_cell(impedance.imag)}
         rows.append(row | feed | band | {"name": bus.name, "ungrounded_by": bus.ungrounded_by})
     columns = "bus parent phases r_pu x_pu ratio tap_side g_pu b_pu i_max_pu v_min_pu v_max_pu angle_deg name ungrounded_by"
-    write(out / "buses.csv", columns, rows)
+    write(out, "buses.csv", columns, rows)
 
 
 def describe_branch(bus, rated, commanded):
@@ -166,13 +174,13 @@ def write_customers(out, customers):
             digits = 6 - int(np.floor(np.log10(max(abs(drawn), 1e-3))))  # the last ones are the noise of OpenDSS's iteration
             power = {"p_kw": round(drawn.real, digits) + 0.0, "q_kvar": round(drawn.imag, digits) + 0.0}
             loads.append(row | power | {"connection": connection, "p_exponent": p_exponent, "q_exponent": q_exponent})
-    write(out / "devices.csv", "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq capacity_kwh soc name", devices)
-    write(out / "sessions.csv", "session energy_price loss_price", [{"session": 1, "energy_price": 70, "loss_price": 50}])
-    write(out / "forecast.csv", "session bus device connection p_kw q_kvar p_min_kw p_max_kw p_exponent q_exponent", loads + devices)
+    write(out, "devices.csv", "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq capacity_kwh soc name", devices)
+    write(out, "sessions.csv", "session energy_price loss_price", [{"session": 1, "energy_price": 70, "loss_price": 50}])
+    write(out, "forecast.csv", "session bus device connection p_kw q_kvar p_min_kw p_max_kw p_exponent q_exponent", loads + devices)
 
 
-def write(path, columns, rows):
-    with open(path, "w", newline="") as file:
-        writer = csv.DictWriter(file, columns.split(), extrasaction="ignore", lineterminator="\n")
-        writer.writeheader()
-        writer.writerows(rows)
+def write(out, name, columns, rows):
+    writer = csv.DictWriter(text := io.StringIO(), columns.split(), extrasaction="ignore", lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(rows)
+    out[name] = text.getvalue()

@@ -6,6 +6,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 
 from .._errors import InputError, UnsupportedElement
+from .sandbox import confined, explained
 
 DEVICE_CLASSES = ("pvsystem", "generator", "storage")
 CUSTOMER_CLASSES = ("load", *DEVICE_CLASSES)
@@ -16,22 +17,25 @@ LOAD_MODEL = ("model", "vlowpu", "vminpu", "vmaxpu")
 
 
 class Circuit:
-    """An engine of its own, solved with loads of constant power. Its controls have acted, and are now held."""
+    """An engine of its own, solved with loads of constant power. Its controls have acted, and are now held.
 
-    def __init__(self, master, load_scale):
+    It runs the file with all the rights of its process. For a file from someone else, use `with_circuit`.
+    """
+
+    def __init__(self, master, load_scale, outputs=None):
         from opendssdirect import DSSException, dss  # an optional dependency
 
         self.load_scale = load_scale
         self.engine = engine = dss.NewContext()
         engine.Basic.AllowChangeDir(False)
         engine.Basic.AllowEditor(False)
-        self.outputs = TemporaryDirectory(prefix="feederwide-", ignore_cleanup_errors=True)
+        self.outputs = None if outputs else TemporaryDirectory(prefix="feederwide-", ignore_cleanup_errors=True)
         """For any traces and reports that the file asks for. An engine locks them, so two cannot share a folder."""
-        engine.Basic.DataPath(self.outputs.name)
+        engine.Basic.DataPath(outputs or self.outputs.name)
         try:
             engine.Text.Command(f'redirect "{Path(master).resolve()}"')
         except DSSException as error:
-            raise InputError(str(master), None, f"OpenDSS cannot run it: {error}") from None
+            raise InputError(str(master), None, f"OpenDSS cannot run it: {explained(error)}") from None
         self.switched_off = [name for _, name in self.each(*CUSTOMER_CLASSES) if is_switched_off(engine)]
         engine.Text.Commands([f"disable {name}" for name in self.switched_off] + ["set mode=snapshot maxiterations=500 maxcontroliter=200"])
         self.own_models = [f"set loadmodel={'admittance' if engine.Solution.LoadModel() == 2 else 'powerflow'}"]
@@ -93,6 +97,13 @@ class Circuit:
         phasors = np.array(circuit.AllBusMagPu()) * np.exp(1j * np.angle(np.array(circuit.AllBusVolts()).view(complex)))
         nodes = (name.rsplit(".", 1) for name in circuit.AllNodeNames())
         return {(bus, int(node)): phasor for (bus, node), phasor in zip(nodes, phasors)}
+
+
+def with_circuit(master, load_scale, work):
+    """What `work` makes of the file's `Circuit`, in a sandbox."""
+    import opendssdirect  # noqa: F401 (no library can be loaded there)
+
+    return confined(lambda folder: work(Circuit(master, load_scale, folder)))
 
 
 def solved_circuit(master, load_scale):

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, Circuit, consumption, number
+from .circuit import CONSTANT_POWER, CUSTOMER_CLASSES, DEVICE_CLASSES, DEVICE_CONTROLS, consumption, number, with_circuit
 from .loads import LEGS, across, nominal
 from .steppers import move
 
@@ -36,7 +36,9 @@ class OpenDssPlant:
         between them. The devices are told the setpoints in the folder `record`, or without one what they prefer. Regulators
         and capacitors stay as the record or else the case has them, unless `controls` lets OpenDSS's own controls act.
         """
-        circuit = self._solved(session, record, controls)
+        return self._read(self._excesses, session, record, controls)
+
+    def _excesses(self, circuit):
         rows = {(row["name"], int(node)): row for row in self.buses.values() for node in row["phases"]}
         places = [node for node, row in rows.items() if not row.get("ungrounded_by")]
         places += [(bus, *leg) for bus, legs in (circuit.legs() for _ in circuit.each(*CUSTOMER_CLASSES)) for leg in legs]
@@ -49,18 +51,16 @@ class OpenDssPlant:
 
     def loadings(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, float]:
         """The greatest current at the first terminal of each line and transformer, as a share of its normal rating."""
-        circuit = self._solved(session, record, controls)
-        element = circuit.engine.CktElement
-        amps = lambda: abs(np.array(element.Currents()).view(complex)[: element.NumPhases()]).max()
-        return {name: float(amps() / (element.NormalAmps() or np.inf)) for _, name in circuit.each("line", "transformer")}
+        return self._read(read_loadings, session, record, controls)
 
     def injections(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, complex]:
         """The kW and kvar that each device really injects. They differ from a setpoint that it cannot follow."""
-        circuit = self._solved(session, record, controls)
-        return {name.removesuffix(RELEASED): complex(-consumption(circuit.engine)) for _, name in circuit.each(*DEVICE_CLASSES)}
+        return self._read(read_injections, session, record, controls)
 
-    def _solved(self, session, record, controls):
-        circuit = Circuit(self.master, self.load_scale)
+    def _read(self, reader, session, record, controls):
+        return with_circuit(self.master, self.load_scale, lambda circuit: reader(self._solved(circuit, session, record, controls)))
+
+    def _solved(self, circuit, session, record, controls):
         voltages = circuit.voltages()
         circuit.restore_load_models()
         if not of_session(self.case / "sessions.csv", session):
@@ -119,6 +119,16 @@ class OpenDssPlant:
                 f"status=fixed growth=feederwide vlowpu=0.001 {CONSTANT_POWER} model=4 cvrwatts={p_exponent} cvrvars={q_exponent}"
             )
         return ["new growthshape.feederwide npts=1 year=[1] mult=[1]"] + commands
+
+
+def read_loadings(circuit):
+    element = circuit.engine.CktElement
+    amps = lambda: abs(np.array(element.Currents()).view(complex)[: element.NumPhases()]).max()
+    return {name: float(amps() / (element.NormalAmps() or np.inf)) for _, name in circuit.each("line", "transformer")}
+
+
+def read_injections(circuit):
+    return {name.removesuffix(RELEASED): complex(-consumption(circuit.engine)) for _, name in circuit.each(*DEVICE_CLASSES)}
 
 
 def release_devices(circuit):

@@ -7,7 +7,7 @@ import numpy as np
 
 from .._errors import InputError
 from .._series import Changes
-from .circuit import CONSTANT_POWER, DEVICE_CLASSES, Circuit, consumption
+from .circuit import CONSTANT_POWER, DEVICE_CLASSES, consumption, with_circuit
 from .customers import solar_kw
 from .network import read_source
 
@@ -21,19 +21,25 @@ def powers_in_sessions(customers, master, load_scale, mode, profiles, window, mi
     """What each customer draws in each session, by its name in lower case. A profile overrides a loadshape."""
     drawn = {customer.name.lower(): np.full(len(window.hours), own_power(customer)) for customer in customers}
     if mode:
-        circuit = Circuit(master, load_scale)
-        circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
-        source = abs(read_source(circuit.engine)[0]).mean()
-        circuit.use_shapes(mode)
         shaped = [customer for customer in customers if not is_battery(customer)]
-        powers, sources = zip(*((powers_at(circuit, hour, shaped), abs(read_source(circuit.engine)[0]).mean()) for hour in window.hours))
-        drawn |= {customer.name.lower(): power for customer, power in zip(shaped, np.array(powers, complex).T)}
-        if (moves := abs(np.array(sources) / source - 1)).max() > STEADY:
+        powers, moves = with_circuit(master, load_scale, lambda circuit: follow_shapes(circuit, mode, window.hours, shaped))
+        drawn |= {customer.name.lower(): power for customer, power in zip(shaped, powers.T)}
+        if moves.max() > STEADY:
             problem = f"Vsource.source follows a loadshape, by {moves.max():.2%} at hour {window.hours[moves.argmax()]:g}, but a case has one voltage at its source"
             mismatches.add("Vsource.source", f"{problem}. Set its `pu`, and remove the shape")
     for key, frame in (profiles or {}).items():
         follow_profile(drawn, key, window.of_profile(key, frame) * (load_scale if key[0] == "load" else 1))
     return drawn
+
+
+def follow_shapes(circuit, mode, hours, customers):
+    """For each hour, what each customer draws, and the share by which the source's voltage differs from the snapshot's."""
+    circuit.engine.Text.Commands([f"edit {name} {CONSTANT_POWER}" for _, name in circuit.each(*DEVICE_CLASSES)])
+    source_kv = lambda: abs(read_source(circuit.engine)[0]).mean()
+    steady_kv = source_kv()
+    circuit.use_shapes(mode)
+    powers, sources_kv = zip(*((powers_at(circuit, hour, customers), source_kv()) for hour in hours))
+    return np.array(powers, complex), abs(np.array(sources_kv) / steady_kv - 1)
 
 
 def follow_series(case, customers, drawn, hours):

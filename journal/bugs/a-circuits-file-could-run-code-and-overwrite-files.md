@@ -1,0 +1,14 @@
+# A circuit's file could run code and overwrite files
+
+H10. `from_opendss` loaded the library that `usermodel=` named, and `export voltages PATH` overwrote any file.
+
+**Cause.** The engine ran the file in the caller's process, with all its rights.
+
+**Fix.** The import and `OpenDssPlant` work in a forked child (`opendss/sandbox.py`). Seccomp refuses to map or start code, and Landlock to write outside a temporary folder. Without Landlock, seccomp refuses all writing.
+Without seccomp the import is refused, unless `FEEDERWIDE_TRUST_CIRCUITS=1`.
+
+**What failed.** A confined thread would have needed no copying of results. But the engine's runtime reads a stale pointer to the environment when it first meets a new thread, and crashed.
+
+**Cost.** A file that writes reports beside itself, or needs a library, must be trusted. MATPOWER's `.m` files are still programs that must be trusted, which the manual now says.
+
+**Tests.** `tests/test_opendss_sandbox.py`, with and without Landlock.

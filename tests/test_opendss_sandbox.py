@@ -1,0 +1,52 @@
+"""A circuit's file is a program from someone else. It may neither run code, nor write outside its temporary folder."""
+
+import contextlib
+import subprocess
+
+import pytest
+from feederwide import InputError, from_opendss
+from feederwide.opendss import sandbox
+from test_opendss_fidelity import LOAD, SOLAR, circuit  # noqa: F401 (a fixture)
+
+
+@pytest.fixture(params=["this kernel", "no Landlock"])
+def kernel(request, monkeypatch):
+    if request.param == "no Landlock":
+        monkeypatch.setattr(sandbox, "has_landlock", lambda: False)
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "solve\nexport voltages {}/keys.json",
+        "solve\nexpo volt {}/new.csv",
+        "set datapath={}\nsolve\nshow voltages",
+        "save circuit dir={}/saved",
+        "new energymeter.m element=line.first\nset datapath={}\nset demandinterval=true",
+    ],
+)
+def test_a_circuit_cannot_write_outside_its_folder(circuit, kernel, tmp_path_factory, then):
+    folder = tmp_path_factory.mktemp("own")
+    (folder / "keys.json").write_text("the only copy")
+    from_opendss(circuit(LOAD, SOLAR))
+    with contextlib.suppress(InputError):
+        from_opendss(circuit(LOAD, SOLAR, then=then.format(folder)), shapes="daily", sessions=2)
+    assert {file.name: file.is_file() and file.read_text() for file in folder.iterdir()} == {"keys.json": "the only copy"}
+    (folder / "keys.json").write_text("the caller is not confined")
+
+
+@pytest.mark.parametrize("generator", ["generator.g usermodel={0}", "generator.g\nnew 'generator.g usermodel={0}'"], ids=["property", "name"])
+def test_a_circuit_cannot_load_a_library(circuit, kernel, tmp_path, capfd, generator):
+    (tmp_path / "model.c").write_text('#include <unistd.h>\n__attribute__((constructor)) void run(void) { write(2, "it ran", 6); }')
+    subprocess.run(["cc", "-w", "-shared", "-fPIC", "model.c", "-o", "model"], cwd=tmp_path, check=True)
+    with contextlib.suppress(Exception):
+        from_opendss(circuit(LOAD, f"new {generator.format(tmp_path / 'model')} bus1=a kw=1"))
+    assert "it ran" not in capfd.readouterr().err
+
+
+def test_a_system_that_cannot_confine_a_circuit_runs_only_trusted_ones(circuit, monkeypatch):
+    monkeypatch.setattr(sandbox, "MACHINES", {})
+    with pytest.raises(InputError, match="cannot confine it.*FEEDERWIDE_TRUST_CIRCUITS=1"):
+        from_opendss(circuit(LOAD))
+    monkeypatch.setenv("FEEDERWIDE_TRUST_CIRCUITS", "1")
+    from_opendss(circuit(LOAD))
