@@ -1,7 +1,7 @@
 # The importers
 
 Each importer reads the model that the other tool has built or solved, and not its files, and every import is compared with that tool's power flow. What a case cannot hold is refused, or narrowed with a note.
-The one known excess is on EPRI's ckt24, whose loop the import opens.
+Since 0.2.0 a known difference is [an error](bugs/imports-known-to-be-wrong-only-warned.md) where this entry says that it warns, and [commits are judged in the source tools](../tests/test_commits_hold.py).
 
 *From outside the repository:* the feeders' files, and the random circuits.
 

@@ -71,7 +71,7 @@ def random_circuit(random):
     new regcontrol.boost transformer=boost winding=2 vreg=120 band=2 ptratio=60
     new capacitor.fixed bus1=b1 kv=12.47 kvar={random.uniform(50, 300)}
     new capacitor.switched bus1=b4 kv=12.47 kvar={random.uniform(100, 300)}
-    new capcontrol.switched capacitor=switched element=line.b4 type=kvar onsetting=900 offsetting=-900
+    new capcontrol.switched capacitor=switched element=transformer.boost type=kvar onsetting=900 offsetting=-900
     new transformer.shop buses=[b1 shop] conns=[delta wye] kvs=[12.47 0.48] kvas=[200 200] xhl=2 %imag=2 %noloadloss=1
     new pvsystem.shop bus1=shop kv=0.48 kva=400 pmpp=400 irradiance={0.0 if is_evening else 1}
     """

@@ -225,8 +225,8 @@ def test_a_bank_is_rated_by_its_fullest_transformer(circuit, tmp_path, lines, lo
 
 
 def test_a_bank_whose_primary_carries_a_zero_sequence_is_refused_if_it_is_rated(circuit):
-    master = circuit(DELTA.replace("[delta delta]", "[wye delta]"), "new load.pump bus1=b conn=delta kv=4.16 kw=200")
-    with pytest.raises(ImportMismatch, match="Transformer.delta: carries a zero-sequence"):
+    master = circuit(SMALL.replace("[delta wye]", "[wye delta]"), "new load.pump bus1=b conn=delta kv=0.48 kw=50")
+    with pytest.raises(ImportMismatch, match="Transformer.small: carries a zero-sequence"):
         from_opendss(master)
     assert error_pu(from_opendss(master, ratings=False), master) < 1e-5
 

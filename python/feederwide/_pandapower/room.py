@@ -24,7 +24,7 @@ def narrowed(table: pd.DataFrame, model: Model, buses: dict[int, Bus]) -> pd.Dat
     shunts = np.array([model.shunts[number][0] for number in buses]) / referrals.to_numpy() ** 2
     more = shunts.conj()[:, None] * (band**2 - own[:, None] ** 2)
     p, q = np.sort(more.real), np.sort(more.imag)  # the least and the greatest
-    parents = limits.index.get_indexer(limits["parent"].fillna(-1))
+    parents = limits.index.get_indexer(pd.Index(limits["parent"].fillna(-1)))
     fed = np.flatnonzero(parents >= 0)
     for at in fed[::-1]:
         p[parents[at]] += p[at]
@@ -36,8 +36,8 @@ def narrowed(table: pd.DataFrame, model: Model, buses: dict[int, Bus]) -> pd.Dat
     inwards = (drops[:, ::-1] * [1, -1]).clip(min=0).round(DIGITS)
     inner = band + inwards * [1, -1]
     shares = np.nan_to_num(np.hypot(abs(p).max(axis=1), abs(q).max(axis=1)) * per_power[:, 0] / limits["i_max_pu"].to_numpy(float))
-    holds = lambda ends: ((ends[fed, 0] <= own[fed]) & (own[fed] <= ends[fed, 1])).all()
-    if (inwards > MOST_OF_BAND * abs(np.diff(band))).any() or shares.max() > MOST_OF_RATING or (holds(band) and not holds(inner)):
+    held, holds = (((ends[:, 0] <= own) & (own <= ends[:, 1]))[fed].all() for ends in (band, inner))
+    if (inwards > MOST_OF_BAND * abs(np.diff(band))).any() or shares.max() > MOST_OF_RATING or (held and not holds):
         return None
     return table.assign(v_min_pu=inner[:, 0], v_max_pu=inner[:, 1], i_max_pu=table["i_max_pu"] * (1 - shares.round(DIGITS)))
 

@@ -17,6 +17,8 @@ from feederwide.opendss.circuit import Circuit, number
 from .measure import simulated
 
 NOON_LOAD, SOLAR_MULTIPLE = 0.4, 1.5
+# ckt24 has one loop, and is imported only once that is open.
+OPENED = {"master_ckt24.dss": "open Line.05410_115682ug"}
 
 
 def read_loads(master):
@@ -36,7 +38,7 @@ def with_solar(master, loads, out, random, multiple=SOLAR_MULTIPLE):
     kva *= random.lognormal(0, 0.4, len(kva))
     kva = (kva * multiple * small["kw"].sum() / kva.sum()).round(3)
     lines = [f"new pvsystem.{name} {loads.at[name, 'place']} kVA={size} Pmpp={size} irradiance=1e-6" for name, size in kva.items()]
-    (out / "Master.dss").write_text("\n".join([f'redirect "{master.resolve()}"', *lines, ""]))
+    (out / "Master.dss").write_text("\n".join([f'redirect "{master.resolve()}"', OPENED.get(master.name, ""), *lines, ""]))
     return out / "Master.dss", kva
 
 

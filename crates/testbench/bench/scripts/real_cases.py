@@ -74,6 +74,7 @@ def network(make):
     np.random.seed(1)
     net = make()
     net.pop("profiles", None)
+    net.ext_grid[["min_p_mw", "max_p_mw", "min_q_mvar", "max_q_mvar"]] = np.nan  # a case has no such limits
     for table in ["sgen", "asymmetric_sgen", "storage"]:
         net[table]["controllable"] = True
     return net

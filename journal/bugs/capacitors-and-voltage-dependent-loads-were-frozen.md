@@ -1,0 +1,12 @@
+# Capacitors and voltage-dependent loads were frozen
+
+I4. With a pandapower capacitor of 3 Mvar a commit gave 1.0615 pu against 1.05, and a load of constant impedance put its line at 106.8%.
+
+**Cause.** A balanced case has only constant powers, so the import fixed both at the network's own voltage. It compared itself with pandapower in that same state.
+
+**Fix.** `_pandapower/room.py` bounds what shunts can do within the band, and narrows the limits by that. If that is over 5% of a band or rating, or a load depends on its voltage, the case gets three equal phases,
+which hold shunts and load laws exactly. A device at the bus of such a load is refused, since pandapower scales its power too.
+
+**Cost.** MV Oberrhein's limits, in a band of 0.9 to 1.1, are narrowed by up to 0.0045 pu and 2.6%. A case with phases has no switches, and takes the slower unbalanced solver. Of 15 random ones, one failed to prove its cost.
+
+**Tests.** `tests/test_commits_hold.py`, and `test_a_load_that_depends_on_the_voltage_keeps_its_law`.

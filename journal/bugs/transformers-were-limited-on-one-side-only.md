@@ -1,0 +1,15 @@
+# Transformers were limited on one side only
+
+I2 and I3. Commits loaded a pandapower transformer on tap -9 to 113.5%, an OpenDSS tap changer to 104.2%, and a grounded wye-delta bank to 172.8%.
+
+**Cause.** A branch has one limit, on its series current at the far end. The primary carries more on a raising tap, a commanded tap moves after the import, and the zero sequence of a grounded wye never reaches the secondary.
+Magnetising and charging currents were left out too. The import compared no currents with pandapower, and only the secondary's with OpenDSS.
+
+**Fix.** The limit is that of the winding that is full first, on the highest tap if taps are commanded, less the element's own shunt current. A rated bank with a zero-sequence or circulating current is refused.
+Imports from pandapower compare loadings.
+
+**Cost.** A commanded regulator of ±10% loses 9% of its rating on its neutral tap. The cable in the tests' `town` loses 3.1% to its own charging and that beyond it. Grounding banks need `ratings=False`, or to be accepted.
+
+**Decided.** The lines into a delta winding can carry 2/√3 of their nominal share under unbalanced load, while each winding is within its rating. The windings are what heats, so they alone count.
+
+**Tests.** `tests/test_commits_hold.py` puts commits on random networks back into both tools, and judges every terminal. `test_a_bank_whose_primary_carries_a_zero_sequence_is_refused_if_it_is_rated`.
