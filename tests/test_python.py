@@ -6,6 +6,7 @@ import io
 import multiprocessing
 import os
 import pickle
+import resource
 import select
 import signal
 import subprocess
@@ -287,3 +288,20 @@ def test_best_effort_names_the_limit_that_cannot_be_kept():
     [(session, bus, limit, excess)] = record.exceeded.itertuples(index=False)
     assert (session, bus, limit) == (1, 1, "i_max") and 1 < excess < 1.1 and record.verify()
     assert "the current to bus 1 may be up to" in record.report().html
+
+
+def test_a_case_that_cannot_be_written_leaves_the_old_one_whole(tmp_path):
+    old = feederwide.generate(buses=200, depth=10, sessions=4)
+    old.limits = pd.DataFrame({"v_margin_pu": [0.005]})
+    old.write(tmp_path)
+    before = {path.name: path.read_bytes() for path in tmp_path.iterdir()}
+    new, limits = feederwide.generate(buses=300, depth=10, sessions=4), resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (len(before["forecast.csv"]) // 2, limits[1]))
+    try:
+        with pytest.raises(OSError):
+            new.write(tmp_path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == before
+    new.write(tmp_path)
+    assert sorted(path.stem for path in tmp_path.iterdir()) == ["buses", "devices", "forecast", "sessions"]

@@ -82,12 +82,10 @@ class Case:
         return case
 
     def write(self, folder: str | PathLike[str]) -> None:
-        """Writes the CSV files that the `feederwide` command reads."""
+        """Writes the CSV files that the `feederwide` command reads. They replace any case in the folder, wholly or not at all."""
         self._checked()
-        Path(folder).mkdir(parents=True, exist_ok=True)
-        for name in OPTIONAL_TABLES:
-            Path(folder, f"{name}.csv").unlink(missing_ok=True)
-        _tables.write(self._tables(), Path(folder))
+        with _tables.as_files(self._tables()) as files:
+            _native.replace_case(Path(folder), files)
 
     def check(self, links: Links | None = None) -> pd.DataFrame:
         """Checks the tables, and returns the size and shape of each tree.

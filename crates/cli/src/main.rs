@@ -8,6 +8,7 @@ macro_rules! say {
 }
 
 mod commands;
+mod folders;
 mod hosts;
 mod numbers;
 mod scenario;

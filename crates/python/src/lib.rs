@@ -22,8 +22,8 @@ mod _native {
     use feederwide_grid::planning::HighSun;
     use feederwide_model::{Charge, DeviceId, DeviceRange, KW_PER_MW};
     use std::collections::BTreeMap;
-    use std::fs::File;
-    use std::path::PathBuf;
+    use std::fs::{self, DirEntry, File};
+    use std::path::{Path, PathBuf};
 
     type Ranges = BTreeMap<u64, [f64; 3]>;
 
@@ -48,6 +48,16 @@ mod _native {
             .into_iter()
             .map(|(id, range)| (id.0, [range.p_ref, range.p_min, range.p_max]))
             .collect())
+    }
+
+    /// Replaces any case in `folder` with the files in `source`, wholly or not at all.
+    #[pyo3::pyfunction]
+    fn replace_case(py: pyo3::Python, folder: PathBuf, source: PathBuf) -> std::io::Result<()> {
+        let copy_into = |aside: &Path| {
+            let copy = |file: DirEntry| fs::copy(file.path(), aside.join(file.file_name())).map(drop);
+            fs::read_dir(&source)?.try_for_each(|file| copy(file?))
+        };
+        py.detach(|| feederwide_grid::Case::replace_files(&folder, copy_into))
     }
 
     #[pymodule_export]

@@ -1,9 +1,10 @@
 //! `feederwide change`
 
 use crate::exit::{Exit, bad_input};
+use crate::folders;
 use crate::scenario::note_unsupplied;
 use anyhow::{Context, Result};
-use feederwide_grid::{Change, Fields};
+use feederwide_grid::{Case, Change, Fields, Switch};
 use feederwide_model::{BusId, DeviceId};
 use feederwide_provision::{Division, Effect, Host, Update};
 use std::collections::BTreeMap;
@@ -50,33 +51,66 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let (change, placed) = args.change().map_err(bad_input)?;
+    let dirs = Vec::from_iter([&*args.case].into_iter().chain(args.bundles.as_deref()));
+    let mut transaction = None;
+    if !args.dry_run {
+        let request = format!("{change:?} {placed:?} {}", args.refill_groups);
+        let is_named = change != Change::default() || args.refill_groups;
+        transaction = folders::begin("change", &request, &dirs)?;
+        if transaction.as_ref().is_none_or(|begun| begun.has_finished_another() && !is_named) {
+            return Ok(Exit::Success);
+        }
+    }
     let draft = change.draft(&args.case)?;
     let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed, args.refill_groups).map_err(bad_input);
     let update = args.bundles.as_ref().map(plan).transpose()?;
-    if !args.dry_run {
-        draft.commit().with_context(|| format!("writing {}", args.case.display()))?;
-        update.iter().try_for_each(Update::write)?;
+    let report = report(&draft.case, &change, update.as_ref());
+    if let Some(mut transaction) = transaction {
+        let written = draft.write(&transaction.aside(&args.case)?);
+        written.with_context(|| format!("writing {}", args.case.display()))?;
+        update.iter().try_for_each(|update| update.write(&mut transaction))?;
+        folders::commit(transaction, &report)?;
+    } else {
+        say!("{}\nNothing was written.", report.join("\n"))?;
     }
-
-    let network = draft.case.network();
-    let (buses, devices) = (network.sites().len(), network.devices().len());
-    let depth = network.trees().iter().map(|tree| tree.depth).max().unwrap_or(0);
-    say!("The network is radial, with {buses} buses and {devices} devices, and is {depth} hops deep.")?;
     note_unsupplied(&draft.case);
     if let Some(update) = &update {
-        let hosts = update.division().hosts().iter().filter(|host| !host.is_retired()).count();
-        let retired = update.effects().filter(|(_, effect)| **effect == Effect::Retired).count();
-        say!("{} of {} hosts are affected.", update.effects().count(), hosts + retired)?;
-        for (name, effect) in update.effects() {
-            say!("  {name}: {}", describe(effect))?;
-        }
         warn_of_groups(update.division());
         super::provision::warn_of_exposure(update.division());
     }
-    if args.dry_run {
-        say!("Nothing was written.")?;
-    }
     Ok(Exit::Success)
+}
+
+fn report(case: &Case, change: &Change, update: Option<&Update>) -> Vec<String> {
+    let network = case.network();
+    let (buses, devices) = (network.sites().len(), network.devices().len());
+    let depth = network.trees().iter().map(|tree| tree.depth).max().unwrap_or(0);
+    let mut lines = vec![format!(
+        "The network is radial, with {buses} buses and {devices} devices, and is {depth} hops deep."
+    )];
+    if let Some(update) = update {
+        let hosts = update.division().hosts().iter().filter(|host| !host.is_retired()).count();
+        let retired = update.effects().filter(|(_, effect)| **effect == Effect::Retired).count();
+        lines.push(format!("{} of {} hosts are affected.", update.effects().count(), hosts + retired));
+        lines.extend(update.effects().map(|(name, effect)| format!("  {name}: {}", describe(effect))));
+        lines.extend(order_of_switching(case, change));
+    }
+    lines
+}
+
+/// A real switch that closes before either of its ends has let go of its setpoints could join two sessions.
+fn order_of_switching(case: &Case, change: &Change) -> Vec<String> {
+    let closing = case.switches().iter().filter(|switch| change.close.contains(&switch.id));
+    let mut lines = Vec::from_iter(closing.map(|Switch { id, ends: [a, b], .. }| {
+        format!(
+            "Do not close the real switch {id} yet. Reload the hosts first, and wait until bus {a} or bus {b} shows \
+             `local_control`, with all its devices `released`."
+        )
+    }));
+    if !(change.open.is_empty() && change.close.is_empty()) {
+        lines.push("Publish no session until the real switches are as the case says.".to_owned());
+    }
+    lines
 }
 
 impl Args {

@@ -29,6 +29,9 @@ const SPEED_MAX: u32 = 2;
 /// The terminal is told how a simulated session stands after every so many virtual seconds.
 const PROGRESS_EVERY_S: u64 = 5;
 
+/// An empty file in a case that the next demo may overwrite.
+const DEMO_MARK: &str = "made-by-demo";
+
 struct Size {
     buses: usize,
     depth: usize,
@@ -67,7 +70,10 @@ pub fn run(args: &Args) -> Result<Exit> {
         .with_curves()
         .with_sized_margins();
     let (case_dir, record) = (args.out.join("case"), args.out.join("record"));
-    case.write(&case_dir).with_context(|| format!("writing {}", case_dir.display()))?;
+    let mark = case_dir.join(DEMO_MARK);
+    let written = if mark.exists() { case.overwrite(&case_dir) } else { case.write(&case_dir) };
+    let written = written.and_then(|()| std::fs::write(mark, "")).map_err(crate::folders::blame);
+    written.with_context(|| format!("writing {}", case_dir.display()))?;
 
     let (devices, period_s) = (case.network().devices().len(), period.as_secs());
     say!(

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to write the case into.
+    /// The folder to write the case into. It must not hold another.
     out: PathBuf,
     /// The number of buses, with the source.
     #[arg(long, default_value_t = Recipe::default().buses)]
@@ -97,5 +97,5 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 fn write(case: &Case, folder: &Path) -> Result<()> {
-    case.write(folder).with_context(|| format!("writing {}", folder.display()))
+    case.write(folder).map_err(crate::folders::blame).with_context(|| format!("writing {}", folder.display()))
 }

@@ -1,9 +1,10 @@
 //! `feederwide provision`
 
 use crate::exit::{Exit, bad_input};
+use crate::folders;
 use crate::hosts::HostList;
 use crate::scenario::{PolicyFlags, read_case};
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
@@ -11,7 +12,6 @@ use feederwide_node::{Endpoint, mqtt};
 use feederwide_provision::{Division, Host, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
 use std::fs;
-use std::io;
 use std::path::PathBuf;
 
 const PLANT_PORT: u16 = 8400;
@@ -66,12 +66,6 @@ pub fn run(args: &Args) -> Result<Exit> {
             "a bench with standbys needs --plant, so that the devices outlive their host"
         )));
     }
-    for dir in [&args.out].into_iter().chain(args.broker.as_ref().map(|_| &args.broker_out)) {
-        if fs::read_dir(dir).is_ok_and(|mut entries| entries.next().is_some()) {
-            let dir = dir.display();
-            return Err(bad_input(anyhow!("{dir} is not empty, and may hold keys that are in use")));
-        }
-    }
     ensure!(
         !(args.bench && case.holds_energy()),
         "a bench's forecasts are written in advance, so its batteries cannot have capacities"
@@ -82,7 +76,20 @@ pub fn run(args: &Args) -> Result<Exit> {
         rate_bit_s: args.links.rate_bit_s(),
         broker: args.broker.clone(),
     };
-    let bundles = division.provision(&args.out, &settings)?;
+    let dirs =
+        Vec::from_iter([&*args.out].into_iter().chain(args.broker.as_ref().map(|_| &*args.broker_out)));
+    for dir in &dirs {
+        fs::create_dir_all(dir).with_context(|| format!("making {}", dir.display()))?;
+    }
+    let request = format!("{:?}", Vec::from_iter(std::env::args_os().skip(1)));
+    let Some(transaction) = folders::begin("provision", &request, &dirs)? else { return Ok(Exit::Success) };
+    for dir in dirs {
+        if !transaction.is_empty(dir)? {
+            let dir = dir.display();
+            return Err(bad_input(anyhow!("{dir} is not empty, and may hold keys that are in use")));
+        }
+    }
+    let bundles = division.provision(&transaction.aside(&args.out)?, &settings)?;
     let emulation = args.emulate.then_some(EmulationConfig { profile: args.links, seed: args.seed });
     let addresses = args.plant.iter().map(Endpoint::to_string).collect();
     let plants = Plants { addresses, revert_s: feederwide_node::default_revert_s() };
@@ -90,22 +97,23 @@ pub fn run(args: &Args) -> Result<Exit> {
     let sizes = || bundles.iter().map(|bundle| bundle.part.home_buses().len());
     let (least, most) = (sizes().min().unwrap_or(0), sizes().max().unwrap_or(0));
     let (count, out) = (bundles.len(), args.out.display());
-    say!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.")?;
-    report_exposure(&division)?;
+    let wrote =
+        format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
+    let mut report = vec![wrote, describe_exposure(&division)];
     if let Some(address) = &args.broker {
-        provision_broker(&args.broker_out, address, &bundles)?;
-        say!("Wrote the broker's files into {}.", args.broker_out.display())?;
+        provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
+        report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
     }
+    folders::commit(transaction, &report)?;
+    warn_of_exposure(&division);
     Ok(Exit::Success)
 }
 
 /// Says how much of the network an intruder could learn from one machine.
-fn report_exposure(division: &Division) -> io::Result<()> {
+fn describe_exposure(division: &Division) -> String {
     let ((host, buses), all) = (division.most_exposed(), division.case().sites().len());
     let percent = 100.0 * buses as f64 / all as f64;
-    say!("The host that sees most is {}: {buses} of {all} buses, or {percent:.1}%.", host.name)?;
-    warn_of_exposure(division);
-    Ok(())
+    format!("The host that sees most is {}: {buses} of {all} buses, or {percent:.1}%.", host.name)
 }
 
 pub fn warn_of_exposure(division: &Division) {

@@ -1,8 +1,9 @@
 //! `feederwide rotate-keys` and `access-list`
 
 use crate::exit::{Exit, bad_input};
+use crate::folders;
 use anyhow::Result;
-use feederwide_provision::{RotationStep, bundles_in, write_access_list};
+use feederwide_provision::{PublisherLogin, RotationStep, bundles_in, write_access_list};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -12,14 +13,18 @@ pub struct RotateKeys {
 }
 
 pub fn rotate_keys(args: &RotateKeys) -> Result<Exit> {
-    let (done, then) = match feederwide_provision::rotate_keys(&args.bundles).map_err(bad_input)? {
+    let Some(mut transaction) = folders::begin("rotate-keys", "", &[&args.bundles])? else {
+        return Ok(Exit::Success);
+    };
+    let step = feederwide_provision::rotate_keys(&args.bundles, &mut transaction).map_err(bad_input)?;
+    let (done, then) = match step {
         RotationStep::Offer => ("1 of 3: new keys are accepted", "run this again"),
         RotationStep::Switch => ("2 of 3: new keys are used", "run this again"),
         RotationStep::Retire => ("3 of 3: old keys are refused", "the rotation is over"),
     };
     let rollout =
         "Copy each bundle's keys.json, and any host-keys.json, to its host, and send its node SIGHUP";
-    say!("Step {done}.\n{rollout}. Once every host has it, {then}.")?;
+    folders::commit(transaction, &[format!("Step {done}.\n{rollout}. Once every host has it, {then}.")])?;
     Ok(Exit::Success)
 }
 
@@ -33,8 +38,15 @@ pub struct AccessList {
 }
 
 pub fn access_list(args: &AccessList) -> Result<Exit> {
+    // What an interrupted run wrote may be out of date, so no run counts as a repeat.
+    let request = feederwide_node::unix_micros().to_string();
+    let Some(transaction) = folders::begin("access-list", &request, &[&args.bundles, &args.broker])? else {
+        return Ok(Exit::Success);
+    };
     let bundles = bundles_in(&args.bundles).map_err(bad_input)?;
-    write_access_list(&args.broker, &bundles).map_err(bad_input)?;
+    let login = PublisherLogin::read(&args.broker).map_err(bad_input)?;
+    write_access_list(&transaction.aside(&args.broker)?, &login, &bundles).map_err(bad_input)?;
+    folders::commit(transaction, &[])?;
     let (hosts, dir) = (bundles.len(), args.broker.display());
     say!("Wrote passwords and acl for {hosts} hosts into {dir}. Install them, and reload the broker.")?;
     Ok(Exit::Success)

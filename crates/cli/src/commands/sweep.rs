@@ -111,7 +111,7 @@ impl Args {
 
 fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
     let (folder, options) = (folder.join(options.seed.to_string()), shrink(case, options)?);
-    case.write(&folder)?;
+    case.overwrite(&folder)?;
     record(case, &options, &folder, UNWATCHED)?;
     let (Options { links, seed, meters, .. }, period_s, at) =
         (&options, options.period.as_secs(), folder.display());

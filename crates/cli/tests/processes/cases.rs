@@ -101,6 +101,7 @@ fn verify_passes_a_simulation_and_fails_a_forged_record() {
 fn the_weather_is_named_and_a_margin_is_a_share() {
     let bench = Bench::generated("--buses 20 --depth 4 --sessions 2");
     assert_says(&bench.succeed("sim case --out record --weather broken"), "lacks curves");
+    std::fs::remove_dir_all(bench.path("case")).unwrap();
     bench.succeed("generate case --buses 20 --depth 4 --sessions 2 --curves --margins");
     let printed = bench.succeed("sim case --out record --weather broken");
     assert!(printed.contains("ieee_1547") && !printed.contains("lacks curves"));

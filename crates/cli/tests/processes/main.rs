@@ -8,6 +8,7 @@ mod failover;
 mod fencing;
 mod host;
 mod hosts;
+mod interrupted;
 mod inverters;
 mod operating;
 mod provisional;

@@ -37,7 +37,11 @@ impl Bench {
     }
 
     pub fn generated(options: &str) -> Self {
-        let bench = Self { folder: Arc::new(tempfile::tempdir().unwrap()), issued: Arc::default() };
+        Self::generated_in(tempfile::tempdir().unwrap(), options)
+    }
+
+    pub fn generated_in(folder: TempDir, options: &str) -> Self {
+        let bench = Self { folder: Arc::new(folder), issued: Arc::default() };
         bench.succeed(&format!("generate case {options}"));
         bench
     }

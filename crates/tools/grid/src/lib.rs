@@ -30,6 +30,7 @@ pub mod planning;
 mod problem;
 pub mod progress;
 pub mod statistics;
+pub mod transaction;
 
 pub use assess::{Assessment, Excess};
 pub use case::{Case, Change, Conditions, Coordinates, Draft, Fields, Switch, UnratedReactance};

@@ -115,6 +115,6 @@ fn a_bus_has_a_provisional_forecast_if_it_has_all_its_rows_or_needs_none() {
         case.provisional_at(Session(session), bus).map(|forecast| forecast.load.p)
     };
     assert_eq!([load(1, 7), load(1, 20), load(1, 90), load(2, 7)], [Some(0.009), None, Some(0.0), None]);
-    case.write(folder.path()).unwrap();
+    case.overwrite(folder.path()).unwrap();
     assert_eq!(Case::read(folder.path()).unwrap(), case);
 }

@@ -41,7 +41,7 @@ fn row(text: &str) -> Vec<Fields> {
 }
 
 fn make(change: &Change, folder: &TempDir) -> Case {
-    change.draft(folder.path()).unwrap().commit().unwrap();
+    change.draft(folder.path()).unwrap().write(folder.path()).unwrap();
     Case::read(folder.path()).unwrap()
 }
 

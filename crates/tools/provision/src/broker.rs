@@ -64,12 +64,12 @@ pub fn provision_broker(dir: &Path, address: &Endpoint, bundles: &[Bundle]) -> R
     files::write_text(&dir.join("mosquitto.conf"), &mosquitto_settings(address), PUBLIC)?;
     let login = PublisherLogin { address: address.to_string(), password: fresh_key().into() };
     files::write_json(&dir.join(LOGIN_FILE), &login, SECRET)?;
-    write_access_list(dir, &Vec::from_iter(bundles.iter().map(|bundle| bundle.dir.clone())))
+    write_access_list(dir, &login, &Vec::from_iter(bundles.iter().map(|bundle| bundle.dir.clone())))
 }
 
 /// Writes `passwords` and `acl` into `dir`, for the publisher and for the hosts whose bundles are in these folders.
-pub fn write_access_list(dir: &Path, bundles: &[PathBuf]) -> Result<()> {
-    let mut passwords = password_line(PUBLISHER, &PublisherLogin::read(dir)?.password);
+pub fn write_access_list(dir: &Path, login: &PublisherLogin, bundles: &[PathBuf]) -> Result<()> {
+    let mut passwords = password_line(PUBLISHER, &login.password);
     let mut acl = access_rules(PUBLISHER, "+", "write", "read");
     for bundle in bundles {
         let name = Bundle::read_name(bundle)?;

@@ -101,7 +101,7 @@ impl<'a> Division<'a> {
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.
     pub fn provision(&self, dir: &Path, settings: &Settings) -> Result<Vec<Bundle>> {
         let bundles = self.write_bundles(dir, settings)?;
-        self.write_roster(dir)?;
+        self.write_roster(dir, |name| dir.join(name))?;
         (0..bundles.len())
             .into_par_iter()
             .try_for_each(|host| self.write_forecasts(host, &bundles[host].dir))?;
@@ -231,12 +231,12 @@ impl Settings {
     }
 }
 
-/// The folders of all the bundles in `dir`, by name.
+/// The folders of all the bundles in `dir`, by name. No host has a hidden one.
 pub fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
     let mut bundles = Vec::new();
     for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
         let path = entry?.path();
-        if path.is_dir() {
+        if path.is_dir() && !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".")) {
             bundles.push(path);
         }
     }

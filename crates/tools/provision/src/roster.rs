@@ -8,12 +8,13 @@
 
 use crate::{Division, Host};
 use anyhow::Result;
+use feederwide_grid::transaction::hold_still;
 use feederwide_model::{BusId, Fingerprint, HostId};
 use feederwide_node::files::{self, PUBLIC, SECRET};
 use feederwide_node::{Bundle, RowsWanted};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const ROSTER_FILE: &str = "roster.json";
 const TOKENS_FILE: &str = "tokens.json";
@@ -54,6 +55,7 @@ pub struct Recipient {
 impl Roster {
     /// Reads the one in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
+        let _still = hold_still(dir)?;
         Ok(files::read_json(&dir.join(ROSTER_FILE))?)
     }
 
@@ -73,8 +75,8 @@ pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
 }
 
 impl Division<'_> {
-    /// Writes all three files into `dir`, where the bundles must be already.
-    pub(crate) fn write_roster(&self, dir: &Path) -> Result<()> {
+    /// Writes all three files into `dir`. `bundle_of` says where the bundle of a name is.
+    pub(crate) fn write_roster(&self, dir: &Path, bundle_of: impl Fn(&str) -> PathBuf) -> Result<()> {
         let mut buses = Vec::from_iter(self.case.sites().iter().map(RowsWanted::of));
         buses.sort_by_key(|wanted| wanted.bus);
         let hosts = (0..self.hosts.len()).map(|host| self.recipient(host)).collect();
@@ -83,7 +85,7 @@ impl Division<'_> {
 
         let mut tokens = BTreeMap::new();
         for host in self.hosts.iter().filter(|host| !host.is_retired()) {
-            tokens.insert(&host.name, Bundle::read_token(&dir.join(&host.name))?);
+            tokens.insert(&host.name, Bundle::read_token(&bundle_of(&host.name))?);
         }
         files::write_json(&dir.join(TOKENS_FILE), &tokens, SECRET)?;
 

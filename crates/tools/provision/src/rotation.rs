@@ -12,7 +12,8 @@
 use super::{bundles_in, fresh_key};
 use anyhow::{Result, bail};
 use feederwide_controller::LinkKeys;
-use feederwide_node::{Keyring, Keys};
+use feederwide_grid::transaction::Transaction;
+use feederwide_node::{Keyring, Keys, files};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -32,12 +33,14 @@ pub enum RotationStep {
 }
 
 /// Takes the next step of a rotation in all the bundles in `dir`, and says which it was.
-pub fn rotate_keys(dir: &Path) -> Result<RotationStep> {
+pub fn rotate_keys(dir: &Path, transaction: &mut Transaction) -> Result<RotationStep> {
     let progress = dir.join(PROGRESS_FILE);
-    let step = match fs::read_to_string(&progress).unwrap_or_default().as_str() {
+    let last = if progress.exists() { files::read_text(&progress)? } else { String::new() };
+    let step = match last.trim() {
         "offer" => RotationStep::Switch,
         "switch" => RotationStep::Retire,
-        _ => RotationStep::Offer,
+        "" if !progress.exists() => RotationStep::Offer,
+        _ => bail!("{} must name the last step: `offer` or `switch`", progress.display()),
     };
     let bundles = bundles_in(dir)?;
     let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
@@ -49,11 +52,16 @@ pub fn rotate_keys(dir: &Path) -> Result<RotationStep> {
     if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.hosts)) {
         bail!("{} must hold exactly one bundle for each of the hosts {a} and {b}", dir.display());
     }
-    bundles.iter().zip(keys).try_for_each(|(bundle, keys)| keys.write(bundle))?;
+    let aside = transaction.aside(dir)?;
+    for (bundle, keys) in bundles.iter().zip(keys) {
+        let bundle = aside.join(bundle.strip_prefix(dir)?);
+        fs::create_dir(&bundle)?;
+        keys.write(&bundle)?;
+    }
     match step {
-        RotationStep::Offer => fs::write(&progress, "offer")?,
-        RotationStep::Switch => fs::write(&progress, "switch")?,
-        RotationStep::Retire => fs::remove_file(&progress)?,
+        RotationStep::Offer => fs::write(aside.join(PROGRESS_FILE), "offer")?,
+        RotationStep::Switch => fs::write(aside.join(PROGRESS_FILE), "switch")?,
+        RotationStep::Retire => transaction.remove(dir, PROGRESS_FILE)?,
     }
     Ok(step)
 }

@@ -1,6 +1,7 @@
 use super::*;
 use feederwide_controller::LinkKeys;
 use feederwide_grid::generate::{Recipe, generate};
+use feederwide_grid::transaction::Transaction;
 use feederwide_model::BusId;
 use feederwide_node::Keys;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,13 @@ fn provision(dir: &Path) -> Vec<Bundle> {
 fn ends(bundles: &[Bundle]) -> BTreeMap<(BusId, BusId), LinkKeys> {
     let buses = bundles.iter().flat_map(|bundle| Keys::read(&bundle.dir).unwrap().links);
     buses.flat_map(|(bus, links)| links.into_iter().map(move |(other, keys)| ((bus, other), keys))).collect()
+}
+
+fn rotate(dir: &Path) -> Result<RotationStep> {
+    let mut transaction = Transaction::begin("rotate-keys", "", &[dir], &|_| Ok(()))?.unwrap();
+    let step = rotate_keys(dir, &mut transaction)?;
+    transaction.commit("", &|_| Ok(()))?;
+    Ok(step)
 }
 
 fn accepts(receiver: &LinkKeys, sender: &LinkKeys) -> bool {
@@ -67,7 +75,7 @@ fn ends_that_are_one_step_of_a_rotation_apart_understand_each_other() {
     let original = ends(&bundles);
     for step in [RotationStep::Offer, RotationStep::Switch, RotationStep::Retire] {
         let before = ends(&bundles);
-        assert_eq!(rotate_keys(dir.path()).unwrap(), step);
+        assert_eq!(rotate(dir.path()).unwrap(), step);
         let after = ends(&bundles);
         for (&(bus, other), ahead) in &after {
             let (behind, level) = (&before[&(other, bus)], &after[&(other, bus)]);
@@ -81,5 +89,5 @@ fn ends_that_are_one_step_of_a_rotation_apart_understand_each_other() {
 fn a_rotation_needs_every_bundle() {
     let dir = tempfile::tempdir().unwrap();
     fs::remove_dir_all(&provision(dir.path())[1].dir).unwrap();
-    assert!(rotate_keys(dir.path()).unwrap_err().to_string().contains("each end of the link"));
+    assert!(rotate(dir.path()).unwrap_err().to_string().contains("each end of the link"));
 }

@@ -8,6 +8,7 @@ use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, hosts_in};
 use anyhow::{Context, Result, ensure};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
+use feederwide_grid::transaction::Transaction;
 use feederwide_model::{BusId, HostId};
 use feederwide_node::{Bundle, DevicesConfig, HttpConfig, LinksConfig, NodeConfig, Part};
 use rayon::prelude::*;
@@ -92,29 +93,31 @@ impl<'a> Update<'a> {
         &self.division
     }
 
-    /// Writes the affected bundles, and deletes those of retired hosts. The roster never names a bundle that is not
-    /// there, and no bundle names a host before the roster does. So it can be interrupted, and then planned again.
-    pub fn write(&self) -> Result<()> {
+    /// Writes the affected bundles, and deletes those of retired hosts.
+    pub fn write(&self, transaction: &mut Transaction) -> Result<()> {
+        let aside = transaction.aside(&self.dir)?;
         for bundle in &self.created {
+            let bundle = Bundle { dir: aside.join(&bundle.config.name), ..bundle.clone() };
             bundle.write()?;
             if bundle.config.broker.is_some() {
                 fs::copy(self.like.join(BROKER_CERTIFICATE_FILE), bundle.dir.join(BROKER_CERTIFICATE_FILE))?;
             }
         }
-        self.division.write_roster(&self.dir)?;
+        let is_new = |name: &str| self.created.iter().any(|bundle| bundle.config.name == name);
+        self.division
+            .write_roster(&aside, |name| if is_new(name) { &aside } else { &self.dir }.join(name))?;
         for (host, share) in &self.rewritten {
-            let dir = self.dir.join(&self.division.hosts[*host].name);
+            let name = &self.division.hosts[*host].name;
+            let dir = aside.join(name);
+            fs::create_dir(&dir).with_context(|| format!("making {}", dir.display()))?;
             share.keys.write(&dir)?;
             share.part.write(&dir)?;
-            if dir.join(FORECASTS_FILE).exists() {
+            if self.dir.join(name).join(FORECASTS_FILE).exists() {
                 self.division.write_forecasts(*host, &dir)?;
             }
         }
-        for (name, _) in self.effects().filter(|(_, effect)| **effect == Effect::Retired) {
-            let dir = self.dir.join(name);
-            fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
-        }
-        Ok(())
+        let mut retired = self.effects().filter(|(_, effect)| **effect == Effect::Retired);
+        Ok(retired.try_for_each(|(name, _)| transaction.remove(&self.dir, name))?)
     }
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-const COORDINATES: Layout<3> = ("coordinates.csv", ["bus", "x", "y"]);
+pub(super) const COORDINATES: Layout<3> = ("coordinates.csv", ["bus", "x", "y"]);
 
 /// How far east and north some buses are, in any one unit of length.
 pub type Coordinates = BTreeMap<BusId, [f64; 2]>;

@@ -7,6 +7,7 @@ use super::{
     PHASE_LOAD_COLUMNS, PROVISIONAL, Provisional, SESSIONS,
 };
 use crate::table::{Cell, InputError, Table};
+use crate::transaction::hold_still;
 use crate::{BusSpec, Network, NetworkError, PhaseSpec};
 use feederwide_model::{
     BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, PhaseLoad, Power,
@@ -21,6 +22,7 @@ type Buses = BTreeMap<BusId, (u64, BusSpec)>;
 impl Case {
     /// Reads and checks the case in a folder. The rows of buses without supply are passed over.
     pub fn read(folder: &Path) -> Result<Self, InputError> {
+        let _still = hold_still(folder).map_err(|error| InputError::in_file(folder, error))?;
         let mut case = Self::read_without_sessions(folder)?;
         case.conditions = read_prices(&folder.join(SESSIONS.0))?;
         let path = folder.join(FORECAST.0);
@@ -46,6 +48,7 @@ impl Case {
 
     /// Reads all but the sessions and their forecasts.
     pub fn read_without_sessions(folder: &Path) -> Result<Self, InputError> {
+        let _still = hold_still(folder).map_err(|error| InputError::in_file(folder, error))?;
         let (mut network, charges) = read_network(folder)?;
         let switches = read_switches(&folder.join(SWITCHES.0), &network)?;
         let unsupplied = unsupplied(&network, &switches);

@@ -4,11 +4,26 @@ use super::{
     BUSES, CONNECTION, Case, Conditions, DEVICES, FORECAST, OPTIONAL_DEVICE_COLUMNS, PHASE_COLUMNS,
     PHASE_LOAD_COLUMNS, PROVISIONAL, SESSIONS, phases,
 };
+use super::{coordinates::COORDINATES, limits::LIMITS, steppers::STEPPERS, switches::SWITCHES};
 use crate::BusSpec;
+use crate::transaction::Transaction;
 use feederwide_model::{ControlMode, KW_PER_MW, PhaseLoad, Power, Session};
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::Path;
+
+/// All the files that a case can have.
+const FILES: [&str; 9] = [
+    BUSES.0,
+    DEVICES.0,
+    SESSIONS.0,
+    FORECAST.0,
+    PROVISIONAL,
+    COORDINATES.0,
+    LIMITS.0,
+    STEPPERS.0,
+    SWITCHES.0,
+];
 
 /// The cells of one row. Those beyond the file's columns are left out, and those that it lacks are empty.
 pub(super) type Row = Vec<String>;
@@ -20,9 +35,38 @@ pub(super) use row;
 
 impl Case {
     /// Writes the files into a folder, which is made if need be. Numbers keep nine significant digits, and buses without
-    /// supply are left out.
+    /// supply are left out. A folder that holds another case is refused, with [`ErrorKind::InvalidInput`].
     pub fn write(&self, folder: &Path) -> io::Result<()> {
+        Self::replace_files(folder, |aside| {
+            self.write_files(aside)?;
+            let is_lost = |name: &&str| {
+                folder.join(name).exists()
+                    && fs::read(folder.join(name)).ok() != fs::read(aside.join(name)).ok()
+            };
+            let Some(name) = FILES.into_iter().find(is_lost) else { return Ok(()) };
+            let problem = format!("it holds another case, whose {name} would be lost. Choose a new folder");
+            Err(io::Error::new(ErrorKind::InvalidInput, problem))
+        })
+    }
+
+    /// The same, in place of any case that is there.
+    pub fn overwrite(&self, folder: &Path) -> io::Result<()> {
+        Self::replace_files(folder, |aside| self.write_files(aside))
+    }
+
+    /// Replaces any case in `folder`, wholly or not at all, with the files that `write` puts into the folder that it is given.
+    pub fn replace_files(folder: &Path, write: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
         fs::create_dir_all(folder)?;
+        let (unique, silently) = (rand::random::<u64>().to_string(), &|_: &str| Ok(()));
+        let transaction = Transaction::begin("write", &unique, &[folder], silently)?;
+        let mut transaction = transaction.expect("no earlier run had this request");
+        write(&transaction.aside(folder)?)?;
+        // An optional file that an earlier case left would be read as part of this one.
+        FILES.iter().try_for_each(|name| transaction.remove(folder, name))?;
+        transaction.commit("", silently)
+    }
+
+    fn write_files(&self, folder: &Path) -> io::Result<()> {
         let buses = self.network.specs().into_iter().map(bus_row);
         write_file(folder, (BUSES.0, self.columns(&BUSES.1, &PHASE_COLUMNS)), buses)?;
         self.write_devices(folder)?;
@@ -136,17 +180,15 @@ fn write_file(
     out.flush()
 }
 
-/// Writes an optional file. Without rows it is removed, since one that an earlier case left would be read as part of this one.
+/// Writes an optional file, if it has rows.
 pub(super) fn write_if_any(
     folder: &Path,
     layout: (&str, impl AsRef<[&'static str]>),
     rows: impl Iterator<Item = Row>,
 ) -> io::Result<()> {
-    let path = folder.join(layout.0);
     let mut rows = rows.peekable();
     match rows.peek() {
         Some(_) => write_file(folder, layout, rows),
-        None if path.exists() => fs::remove_file(path),
         None => Ok(()),
     }
 }

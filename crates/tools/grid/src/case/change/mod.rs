@@ -16,15 +16,15 @@ use feederwide_model::{BusId, DeviceId};
 use refeed::{Described, refeed};
 use sheet::{Sheet, parse_id};
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::io;
+use std::path::Path;
 use tempfile::TempDir;
 
 /// What `buses.csv` and `switches.csv` both say of a line.
 const LINE_COLUMNS: [&str; 4] = ["r_pu", "x_pu", "i_max_pu", "phases"];
 
 /// What to do to a case. The steps are taken in the order of these fields.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Change {
     /// Whether to give each of the [unrated reactances](Case::unrated_reactances) its safe rating.
     pub rates_reactances: bool,
@@ -46,8 +46,7 @@ pub struct Change {
 pub struct Draft {
     /// The case as it will be.
     pub case: Case,
-    folder: PathBuf,
-    files: TempDir,
+    files: Files,
 }
 
 impl Change {
@@ -64,21 +63,20 @@ impl Change {
         self.add_buses.iter().try_for_each(|row| files.add_bus(row)).map_err(refuse)?;
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
-        let copy = TempDir::new_in(folder).map_err(|error| refuse(error.to_string()))?;
+        let copy = TempDir::new().map_err(|error| refuse(error.to_string()))?;
         files.write(copy.path()).map_err(|error| refuse(error.to_string()))?;
         let case = Case::read(copy.path()).map_err(|error| {
             let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
             InputError { file, problem: format!("after the change, {}", error.problem), ..error }
         })?;
-        Ok(Draft { case, folder: folder.to_owned(), files: copy })
+        Ok(Draft { case, files })
     }
 }
 
 impl Draft {
-    /// Replaces the files of the old case.
-    pub fn commit(&self) -> io::Result<()> {
-        let files: Vec<_> = fs::read_dir(&self.files)?.collect::<Result<_, _>>()?;
-        files.iter().try_for_each(|file| fs::rename(file.path(), self.folder.join(file.file_name())))
+    /// Writes the files that are to replace those of the old case.
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        Ok(self.files.write(folder)?)
     }
 }
 

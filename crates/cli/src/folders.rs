@@ -1,0 +1,33 @@
+//! What the commands that write a case, bundles or keys have in common.
+
+use crate::exit::bad_input;
+use anyhow::Result;
+use feederwide_grid::transaction::Transaction;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+/// See [`Transaction::begin`].
+pub fn begin(command: &str, request: &str, folders: &[&Path]) -> Result<Option<Transaction>> {
+    let tell = |report: &str| {
+        if !report.is_empty() {
+            eprintln!("note: an interrupted `{command}` has now been finished.");
+        }
+        tell(report)
+    };
+    Transaction::begin(command, request, folders, &tell).map_err(blame)
+}
+
+/// The lines of the `report` are printed once the files are on the disk.
+pub fn commit(transaction: Transaction, report: &[String]) -> Result<()> {
+    Ok(transaction.commit(&report.join("\n"), &tell)?)
+}
+
+/// Tells a folder that is missing or refused from a disk that fails.
+pub fn blame(error: io::Error) -> anyhow::Error {
+    let is_input = matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::NotFound);
+    if is_input { bad_input(error) } else { error.into() }
+}
+
+fn tell(report: &str) -> io::Result<()> {
+    if report.is_empty() { Ok(()) } else { say!("{report}") }
+}

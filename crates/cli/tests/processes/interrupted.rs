@@ -1,0 +1,218 @@
+//! The commands that write a case or keys, when they are killed, fill their disk, or run two at a time.
+
+use crate::support::{Bench, assert_says};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+const PROVISION: &str = "provision case --nodes 3 --failover --broker 127.0.0.1";
+const NEW_HOST: &str =
+    "--add-bus bus=31,parent=7,r_pu=0.01,x_pu=0.01,v_min_pu=0.95,v_max_pu=1.05,host=127.0.0.9";
+
+/// The system calls that change a disk, and what befalls them. A name with `?` may be unknown on this machine.
+const FAULTS: [(&str, &str); 7] = [
+    ("?rename,?renameat,?renameat2", "signal=KILL"),
+    ("?unlink", "signal=KILL"),
+    ("unlinkat", "signal=KILL"),
+    ("write", "signal=KILL"),
+    ("write", "error=ENOSPC"),
+    ("copy_file_range", "error=ENOSPC"),
+    ("fsync", "error=ENOSPC"),
+];
+
+type Files = BTreeMap<PathBuf, String>;
+
+/// In memory if it can be, since hundreds of runs would otherwise wait for their syncs.
+fn small_bench() -> Bench {
+    Bench::generated_in(
+        tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
+        "--buses 9 --depth 3 --sessions 1",
+    )
+}
+
+fn files(bench: &Bench) -> Files {
+    let (root, mut files) = (bench.path(""), Files::new());
+    let mut folders = vec![root.clone()];
+    while let Some(folder) = folders.pop() {
+        for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+            match fs::read_to_string(&path) {
+                Ok(text) => _ = files.insert(path.strip_prefix(&root).unwrap().to_owned(), text),
+                Err(_) => folders.push(path),
+            }
+        }
+    }
+    files
+}
+
+fn restore(bench: &Bench, files: &Files) {
+    fs::remove_dir_all(bench.path("")).unwrap();
+    for (name, text) in files {
+        let path = bench.path("").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+}
+
+fn keys(files: &Files) -> BTreeSet<&str> {
+    let rings = files.iter().filter(|(name, _)| name.to_string_lossy().ends_with("keys.json"));
+    rings.flat_map(|(_, text)| text.split('"')).filter(|word| word.len() == 64).collect()
+}
+
+/// With each secret that is new since `before` replaced by the order of its first appearance, so that runs can be compared.
+fn outline(files: &Files, before: &Files) -> Files {
+    let (old, mut new) = (keys(before), Vec::new());
+    let mut name_of = |word: &str| {
+        if word.len() != 64 || old.contains(word) {
+            return word.to_owned();
+        }
+        new.extend((!new.iter().any(|known| known == word)).then(|| word.to_owned()));
+        format!("secret {:?}", new.iter().position(|known| known == word))
+    };
+    let is_drawn = |name: &Path| {
+        ["node.toml", "passwords", "broker.pem", "broker.key"].iter().any(|end| name.ends_with(end))
+    };
+    let outline = |(name, text): (&PathBuf, &String)| {
+        let words = text.split(['"', '\n']).map(&mut name_of);
+        (
+            name.clone(),
+            if is_drawn(name) { text.is_empty().to_string() } else { Vec::from_iter(words).join(" ") },
+        )
+    };
+    files.iter().map(outline).collect()
+}
+
+fn traced(bench: &Bench, options: &[String], line: &str) -> Output {
+    let mut strace = Command::new("strace");
+    strace.arg("-f").args(options).arg(env!("CARGO_BIN_EXE_feederwide")).args(line.split(' '));
+    strace
+        .current_dir(bench.path(""))
+        .env("RAYON_NUM_THREADS", "1")
+        .output()
+        .expect("these tests need strace")
+}
+
+/// Stops a command at each of its writes in turn. Run again, it must end and report as if it had run once, undisturbed.
+/// In between, the case must be readable, and be the old one or the new one.
+fn survives_every_fault(bench: &Bench, line: &str) {
+    let before = files(bench);
+    let report = String::from_utf8(bench.output(line).stdout).unwrap();
+    let after = files(bench);
+    let case = |files: &Files| {
+        Vec::from_iter(files.clone().into_iter().filter(|(name, _)| name.parent() == Some("case".as_ref())))
+    };
+    let mut faults = 0;
+    for (calls, fault) in FAULTS {
+        for nth in 1.. {
+            restore(bench, &before);
+            let options = [format!("--trace={calls}"), format!("--inject={calls}:{fault}:when={nth}")];
+            let stopped = traced(bench, &options, line);
+            if stopped.status.success() {
+                break;
+            }
+            faults += 1;
+            let point = format!("{line}: {fault} at {calls} {nth}");
+            if nth % 2 == 0 {
+                bench.succeed("check case");
+                assert!([case(&before), case(&after)].contains(&case(&files(bench))), "{point}");
+            }
+            let is_tidy = files(bench).keys().all(|name| !name.ends_with("plan"));
+            if report.is_empty() || stopped.stdout != report.as_bytes() || !is_tidy {
+                assert_says(&bench.succeed(line), &report);
+            }
+            let (found, expected) = (outline(&files(bench), &before), outline(&after, &before));
+            let wrong =
+                found.keys().chain(expected.keys()).find(|name| found.get(*name) != expected.get(*name));
+            assert_eq!(wrong, None, "{point}");
+        }
+    }
+    assert!(faults > 10, "only {faults} faults were injected");
+    restore(bench, &after);
+}
+
+#[test]
+fn provision_survives_every_fault() {
+    survives_every_fault(&small_bench(), PROVISION);
+}
+
+#[test]
+fn a_change_survives_every_fault() {
+    let bench = small_bench();
+    bench.succeed("provision case --nodes 3");
+    survives_every_fault(&bench, &format!("change case --bundles bundles --remove-device 0 {NEW_HOST}"));
+    survives_every_fault(&bench, "change case --bundles bundles --remove-bus 31");
+}
+
+#[test]
+fn each_step_of_a_rotation_survives_every_fault() {
+    let bench = small_bench();
+    bench.succeed(PROVISION);
+    let before = files(&bench);
+    (0..3).for_each(|_| survives_every_fault(&bench, "rotate-keys bundles"));
+    assert!(keys(&before).len() > 8 && keys(&before).is_disjoint(&keys(&files(&bench))));
+}
+
+#[test]
+fn generate_and_access_list_survive_every_fault() {
+    let bench = small_bench();
+    survives_every_fault(&bench, "generate other --buses 9 --depth 3 --margins");
+    bench.succeed(PROVISION);
+    fs::remove_file(bench.path("broker/acl")).unwrap();
+    survives_every_fault(&bench, "access-list bundles");
+}
+
+#[test]
+fn no_other_command_writes_until_an_interrupted_one_has_been_finished() {
+    let bench = small_bench();
+    bench.succeed("provision case --nodes 3");
+    let mut change = bench.command(&format!("change case --bundles bundles {NEW_HOST}"));
+    let unprinted = change.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(unprinted.status.code(), Some(3));
+    bench.refuses("rotate-keys bundles", "`change` was interrupted");
+    bench.refuses("change case", "`change` was interrupted");
+    assert_says(&bench.succeed("change case --bundles bundles"), "127.0.0.9: is new");
+    bench.succeed("rotate-keys bundles");
+}
+
+#[test]
+fn every_file_is_synced_before_the_commit_and_its_folder_before_the_report() {
+    let bench = small_bench();
+    let options = ["-y".to_owned(), "--trace=fsync,write,/rename".to_owned()];
+    for line in [PROVISION, &format!("change case --bundles bundles {NEW_HOST}"), "rotate-keys bundles"] {
+        let before = files(&bench);
+        let trace = String::from_utf8(traced(&bench, &options, line).stderr).unwrap();
+        let (prepared, rest) = trace.split_once(".feederwide/plan").expect("it commits");
+        let applied = rest.split_once("write(1<").expect("it reports").0;
+        let is_synced = |trace: &str, end: &str| {
+            trace.lines().any(|call| call.contains("fsync(") && call.contains(&format!("{end}>")))
+        };
+        for (name, _) in files(&bench).iter().filter(|(name, text)| before.get(*name) != Some(text)) {
+            let (folder, within) = name.to_str().unwrap().split_once('/').unwrap();
+            assert!(is_synced(prepared, &format!("{folder}/.feederwide/files/{within}")), "{line}: {name:?}");
+            assert!(is_synced(applied, folder), "{line}: {folder}");
+        }
+    }
+}
+
+#[test]
+fn changes_that_run_at_once_are_all_kept() {
+    let bench = Bench::generated("--buses 1000 --depth 20 --sessions 6");
+    let devices = bench.devices();
+    let running =
+        Vec::from_iter((0..6).map(|device| bench.start(&format!("change case --remove-device {device}"))));
+    assert!(running.into_iter().all(|mut change| change.0.wait().unwrap().success()));
+    assert_eq!(bench.devices(), devices - 6);
+    bench.succeed("check case");
+}
+
+#[test]
+fn generate_and_the_demo_leave_another_case_alone() {
+    let bench = small_bench();
+    bench.succeed("generate case --buses 9 --depth 3 --sessions 1");
+    bench.write("case/limits.csv", "bus,v_margin_pu\n,0.005\n");
+    let before = files(&bench);
+    bench.refuses("generate case --buses 9 --depth 3 --sessions 1", "limits.csv would be lost");
+    bench.refuses("generate case --buses 30 --depth 5", "buses.csv would be lost");
+    bench.refuses("demo --small --out .", "buses.csv would be lost");
+    assert_eq!(files(&bench), before);
+}
