@@ -2,7 +2,7 @@
 
 use crate::host::{Host, buses, start_all, wait_until_applied};
 use crate::publish::publish;
-use crate::support::{Bench, wait_until};
+use crate::support::{Bench, assert_says, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -310,4 +310,17 @@ fn a_bad_bundle_is_not_taken() {
     host.signal(Signal::HUP);
     wait_until("it says so", || host.read("log").contains("has no key for its link"));
     assert_eq!(host.status()["epoch"], epoch);
+}
+
+#[test]
+fn change_says_when_a_real_switch_may_be_closed() {
+    let (bench, hosts) = two_running_feeders("--links lan");
+    let said = bench.succeed(&format!("change case {TRANSFER} --bundles bundles --dry-run"));
+    assert_says(
+        &said,
+        "Do not close the real switch 2 yet. Reload the hosts first, and wait until bus 11 or bus 23",
+    );
+    change_and_reload(&bench, &hosts, TRANSFER);
+    let has_let_go = |bus: &Value| bus["phase"] == "local_control" && bus["applied"].is_null();
+    wait_until("both ends have let go", || has_let_go(&hosts[3].bus(11)) && has_let_go(&hosts[7].bus(23)));
 }
