@@ -66,6 +66,8 @@ pub enum Cause {
     Silent,
     /// A bus has no forecast.
     NoForecast,
+    /// A host may not change its devices.
+    NoLease,
     /// Two buses were provisioned with different settings.
     DifferentSettings,
     /// Two buses were given different prices.

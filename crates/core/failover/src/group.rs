@@ -88,6 +88,12 @@ impl Group {
         !self.standbys.is_empty()
     }
 
+    /// The groups that have a lease each. Without standbys there is [one for each witness](crate::lease::Joint).
+    pub(crate) fn divided(&self) -> Vec<Self> {
+        let pair = |&witness| Self { witnesses: vec![witness], ..self.clone() };
+        if self.has_standbys() { vec![self.clone()] } else { self.witnesses.iter().map(pair).collect() }
+    }
+
     /// How many members must grant a claim. Every set that can gain a lease meets every set that can keep one.
     ///
     /// Without standbys the only rival is a second copy of the home, which grants its own claim too. So the two sets

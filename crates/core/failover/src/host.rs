@@ -116,12 +116,12 @@ impl Failover {
         }
     }
 
-    /// Takes its groups, keys or revisions. It keeps its leases, unless a shard without standbys has other witnesses now.
+    /// Takes its groups, keys or revisions. It keeps its leases.
     pub fn configure(&mut self, config: &Config, now: Instant) {
         let host = config.host;
         assert_eq!(host, self.own.host, "a host keeps its number");
         let (mut seats, mut peers) = (std::mem::take(&mut self.seats), std::mem::take(&mut self.peers));
-        for group in config.groups.iter().cloned() {
+        for group in config.groups.iter().flat_map(Group::divided) {
             let has_key = |member| member == host || config.keys.contains_key(&member);
             assert!(group.members().all(has_key), "host {host} needs a key for each member");
             let revision = config.revision(group.home);
@@ -162,9 +162,13 @@ impl Failover {
 
     /// The lease under which a shard's controllers were started, if it still holds at `now`.
     pub fn lease(&self, shard: HostId, now: Instant) -> Option<Lease> {
-        let seat = self.seat(shard)?;
-        let started_under = seat.running.as_ref()?.epoch;
-        seat.member.lease(now).filter(|lease| lease.epoch == started_under)
+        self.seat(shard)?.lease(now)
+    }
+
+    /// Without standbys: the lease that this host has from one of its witnesses.
+    pub fn lease_from(&self, witness: HostId, now: Instant) -> Option<Lease> {
+        let mut own = self.seats.iter().filter(|seat| seat.home() == self.own.host);
+        own.find(|seat| seat.member.group().includes(witness))?.lease(now)
     }
 
     /// Takes any bytes at all. What is not authentic is counted, and has no other effect.

@@ -4,7 +4,7 @@ use crate::lease::{Member, Process, Stage};
 use crate::peer::{Arrival, Peer};
 use crate::replication::{Inbox, Version};
 use crate::wire::{Fitness, Message};
-use crate::{Group, RecordKey};
+use crate::{Group, Lease, RecordKey};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -39,7 +39,7 @@ impl Seat {
         Self { member, running: None, inbox: Inbox::default(), revision, revised_at: now, told: None }
     }
 
-    /// Whether it can go on in `group`, and so keep its lease. Not if a shard without standbys has other witnesses now.
+    /// Whether it can go on in `group`, and so keep its lease. Without standbys, a seat is for one witness.
     pub fn fits(&self, group: &Group) -> bool {
         let old = self.member.group();
         old == group || (old.home == group.home && old.has_standbys() && group.has_standbys())
@@ -56,6 +56,12 @@ impl Seat {
 
     pub fn home(&self) -> HostId {
         self.member.group().home
+    }
+
+    /// The lease under which the shard was started, if it still holds.
+    pub fn lease(&self, now: Instant) -> Option<Lease> {
+        let started_under = self.running.as_ref()?.epoch;
+        self.member.lease(now).filter(|lease| lease.epoch == started_under)
     }
 
     pub fn has_candidate(&self, host: HostId) -> bool {

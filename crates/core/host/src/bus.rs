@@ -15,6 +15,8 @@ pub(crate) struct Bus {
     pub config: BusConfig,
     /// The index of its shard among the host's.
     pub shard: usize,
+    /// The index of its piece among that shard's.
+    pub piece: usize,
     pub records: Records,
     /// For a controller that starts later.
     pub held: Forecasts,
@@ -48,6 +50,7 @@ impl Bus {
             records: Records::new(records),
             held: held.unwrap_or_default(),
             shard: 0,
+            piece: 0,
             supervising: None,
             since: None,
             running: None,

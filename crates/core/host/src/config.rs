@@ -16,6 +16,8 @@ pub struct Config {
     pub settings: Settings,
     /// The buses that it can run.
     pub buses: Vec<BusConfig>,
+    /// Without standbys, the host of each other bus that is next to one of those.
+    pub adjacent: BTreeMap<BusId, HostId>,
     /// Its number and its groups. A host that is in no group runs its buses on its own authority.
     pub failover: feederwide_failover::Config,
 }
@@ -58,7 +60,7 @@ impl<T: Tap> Host<T> {
     /// Leases are kept in the groups that are the same. Only the controllers whose sites or settings differ start anew.
     /// The others carry on, with their setpoints.
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
-        let Config { settings, mut buses, failover } = config;
+        let Config { settings, mut buses, adjacent, failover } = config;
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
@@ -72,7 +74,7 @@ impl<T: Tap> Host<T> {
 
         self.settings = settings;
         self.forwards.clear();
-        self.regroup(&failover.groups, out);
+        self.regroup(&failover.groups, &adjacent, out);
         if failover.host != self.number {
             self.number = failover.host;
             self.failover = Failover::boot(self.number, self.entropy.draw(), clock_epoch(now), now.instant);
@@ -85,7 +87,7 @@ impl<T: Tap> Host<T> {
     }
 
     /// Divides the buses into their shards.
-    fn regroup(&mut self, groups: &[Group], out: &mut Vec<Output>) {
+    fn regroup(&mut self, groups: &[Group], adjacent: &BTreeMap<BusId, HostId>, out: &mut Vec<Output>) {
         let mut former = std::mem::take(&mut self.shards);
         for home in BTreeSet::from_iter(self.buses.iter().map(|bus| bus.config.home)) {
             let places: Vec<_> =
@@ -93,7 +95,8 @@ impl<T: Tap> Host<T> {
             places.iter().for_each(|&place| self.buses[place].shard = self.shards.len());
             let group = groups.iter().find(|group| group.home == home);
             let kept = former.extract_if(.., |shard| shard.home == home).next();
-            self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places));
+            let pieces = self.divide(&places, adjacent);
+            self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places, pieces));
         }
         out.extend(
             former.iter().filter(|shard| shard.epoch().is_some()).map(|shard| Output::Stopped(shard.home)),

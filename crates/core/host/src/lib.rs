@@ -10,6 +10,7 @@
 //! | `schedule`, `poll` | which controller or supervisor is polled next, and what becomes of its requests |
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
+//! | `piece` | the buses of a shard that have one lease |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
@@ -23,6 +24,7 @@ mod doubt;
 mod forward;
 mod host;
 mod interface;
+mod piece;
 mod poll;
 mod records;
 mod review;

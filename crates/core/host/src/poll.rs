@@ -23,13 +23,16 @@ impl<T: Tap> Host<T> {
         let Running { controller, is_caught_up, doubts, .. } =
             bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
         if let Some(rival) = controller.rival() {
-            let (shard, had_caught_up) = (bus.shard, *is_caught_up);
-            self.give_way(shard, rival, had_caught_up, now.instant, out);
+            let had_caught_up = *is_caught_up;
+            self.give_way(place, rival, had_caught_up, now.instant, out);
             return None;
         }
+        let piece = &shard.pieces[bus.piece];
         if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
-            controller.set_sole_until(shard.confirmed_at());
+            controller.set_sole_until(piece.confirmed_at());
         }
+        let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
+        controller.set_lacks_lease(lacks_lease);
         let mut actions = std::mem::take(&mut self.actions);
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
         controller.set_second_opinion(now.instant, self.failover.second_opinion());
@@ -38,7 +41,7 @@ impl<T: Tap> Host<T> {
         if shard.guard == Guard::Standbys {
             doubts.note_session(controller.session(), now.instant);
         }
-        if doubts.sift(&mut actions, shard.confirmed_at()) {
+        if doubts.sift(&mut actions, piece.confirmed_at()) || lacks_lease {
             shard.awaiting_lease.insert(place);
         }
         if !*is_caught_up && controller.is_caught_up() {
@@ -134,7 +137,7 @@ impl<T: Tap> Host<T> {
         let shard = &mut self.shards[bus.shard];
         let Supervising { supervisor, epoch } = bus.supervising.as_mut().filter(|_| shard.may_act(now))?;
         let is_caught_up = bus.running.as_ref().is_some_and(|running| running.is_caught_up);
-        let mut terms = shard.terms(is_caught_up, self.failover.all_heard_since(shard.home, now));
+        let mut terms = shard.terms(bus.piece, is_caught_up, self.failover.all_heard_since(shard.home, now));
         terms.former_until = terms.former_until.zip(bus.since).map(|(until, since)| until.max(since));
         // A successor may not have reached the devices yet, so after a pause only the group can say that there is none.
         if shard.guard == Guard::Standbys && self.woke_at.is_some_and(|at| terms.confirmed_at <= at) {

@@ -41,20 +41,21 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// A neighbour follows the epoch `rival`, which is higher than that of a shard that runs here.
+    /// A neighbour of the bus at `place` follows the epoch `rival`, which is higher than that of its shard.
     pub(crate) fn give_way(
         &mut self,
-        shard: usize,
+        place: usize,
         rival: Epoch,
         had_caught_up: bool,
         now: Instant,
         out: &mut Vec<Output>,
     ) {
-        let shard = &mut self.shards[shard];
+        let bus = &self.buses[place];
+        let shard = &mut self.shards[bus.shard];
         if shard.guard == Guard::Standbys {
             self.failover.outbid(shard.home, rival, now);
         } else {
-            shard.displace(rival, had_caught_up);
+            shard.displace(bus.piece, rival, had_caught_up);
             self.has_seen_second_copy |= had_caught_up;
             out.push(Output::Stopped(shard.home));
         }
@@ -83,7 +84,7 @@ impl<T: Tap> Host<T> {
         let shard = &mut self.shards[index];
         let lease = self.failover.lease(shard.home, now.instant);
         let has_stopped = shard.stop_unless_under(lease);
-        if shard.set_lease(lease, now.instant) {
+        if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
             for place in awaiting {
                 self.schedule.mark(Task::Controller(place));

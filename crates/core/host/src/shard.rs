@@ -6,10 +6,11 @@
 //! | the group has | the controllers run | without the lease, the devices |
 //! | --- | --- | --- |
 //! | standbys | while this host holds the lease | are left alone: a standby keeps them up |
-//! | only witnesses | always, since nobody else would | keep their setpoints, as the third promise demands |
+//! | only witnesses | always, since nobody else would | keep their setpoints, as the third promise demands, and their buses do not vote |
 
 use crate::Now;
-use feederwide_failover::{Group, Lease};
+use crate::piece::Piece;
+use feederwide_failover::{Failover, Group, Lease};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
@@ -24,8 +25,9 @@ pub(crate) struct Shard {
     pub awaiting_lease: BTreeSet<usize>,
     pub guard: Guard,
     state: State,
-    /// The lease while it is held, and when it was gained. All former leases had ended by then.
-    lease: Option<(Lease, Instant)>,
+    /// With standbys there is just one.
+    pub pieces: Vec<Piece>,
+    witnesses: Vec<HostId>,
     /// When one of its buses was last given a real forecast.
     pub forecast_at: Option<Instant>,
 }
@@ -46,9 +48,9 @@ enum State {
     Stopped,
     /// A controller that starts now gets this epoch.
     Running(Epoch),
-    /// Without standbys: a neighbour follows another incarnation, with the epoch `rival`. If the controllers had not
+    /// Without standbys: a neighbour of `piece` follows another incarnation, with the epoch `rival`. If the controllers had not
     /// caught up yet, that may be only because the wall clock is behind a dead predecessor's.
-    Displaced { rival: Epoch, had_caught_up: bool },
+    Displaced { piece: usize, rival: Epoch, had_caught_up: bool },
 }
 
 impl Shard {
@@ -56,16 +58,34 @@ impl Shard {
         Self { home, ..Self::default() }
     }
 
-    /// Takes the buses and the group that it has after a reload.
-    pub fn regrouped(self, group: Option<&Group>, places: Vec<usize>) -> Self {
+    /// Takes the group and the buses that it has after a reload, with the hosts next to each piece of those.
+    pub fn regrouped(
+        mut self,
+        group: Option<&Group>,
+        places: Vec<usize>,
+        pieces: Vec<BTreeSet<HostId>>,
+    ) -> Self {
         let guard = match group {
             Some(group) if group.has_standbys() => Guard::Standbys,
             Some(_) => Guard::Witnesses,
             None => Guard::Nobody,
         };
-        // Neighbours accept the controllers that the reload restarts only with a higher epoch.
-        let state = self.epoch().map_or(self.state, |epoch| State::Running(Epoch(epoch.0.saturating_add(1))));
-        Self { places, awaiting_lease: BTreeSet::new(), guard, state, ..self }
+        let state = match self.state {
+            State::Stopped => State::Stopped,
+            // Neighbours accept the controllers that the reload restarts only with a higher epoch.
+            State::Running(Epoch(epoch)) => State::Running(Epoch(epoch.saturating_add(1))),
+            State::Displaced { piece, rival, had_caught_up } => {
+                let same = pieces.iter().position(|adjacent| *adjacent == self.pieces[piece].adjacent);
+                State::Displaced { piece: same.unwrap_or(0), rival, had_caught_up }
+            }
+        };
+        let kept = |adjacent| {
+            let kept = self.pieces.extract_if(.., |piece| piece.adjacent == adjacent).next();
+            kept.unwrap_or_else(|| Piece::new(adjacent))
+        };
+        let pieces = pieces.into_iter().map(kept).collect();
+        let witnesses = group.map(|group| group.witnesses.clone()).unwrap_or_default();
+        Self { places, awaiting_lease: BTreeSet::new(), guard, state, pieces, witnesses, ..self }
     }
 
     /// The epoch for its controllers, if it is running.
@@ -77,34 +97,40 @@ impl Shard {
         matches!(self.state, State::Displaced { .. })
     }
 
-    /// Whether its controllers may be polled. The lease may have ended unnoticed, during a pause.
+    /// Whether its controllers may be polled.
     pub fn may_act(&self, now: Instant) -> bool {
-        self.epoch().is_some()
-            && (self.guard != Guard::Standbys || self.lease.is_some_and(|(lease, _)| now < lease.expires))
+        self.epoch().is_some() && (self.guard != Guard::Standbys || self.pieces[0].has_lease(now))
     }
 
-    /// Takes the group's lease as it is now. Returns whether that is news.
-    pub fn set_lease(&mut self, lease: Option<Lease>, now: Instant) -> bool {
-        let own = Lease { epoch: Epoch(0), expires: Instant::NEVER };
-        let lease = if self.guard == Guard::Nobody { Some(own) } else { lease };
-        let kept = self.lease.filter(|(known, _)| Some(known.epoch) == lease.map(|lease| lease.epoch));
-        let held = lease.map(|lease| (lease, kept.map_or(now, |(_, gained)| gained)));
-        std::mem::replace(&mut self.lease, held) != held
+    /// Takes the leases as they are now. Returns whether that is news.
+    ///
+    /// A tree that lies wholly on this host has no witness. It borrows the others' only if the host `has_second_copy`.
+    pub fn set_leases(&mut self, failover: &Failover, has_second_copy: bool, now: Instant) -> bool {
+        let others = if has_second_copy { &self.witnesses[..] } else { &[] };
+        let mut is_news = false;
+        for piece in &mut self.pieces {
+            let lease = match self.guard {
+                Guard::Standbys => failover.lease(self.home, now),
+                Guard::Witnesses | Guard::Nobody => piece.joint_lease(others, failover, now),
+            };
+            is_news |= piece.set_lease(lease, now);
+        }
+        is_news
     }
 
     /// With standbys, stops it if it runs under another lease than this. Returns whether it did.
     pub fn stop_unless_under(&mut self, lease: Option<Lease>) -> bool {
         let has_ended = self.guard == Guard::Standbys
             && self.epoch().is_some()
-            && self.lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
+            && self.pieces[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
         if has_ended {
             self.state = State::Stopped;
         }
         has_ended
     }
 
-    pub fn displace(&mut self, rival: Epoch, had_caught_up: bool) {
-        self.state = State::Displaced { rival, had_caught_up };
+    pub fn displace(&mut self, piece: usize, rival: Epoch, had_caught_up: bool) {
+        self.state = State::Displaced { piece, rival, had_caught_up };
     }
 
     /// Starts it, if it is not running and may. Returns its epoch if so.
@@ -115,12 +141,12 @@ impl Shard {
         let by_clock = clock_epoch(now);
         let epoch = match (self.state, self.guard) {
             (State::Running(_), _) => return None,
-            (_, Guard::Standbys) => self.lease?.0.epoch,
+            (_, Guard::Standbys) => self.pieces[0].lease?.0.epoch,
             (State::Stopped, _) => by_clock,
-            (State::Displaced { rival, had_caught_up }, _) => {
+            (State::Displaced { piece, rival, had_caught_up }, _) => {
                 let is_needed =
                     !had_caught_up || self.forecast_at.is_some_and(|at| now.instant < at + DEADLINE);
-                self.lease.filter(|_| is_needed)?;
+                self.pieces[piece].lease.filter(|_| is_needed)?;
                 by_clock.max(Epoch(rival.0.saturating_add(1)))
             }
         };
@@ -128,21 +154,12 @@ impl Shard {
         Some(epoch)
     }
 
-    /// When the lease was gained, if it is held.
-    pub fn leased_since(&self) -> Option<Instant> {
-        self.lease.map(|(_, gained)| gained)
-    }
-
-    /// The latest time at which no other copy of the host is known to have had the lease.
-    pub fn confirmed_at(&self) -> Instant {
-        self.lease.map(|(lease, _)| lease.confirmed_at()).unwrap_or_default()
-    }
-
     /// What may be done to a bus's devices. Until its controller has caught up, it gives them no orders.
-    pub fn terms(&self, is_caught_up: bool, all_heard_since: Instant) -> Terms {
-        let expires = self.lease.map(|(lease, _)| lease.expires).unwrap_or_default();
+    pub fn terms(&self, piece: usize, is_caught_up: bool, all_heard_since: Instant) -> Terms {
+        let lease = self.pieces[piece].lease;
+        let expires = lease.map(|(lease, _)| lease.expires).unwrap_or_default();
         let renew_until = if self.guard == Guard::Standbys { expires } else { Instant::NEVER };
-        match self.lease {
+        match lease {
             // A standby marks them at once, so that a paused predecessor finds them changed even if it never catches up.
             Some((lease, gained)) if is_caught_up || self.guard == Guard::Standbys => Terms {
                 change_until: expires,

@@ -64,7 +64,8 @@ impl<T: Tap> Host<T> {
         let is_ready = |shard: &Shard| match (shard.epoch(), self.settings.devices) {
             (None, _) => shard.guard == Guard::Standbys,
             (Some(_), Some(timing)) => {
-                shard.leased_since().is_some_and(|since| since + timing.write_delay <= now)
+                let is_settled = |(_, gained): (_, Instant)| gained + timing.write_delay <= now;
+                shard.pieces.iter().all(|piece| piece.lease.is_some_and(is_settled))
             }
             (Some(_), None) => true,
         };

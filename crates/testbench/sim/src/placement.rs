@@ -148,6 +148,7 @@ impl<'a> Placement<'a> {
                 devices: Some(options.devices.timing),
             },
             buses: plan.buses.iter().map(bus).collect(),
+            adjacent: Default::default(),
             failover: feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s },
         }
     }

@@ -80,6 +80,7 @@ pub struct Controller {
     checkpoint_due: Option<Instant>,
     corrupt_records: u32,
     solves: u64,
+    lacks_lease: bool,
 }
 
 impl Controller {
@@ -144,6 +145,7 @@ impl Controller {
             checkpoint_due: None,
             corrupt_records,
             solves: 0,
+            lacks_lease: false,
         }
     }
 
@@ -196,6 +198,13 @@ impl Controller {
     /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
     pub fn set_sole_until(&mut self, until: Instant) {
         self.voting.agreement.set_sole(until);
+    }
+
+    /// Says whether its host lacks the lease to change the devices. The bus then does not vote, since it could not apply.
+    pub fn set_lacks_lease(&mut self, lacks_lease: bool) {
+        if std::mem::replace(&mut self.lacks_lease, lacks_lease) != lacks_lease {
+            self.voting.agreement.on_setpoints_changed();
+        }
     }
 
     /// The newest session that it has heard of.
@@ -316,6 +325,7 @@ impl Controller {
             policy: self.tree_wide.settings().policy,
             is_provisional: self.is_provisional(),
             slopes: self.tree_wide.slopes(),
+            lacks_lease: self.lacks_lease,
         };
         self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)
     }

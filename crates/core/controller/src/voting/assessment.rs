@@ -19,6 +19,7 @@ pub(crate) struct Basis<'a> {
     pub is_provisional: bool,
     /// For each device, how steep its curve may be.
     pub slopes: &'a [f64],
+    pub lacks_lease: bool,
 }
 
 impl Basis<'_> {
@@ -43,6 +44,9 @@ pub(super) fn assess(
     let Some(problem) = iteration.solved_problem().filter(|_| iteration.session() == request.session) else {
         return Assessment::NotReady;
     };
+    if basis.lacks_lease {
+        return Assessment::Blocked(Objection::NoLease);
+    }
     if iteration.has_lost_stepper() {
         return Assessment::Blocked(Objection::UnknownPosition);
     }

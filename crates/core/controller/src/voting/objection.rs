@@ -19,6 +19,11 @@ pub(crate) enum Objection {
     /// A proof holds only for the positions that it was made for.
     #[error("it cannot read the position of a regulator or capacitor")]
     UnknownPosition,
+    /// It could not carry out a commit.
+    #[error(
+        "its host may not change the devices, since the hosts next to it have not all granted it the lease"
+    )]
+    NoLease,
     /// The solver finds that no setpoints keep this limit.
     #[error("{0}")]
     Infeasible(Violation),

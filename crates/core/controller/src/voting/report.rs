@@ -137,6 +137,7 @@ impl From<Objection> for Cause {
         match objection {
             Objection::Mismatch(Parameter::Solver | Parameter::Policy, _) => Self::DifferentSettings,
             Objection::UnknownPosition => Self::Silent,
+            Objection::NoLease => Self::NoLease,
             Objection::PartlyAdvisory => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,

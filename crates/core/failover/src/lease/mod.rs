@@ -26,12 +26,14 @@
 //! leaves after the takeover is never granted. What matters most must therefore wait for a *renewal*, not just a lease.
 //!
 //! `grantor` and `claimant` hold those rules. `member` decides when to claim and when to give up, which affects only
-//! how soon a lease is held.
+//! how soon a lease is held. `joint` is for hosts without standbys.
 
 mod claimant;
 mod grantor;
+mod joint;
 mod member;
 
+pub use joint::Joint;
 pub use member::Member;
 
 use feederwide_model::{Epoch, HostId, Instant};

@@ -212,9 +212,11 @@ impl Bundle {
         let plan = self.part.failover.clone().unwrap_or_default();
         let key = |peer| Ok((peer, self.keys.of_host(&plan, peer)?));
         let keys = plan.peers().into_iter().map(key).collect::<Result<_, _>>()?;
+        let homes = plan.candidates.iter().filter_map(|(&bus, hosts)| Some((bus, *hosts.first()?)));
+        let adjacent = homes.filter(|_| !plan.has_standbys()).collect();
         let FailoverPlan { host, groups, revisions, .. } = plan;
         let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s };
-        Ok(feederwide_host::Config { settings, buses, failover })
+        Ok(feederwide_host::Config { settings, buses, adjacent, failover })
     }
 
     fn check(&self) -> Result<(), BundleError> {

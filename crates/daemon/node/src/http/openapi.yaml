@@ -331,6 +331,6 @@ components:
             malformed: { type: integer }
             unauthentic: { type: integer }
     Phase: { type: string, enum: [joining, idle, solving, voted, released, local_control, applied, failed, in_doubt, displaced] }
-    Cause: { type: string, enum: [silent, no_forecast, different_settings, different_prices, different_issue_times, limit, unproved, inexact, forgotten, superseded, out_of_time] }
+    Cause: { type: string, enum: [silent, no_forecast, no_lease, different_settings, different_prices, different_issue_times, limit, unproved, inexact, forgotten, superseded, out_of_time] }
     DeviceState: { type: string, enum: [following, released, unconfirmed, lapsed] }
     EventKind: { type: string, enum: [forecast, converged, decide, release, apply, failed, in_doubt] }

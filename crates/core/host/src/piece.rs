@@ -1,0 +1,78 @@
+//! The buses of a shard that have one lease. With standbys that is all of them.
+//!
+//! Without, a host's buses may be in several trees, and each must keep the promises on its own. So buses that are
+//! connected within the host need only the hosts next to them, which they need for a session too.
+
+use crate::Host;
+use feederwide_failover::lease::Joint;
+use feederwide_failover::{Failover, Lease};
+use feederwide_model::{BusId, Epoch, HostId, Instant};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What buses that no other host has a say in grant themselves.
+const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
+
+#[derive(Default)]
+pub(crate) struct Piece {
+    /// Without standbys, the hosts of the buses next to it.
+    pub adjacent: BTreeSet<HostId>,
+    joint: Joint,
+    /// The lease while it is held, and when it was gained. All former leases had ended by then.
+    pub lease: Option<(Lease, Instant)>,
+}
+
+impl Piece {
+    pub fn new(adjacent: BTreeSet<HostId>) -> Self {
+        Self { adjacent, ..Self::default() }
+    }
+
+    /// Its lease from the hosts next to it. If there are none, it asks the `others`.
+    pub fn joint_lease(&mut self, others: &[HostId], failover: &Failover, now: Instant) -> Option<Lease> {
+        let witnesses = self.adjacent.iter().chain(others.iter().filter(|_| self.adjacent.is_empty()));
+        let leases = Vec::from_iter(witnesses.map(|&witness| failover.lease_from(witness, now)));
+        if leases.is_empty() { Some(OWN_LEASE) } else { self.joint.follow(&leases) }
+    }
+
+    /// Takes the lease as it is now. Returns whether that is news.
+    pub fn set_lease(&mut self, lease: Option<Lease>, now: Instant) -> bool {
+        let kept = self.lease.filter(|(known, _)| Some(known.epoch) == lease.map(|lease| lease.epoch));
+        let held = lease.map(|lease| (lease, kept.map_or(now, |(_, gained)| gained)));
+        std::mem::replace(&mut self.lease, held) != held
+    }
+
+    /// The lease may have ended unnoticed, during a pause.
+    pub fn has_lease(&self, now: Instant) -> bool {
+        self.lease.is_some_and(|(lease, _)| now < lease.expires)
+    }
+
+    /// The latest time at which no other copy of the host is known to have had the lease.
+    pub fn confirmed_at(&self) -> Instant {
+        self.lease.map(|(lease, _)| lease.confirmed_at()).unwrap_or_default()
+    }
+}
+
+impl<T> Host<T> {
+    /// Divides the buses at `places` into pieces, and returns the hosts next to each. `homes` has those of other buses.
+    pub(crate) fn divide(
+        &mut self,
+        places: &[usize],
+        homes: &BTreeMap<BusId, HostId>,
+    ) -> Vec<BTreeSet<HostId>> {
+        let mut left =
+            BTreeMap::from_iter(places.iter().map(|&place| (self.buses[place].config.site.bus, place)));
+        let mut pieces = Vec::new();
+        while let Some((_, first)) = left.pop_first() {
+            let (mut connected, mut adjacent, mut visited) = (vec![first], BTreeSet::new(), 0);
+            while let Some(&place) = connected.get(visited) {
+                let neighbours = &self.buses[place].config.site.neighbours;
+                connected.extend(neighbours.iter().filter_map(|other| left.remove(other)));
+                adjacent.extend(neighbours.iter().filter_map(|other| homes.get(other)));
+                visited += 1;
+            }
+            let piece = pieces.iter().position(|known| *known == adjacent).unwrap_or(pieces.len());
+            pieces.extend((piece == pieces.len()).then_some(adjacent));
+            connected.iter().for_each(|&place| self.buses[place].piece = piece);
+        }
+        pieces
+    }
+}
