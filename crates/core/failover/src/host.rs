@@ -80,7 +80,7 @@ pub struct Failover {
     /// The seed of the next new peer's secret.
     secret: Key,
     rate_bit_s: Option<u64>,
-    has_working_disk: bool,
+    pub(crate) has_working_disk: bool,
     wall_clock: WallClock,
     booted_at: Instant,
     /// The wall clock then, in milliseconds.

@@ -86,7 +86,11 @@ impl Failover {
             Some(_) => Role::Standby,
             None => Role::Witness,
         };
-        let spare_candidates = group.candidates().filter(is_up).count().saturating_sub(1);
+        let can_save = |host: &HostId| {
+            let peer = self.peers.iter().find(|peer| peer.host == *host);
+            peer.map_or(self.has_working_disk, |peer| peer.state.has_working_disk)
+        };
+        let spare_candidates = group.candidates().filter(is_up).filter(can_save).count().saturating_sub(1);
         let spare_members = group.members().filter(is_up).count().saturating_sub(group.quorums().to_gain);
         ShardStatus {
             home: group.home,

@@ -16,7 +16,9 @@ impl Snapshot {
     pub fn problem(&self) -> Option<String> {
         let of_buses =
             [second_copy, device_problem, link_problem, void_proof, session_problem, missing_forecast];
-        self.version_problem()
+        (!self.node.has_working_disk)
+            .then(|| "its disk is full, or takes over 3 s to sync".to_owned())
+            .or_else(|| self.version_problem())
             .or_else(|| self.failover_problem())
             .or_else(|| Some(format!("no connection to the broker: {}", self.node.broker_problem.as_ref()?)))
             .or_else(|| of_buses.iter().find_map(|problem| self.buses.iter().find_map(problem)))

@@ -156,6 +156,7 @@ fn of_node(answers: &Answers, host: usize, Snapshot { node, buses }: &Snapshot) 
         node.clock_error_s
             .filter(|&error| error != 0.0)
             .map(|error| format!("its clock is {error:+.0} s off")),
+        (!node.has_working_disk).then(|| "its disk is full, or takes over 3 s to sync".to_owned()),
         (node.store.failures > 0).then(|| format!("its disk has refused {} writes", node.store.failures)),
     ]
 }
