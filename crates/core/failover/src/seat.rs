@@ -14,6 +14,9 @@ use std::time::Duration;
 /// leaves time for a new bundle to reach the holder too.
 const HANDOVER_AFTER: Duration = Duration::from_secs(10);
 
+/// An epoch that a grant makes this host choose must be credible to members whose clocks are behind, too.
+const CLOCKS_DIFFER_MS: u64 = 10_000;
+
 #[derive(Clone, Debug)]
 pub(crate) struct Seat {
     pub member: Member,
@@ -68,13 +71,23 @@ impl Seat {
         self.member.group().rank_of(host).is_some()
     }
 
-    /// Takes what a message from `peer` says of this shard's lease.
-    pub fn hear(&mut self, peer: &mut Peer, message: &Message, arrival: Arrival, now: Instant) {
+    /// Takes what a message from `peer` says of this shard's lease, apart from epochs that are above `credible`.
+    pub fn hear(
+        &mut self,
+        peer: &mut Peer,
+        message: &Message,
+        arrival: Arrival,
+        credible: Epoch,
+        now: Instant,
+    ) {
         let (from, home) = (Process { host: peer.host, nonce: message.stamp.nonce }, self.home());
         for &(_, claim) in message.news.claims.iter().filter(|(of, _)| *of == home) {
-            // A release is true whenever it was sent, and may come from a holder that can no longer hear anybody.
-            let counts =
-                claim.stage == Stage::Released || matches!(arrival, Arrival::Newest | Arrival::First);
+            let counts = match claim.stage {
+                // A release is true whenever it was sent, and may come from a holder that can no longer hear anybody.
+                Stage::Released => true,
+                Stage::Chosen(epoch) if epoch > credible => false,
+                Stage::Asking | Stage::Chosen(_) => matches!(arrival, Arrival::Newest | Arrival::First),
+            };
             if counts && self.member.on_claim(from, claim, message.stamp.at, now) {
                 peer.hurry(now);
             }
@@ -82,7 +95,9 @@ impl Seat {
         for &(_, grant) in
             message.news.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale)
         {
-            self.member.on_grant(from, grant, now);
+            if grant.highest <= Some(Epoch(credible.0 - CLOCKS_DIFFER_MS)) {
+                self.member.on_grant(from, grant, now);
+            }
         }
     }
 

@@ -53,6 +53,11 @@ impl WallClock {
         UnixTime::from_micros(own.as_micros().saturating_add(self.correction_us))
     }
 
+    /// The corrected time.
+    pub fn corrected(&self, now: Instant) -> UnixTime {
+        UnixTime::from_micros(self.own(now).as_micros().saturating_add(self.correction_us))
+    }
+
     /// What the host's own clock shows.
     pub fn own(&self, now: Instant) -> UnixTime {
         UnixTime::from_micros(self.own_offset_us.saturating_add_unsigned(now.as_micros()))
