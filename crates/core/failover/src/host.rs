@@ -139,6 +139,10 @@ impl Failover {
             });
             peer.set_keys(keys);
             seats.iter().for_each(|dropped| peer.outbox.forget(dropped.home()));
+            // It may be a candidate only from now on, and have told of its new bundle already.
+            if peer.takes_copies(now) {
+                self.seats.iter().for_each(|seat| seat.copy_all_to(&mut peer));
+            }
             self.peers.push(peer);
         }
         self.rate_bit_s = config.rate_bit_s;
@@ -173,13 +177,19 @@ impl Failover {
 
     /// Takes any bytes at all. What is not authentic is counted, and has no other effect.
     ///
-    /// Returns a link's datagram if another host asks this one to [forward](Self::forward) that.
-    pub fn on_datagram(&mut self, datagram: &[u8], now: Instant) -> Option<Forward> {
+    /// Returns a link's datagram if another host asks this one to [forward](Self::forward) that. A copy is taken only if
+    /// the host `has_room` in its shard for a record with that key and so many bytes, which is all that bounds them.
+    pub fn on_datagram(
+        &mut self,
+        datagram: &[u8],
+        has_room: impl FnMut(HostId, RecordKey, usize) -> bool,
+        now: Instant,
+    ) -> Option<Forward> {
         self.notice_stall(now);
         let place =
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
         match place.and_then(|place| Some((place, self.peers[place].envelope.open(datagram)?))) {
-            Some((place, Body::Message(message))) => self.hear(place, &message, now),
+            Some((place, Body::Message(message))) => self.hear(place, &message, has_room, now),
             Some((_, Body::Forward(forward))) => return Some(forward),
             None => self.rejected += 1,
         }
@@ -298,7 +308,13 @@ impl Failover {
         }
     }
 
-    fn hear(&mut self, place: usize, message: &Message, now: Instant) {
+    fn hear(
+        &mut self,
+        place: usize,
+        message: &Message,
+        mut has_room: impl FnMut(HostId, RecordKey, usize) -> bool,
+        now: Instant,
+    ) {
         let peer = &mut self.peers[place];
         let revisions = peer.state.revisions.clone();
         let arrival = peer.receive(message, self.own.nonce, now);
@@ -324,8 +340,9 @@ impl Failover {
                 let are_candidates = seat.has_candidate(self.own.host) && seat.has_candidate(peer.host);
                 seat.home() == shard && seat.running.is_none() && are_candidates
             };
-            let record =
-                self.seats.iter_mut().find(is_standing_by).and_then(|seat| seat.inbox.take(fragment, now));
+            let Some(seat) = self.seats.iter_mut().find(is_standing_by) else { continue };
+            let fits = fragment.record_bytes_max().is_some_and(|bytes| has_room(shard, fragment.key, bytes));
+            let record = if fits { seat.inbox.take(fragment, now) } else { None };
             self.stores.extend(record.map(|(key, record)| Action::Store { shard, key, record }));
         }
     }

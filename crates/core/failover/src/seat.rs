@@ -90,6 +90,9 @@ impl Seat {
             };
             if counts && self.member.on_claim(from, claim, message.stamp.at, now) {
                 peer.hurry(now);
+                if let Stage::Chosen(epoch) = claim.stage {
+                    self.inbox.forget_above(epoch);
+                }
             }
         }
         for &(_, grant) in

@@ -62,7 +62,7 @@ impl Fleet {
             self.now = self.now + STEP;
             while let Some((_, to, datagram)) = self.in_flight.pop_front_if(|(due, ..)| *due <= self.now) {
                 if let Some(host) = &mut self.hosts[to.0 as usize] {
-                    host.on_datagram(&datagram, self.now);
+                    host.on_datagram(&datagram, |_, _, _| true, self.now);
                 }
             }
             // Hosts are sometimes a step late, so that their heartbeats drift apart.

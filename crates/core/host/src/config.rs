@@ -81,9 +81,13 @@ impl<T: Tap> Host<T> {
         }
         self.failover.configure(&failover, now.instant);
         // The buses' places have changed.
-        self.bus_numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
+        let numbers = self.buses.iter().map(|bus| bus.config.site.bus).collect();
+        let has_other_buses = std::mem::replace(&mut self.bus_numbers, numbers) != self.bus_numbers;
         (self.schedule, self.saving) = (Schedule::new(self.buses.len()), (0..self.buses.len()).collect());
         (self.review_due, self.has_boots_pending) = (now.instant, true);
+        if has_other_buses {
+            self.adopt_strays(now.instant, out);
+        }
     }
 
     /// Divides the buses into their shards.

@@ -1,6 +1,7 @@
 //! A host's state, and its inputs.
 
 use crate::bus::{Bus, Running};
+use crate::copies::Strays;
 use crate::disk::Disk;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Shard, clock_epoch};
@@ -30,6 +31,7 @@ pub struct Host<T = ()> {
     pub(crate) shards: Vec<Shard>,
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
+    pub(crate) strays: Strays,
     pub(crate) schedule: Schedule,
     /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
@@ -83,6 +85,7 @@ impl<T: Tap> Host<T> {
             shards: Vec::new(),
             failover: Failover::boot(config.failover.host, entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
+            strays: Strays::default(),
             schedule: Schedule::default(),
             saving: Vec::new(),
             review_due: now.instant,
@@ -102,7 +105,8 @@ impl<T: Tap> Host<T> {
     /// Takes any bytes at all. Those that are not refused here are still to be authenticated.
     pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Refusal> {
         if sender_of(datagram).is_some() {
-            let forward = self.failover.on_datagram(datagram, now);
+            let has_room = |shard, key, bytes| self.strays.admit(&self.buses, shard, key, bytes);
+            let forward = self.failover.on_datagram(datagram, has_room, now);
             self.forwards.extend(forward.and_then(|forward| self.onward(forward)));
             self.review_due = now;
             return Ok(());

@@ -14,11 +14,13 @@
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
+//! | `copies` | which copies of another host's records it takes |
 //! | `disk`, `records` | which writes are durable, and whether the disk works |
 //! | `config` | what a host is told, and how it takes a new bundle while it runs |
 
 mod bus;
 mod config;
+mod copies;
 mod disk;
 mod doubt;
 mod forward;

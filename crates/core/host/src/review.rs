@@ -4,7 +4,6 @@ use crate::bus::Incarnation;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{Forecasts, Slot};
 use feederwide_failover::Action;
 use feederwide_model::{Epoch, Instant};
 use std::time::Duration;
@@ -27,12 +26,8 @@ impl<T: Tap> Host<T> {
                 Action::Transmit { to, datagram, train } => {
                     out.push(Output::ToHost { host: to, datagram, train })
                 }
-                Action::Store { shard, key: (bus, slot), record } => {
-                    // A host may send only the controllers' records of the shard that it runs.
-                    let place = self.place_of(bus).filter(|&place| self.buses[place].config.home == shard);
-                    if let Some(place) = place.filter(|_| Slot(slot) != Forecasts::SLOT) {
-                        self.write(place, Slot(slot), record.into(), None, now.instant, out);
-                    }
+                Action::Store { shard, key, record } => {
+                    self.store_copy(shard, key, record.into(), now.instant, out)
                 }
             }
         }

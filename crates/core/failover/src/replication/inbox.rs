@@ -1,7 +1,7 @@
 //! Puts the fragments of one shard's records together, in whatever order they arrive.
 
 use super::{Fragment, RecordKey, Version};
-use feederwide_model::Instant;
+use feederwide_model::{Epoch, Instant};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,7 @@ impl Inbox {
         let Fragment { key, version, index, count, bytes, .. } = fragment;
         let is_outdated = self.complete.get(&key).is_some_and(|&complete| version <= complete)
             || self.partial.get(&key).is_some_and(|&(partial, _)| version < partial);
-        if is_outdated || index >= count {
+        if is_outdated {
             return None;
         }
         let same_version = self.partial.remove(&key).filter(|&(partial, _)| partial == version);
@@ -41,6 +41,13 @@ impl Inbox {
         let record: Vec<u8> = parts.into_values().flatten().collect();
         self.recent.insert(key, (now, record.as_slice().into()));
         Some((key, record))
+    }
+
+    /// A lease with this epoch has begun. A higher one in a version is false, and would keep all true copies out.
+    pub fn forget_above(&mut self, epoch: Epoch) {
+        self.complete.retain(|_, version| version.0 <= epoch);
+        self.partial.retain(|_, (version, _)| version.0 <= epoch);
+        self.recent.retain(|key, _| self.complete.contains_key(key));
     }
 
     /// Takes out the records that have come lately.

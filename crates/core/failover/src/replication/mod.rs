@@ -33,11 +33,19 @@ pub(crate) type Version = (Epoch, u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Fragment {
     pub shard: HostId,
-    key: RecordKey,
+    pub key: RecordKey,
     version: Version,
     index: u16,
     count: u16,
     bytes: Vec<u8>,
+}
+
+impl Fragment {
+    /// The most bytes that its record can have, unless no honest host could have sent it.
+    pub fn record_bytes_max(&self) -> Option<usize> {
+        let is_sound = self.index < self.count && self.bytes.len() <= FRAGMENT_BYTES;
+        is_sound.then_some(usize::from(self.count) * FRAGMENT_BYTES)
+    }
 }
 
 #[cfg(test)]

@@ -48,9 +48,10 @@ struct Batch {
 }
 
 impl Outbox {
-    /// Queues a record in place of any older version.
+    /// Queues a record in place of any older version. One of over 50 MB is no true record, and is left out.
     pub fn push(&mut self, shard: HostId, key: RecordKey, version: Version, bytes: Arc<[u8]>) {
-        let missing: Vec<u16> = (0..fragment_count(&bytes)).collect();
+        let Some(count) = fragment_count(&bytes) else { return };
+        let missing: Vec<u16> = (0..count).collect();
         self.records_queued += 1;
         let number = self.records_queued;
         self.unsent.extend(missing.iter().map(|&index| ((number, index), key)));
@@ -121,10 +122,10 @@ impl Outbox {
         let &Unacknowledged { shard, version, ref bytes, .. } =
             self.records.get(&key).filter(|record| record.number == queued)?;
         let part = bytes.chunks(FRAGMENT_BYTES).nth(index.into()).unwrap_or_default();
-        Some(Fragment { shard, key, version, index, count: fragment_count(bytes), bytes: part.to_vec() })
+        Some(Fragment { shard, key, version, index, count: fragment_count(bytes)?, bytes: part.to_vec() })
     }
 }
 
-fn fragment_count(record: &[u8]) -> u16 {
-    record.len().div_ceil(FRAGMENT_BYTES).max(1).try_into().expect("no record comes near 50 MB")
+fn fragment_count(record: &[u8]) -> Option<u16> {
+    record.len().div_ceil(FRAGMENT_BYTES).max(1).try_into().ok()
 }

@@ -1,0 +1,95 @@
+//! Which copies of another host's records this one takes.
+//!
+//! That host may be compromised, so each bus has room only for what its controller could save. Or it may have a newer
+//! bundle, with buses that this host does not know yet. Their records are kept in memory, in bounded room, because their
+//! sender may be gone by the time that the bundle arrives here.
+
+use crate::bus::Bus;
+use crate::{Host, Output, Record, Tap};
+use feederwide_controller::{ITERATE_SLOT, Slot};
+use feederwide_failover::RecordKey;
+use feederwide_model::{HostId, Instant, Site};
+use std::collections::BTreeMap;
+
+/// For the unknown buses of one shard.
+const STRAY_BYTES_MAX: usize = 16 << 20;
+
+/// The records of buses that this host does not know, by shard.
+#[derive(Default)]
+pub(crate) struct Strays(BTreeMap<HostId, Room>);
+
+#[derive(Default)]
+struct Room {
+    /// With the bytes that are set aside for each.
+    records: BTreeMap<RecordKey, (usize, Option<Record>)>,
+    bytes: usize,
+}
+
+impl Strays {
+    /// Whether a copy of so many `bytes` may be taken. If its bus is unknown, this sets the room aside.
+    pub fn admit(
+        &mut self,
+        buses: &[Bus],
+        shard: HostId,
+        key @ (bus, slot): RecordKey,
+        bytes: usize,
+    ) -> bool {
+        if let Ok(place) = buses.binary_search_by_key(&bus, |bus| bus.config.site.bus) {
+            let config = &buses[place].config;
+            return config.home == shard && bytes <= room_for(&config.site, Slot(slot));
+        }
+        let room = self.0.entry(shard).or_default();
+        let more = bytes.saturating_sub(room.records.get(&key).map_or(0, |&(set_aside, _)| set_aside));
+        let fits = room.bytes + more <= STRAY_BYTES_MAX;
+        if fits {
+            room.records.entry(key).or_default().0 += more;
+            room.bytes += more;
+        }
+        fits
+    }
+}
+
+/// Several times the bytes that a controller's record can have. Only votes are many, and their copies are short.
+pub(crate) fn room_for(site: &Site, slot: Slot) -> usize {
+    let parts = site.neighbours.len() + site.equipment().count();
+    match slot {
+        Slot(0) | ITERATE_SLOT => 16_384 + 4096 * parts,
+        _ if slot < ITERATE_SLOT => 1536 + 256 * parts,
+        _ => 0,
+    }
+}
+
+impl<T: Tap> Host<T> {
+    /// Saves a copy, or keeps it until its bus is known.
+    pub(crate) fn store_copy(
+        &mut self,
+        shard: HostId,
+        key: RecordKey,
+        record: Record,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(place) = self.place_of(key.0) else {
+            if let Some((_, kept)) = self.strays.0.get_mut(&shard).and_then(|room| room.records.get_mut(&key))
+            {
+                *kept = Some(record);
+            }
+            return;
+        };
+        let (config, slot) = (&self.buses[place].config, Slot(key.1));
+        if config.home == shard && (1..=room_for(&config.site, slot)).contains(&record.len()) {
+            self.write(place, slot, record, None, now, out);
+        }
+    }
+
+    /// The host has other buses now. Saves the records that were waiting for them, and drops the rest.
+    pub(crate) fn adopt_strays(&mut self, now: Instant, out: &mut Vec<Output>) {
+        for (shard, room) in std::mem::take(&mut self.strays.0) {
+            for (key, record) in
+                room.records.into_iter().filter_map(|(key, (_, record))| Some((key, record?)))
+            {
+                self.store_copy(shard, key, record, now, out);
+            }
+        }
+    }
+}
