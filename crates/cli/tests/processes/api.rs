@@ -107,6 +107,7 @@ fn on_a_full_disk_nothing_is_confirmed_or_applied_until_there_is_room() {
             !post.is_finished() && !phases.contains("released") && !phases.contains("applied"),
             "{phases}"
         );
+        wait_until("it says so", || host.shown().contains("its disk is full"));
         host.limit_file_size(None);
         post.join().unwrap();
     });

@@ -190,7 +190,11 @@ impl Failover {
             wire::sender_of(datagram).and_then(|host| self.peers.iter().position(|peer| peer.host == host));
         match place.and_then(|place| Some((place, self.peers[place].envelope.open(datagram)?))) {
             Some((place, Body::Message(message))) => self.hear(place, &message, has_room, now),
-            Some((_, Body::Forward(forward))) => return Some(forward),
+            Some((place, Body::Forward(echo, forward))) => {
+                return self.peers[place]
+                    .is_new_forward(datagram, echo, self.own.nonce, now)
+                    .then_some(forward);
+            }
             None => self.rejected += 1,
         }
         None
@@ -199,22 +203,18 @@ impl Failover {
     /// Wraps a datagram from one of a shard's buses for each other candidate that is heard. Send each to its host, once.
     ///
     /// This is the way round a cut between two live hosts. A shard's standbys have the addresses and the keys of its links
-    /// already, so they learn nothing new. They keep no state for it, and the link drops the duplicates.
+    /// already, so they learn nothing new. Each passes it on once, and the link drops the duplicates.
     ///
     /// ```text
     /// holder ─────────╳─────────► the neighbour's host
     ///    └──────► standby ──────────────┘
     /// ```
     pub fn forward(&self, shard: HostId, forward: Forward, now: Instant) -> Vec<(HostId, Vec<u8>)> {
-        let (addressee, body) = (forward.host, Body::Forward(forward));
         let usable =
-            self.other_candidates(shard).filter(|peer| peer.is_heard(now) && Some(peer.host) != addressee);
-        let wrapped = Vec::from_iter(usable.map(|peer| (peer.host, peer.envelope.seal(&body))));
-        assert!(
-            wrapped.iter().all(|(_, bytes)| bytes.len() <= MAX_PAYLOAD_BYTES),
-            "links leave room for this"
-        );
-        wrapped
+            self.other_candidates(shard).filter(|peer| peer.is_heard(now) && Some(peer.host) != forward.host);
+        let wrapped = usable.filter_map(|peer| Some((peer.host, peer.wrap(forward.clone())?)));
+        // Links leave room for this, unless all their counters are near their ends.
+        wrapped.filter(|(_, bytes)| bytes.len() <= MAX_PAYLOAD_BYTES).collect()
     }
 
     /// Copies a record that a shard's controller has asked to save.

@@ -3,9 +3,10 @@
 use crate::lease::Process;
 use crate::replication::{Fragment, Outbox, Secrecy};
 use crate::wall_clock::Reading;
-use crate::wire::{Body, Envelope, HostState, LeaseNews, Message, Moment, encoded_len};
+use crate::wire::{Body, Envelope, Forward, HostState, LeaseNews, Message, Moment, encoded_len};
 use feederwide_link::{Key, KeyExchange, LinkKeys, TAG_BYTES};
 use feederwide_model::{HostId, Instant, MAX_PAYLOAD_BYTES, Train, sending_time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The time between two messages when nothing is urgent. Each renews the sender's leases.
@@ -39,6 +40,9 @@ const ACKS_PER_MESSAGE: usize = 24;
 /// What fragments take beyond their own bytes: two lengths and a tag.
 const COPIES_OVERHEAD_BYTES: usize = 3 + TAG_BYTES;
 
+/// The most datagrams that one host may have forwarded within [`FRESH_FOR`].
+const FORWARDS_MAX: usize = 1 << 16;
+
 /// The rate to keep to where none is configured.
 const ASSUMED_RATE_BIT_S: u64 = 20_000_000;
 
@@ -63,6 +67,8 @@ pub(crate) struct Peer {
     /// The age of the stamp that its newest message echoed.
     round_trip: Duration,
     acks: Vec<u32>,
+    /// The echoes and tags of the forwards that are still fresh.
+    forwarded: BTreeSet<(Instant, [u8; 8])>,
     due: Instant,
     /// When the last datagrams will have left.
     free_at: Instant,
@@ -97,6 +103,7 @@ impl Peer {
             up_since: None,
             round_trip: Duration::ZERO,
             acks: Vec::new(),
+            forwarded: BTreeSet::new(),
             due: now,
             free_at: now,
         }
@@ -168,6 +175,23 @@ impl Peer {
         self.up_since = self.up_since.filter(|_| is_unchanged).or(Some(now)).filter(|_| state.is_ready);
         (self.heard_at, self.state) = (Some(now), state);
         if is_first { Arrival::First } else { Arrival::Newest }
+    }
+
+    /// The datagram that asks it to pass `forward` on.
+    pub fn wrap(&self, forward: Forward) -> Option<Vec<u8>> {
+        Some(self.envelope.seal(&Body::Forward(self.stamp?, forward)))
+    }
+
+    /// Whether an authentic request to forward is no replay, at the process with `own_nonce`.
+    pub fn is_new_forward(&mut self, datagram: &[u8], echo: Moment, own_nonce: u64, now: Instant) -> bool {
+        while self.forwarded.first().is_some_and(|&(at, _)| at + FRESH_FOR <= now) {
+            self.forwarded.pop_first();
+        }
+        let is_fresh = echo.nonce == own_nonce && echo.at <= now && now < echo.at + FRESH_FOR;
+        let has_room = self.forwarded.len() < FORWARDS_MAX;
+        is_fresh
+            && has_room
+            && datagram.last_chunk().is_some_and(|&tag| self.forwarded.insert((echo.at, tag)))
     }
 
     /// Whether it is worth queueing copies for it. If not, it gets them all when it is next heard.

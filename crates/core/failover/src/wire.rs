@@ -59,7 +59,8 @@ pub(crate) struct Fitness {
 #[expect(clippy::large_enum_variant, reason = "none is kept, and most are the large one")]
 pub(crate) enum Body {
     Message(Message),
-    Forward(Forward),
+    /// With the newest stamp that the sender has had from the receiver, as in a message.
+    Forward(Moment, Forward),
 }
 
 /// A link's datagram, which a standby is to pass on. The link's own key protects it from end to end.

@@ -1,8 +1,8 @@
 //! Whole hosts, on paths that all have the same fixed delay and lose 2% of their datagrams.
 
-use feederwide_failover::{Action, Config, Failover, Group};
+use feederwide_failover::{Action, Config, Failover, Forward, Group};
 use feederwide_link::{Key, LinkKeys};
-use feederwide_model::{BusId, Epoch, HostId, Instant};
+use feederwide_model::{BusId, Epoch, HostId, Instant, UnixTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -163,4 +163,117 @@ fn a_jump_to_the_longest_specified_delay_leaves_every_lease_some_slack() {
         }
         assert!(slack > Duration::from_millis(300), "{slack:?} after a delay of {before_ms} ms");
     }
+}
+
+impl Fleet {
+    fn host(&mut self, host: u32) -> &mut Failover {
+        self.hosts[host as usize].as_mut().unwrap()
+    }
+
+    /// Starts a host anew, which takes this epoch for the least.
+    fn restart(&mut self, host: u32, least: Epoch) {
+        let mut failover = Failover::boot(HostId(host), self.rng.random(), least, self.now);
+        failover.configure(&config(HostId(host), self.hosts.len() as u32, 1), self.now);
+        self.hosts[host as usize] = Some(failover);
+    }
+
+    /// Sets every host's wall clock, which runs on from there.
+    fn set_clocks(&mut self) {
+        for host in self.hosts.iter_mut().flatten() {
+            host.correct_wall_clock(UnixTime::from_micros(self.now.as_micros().cast_signed()), self.now);
+        }
+    }
+}
+
+/// The last lie is just credible, and so is believed.
+#[test]
+fn no_epoch_that_a_witness_tells_of_stops_a_shard() {
+    for clock_ahead_us in [i64::MAX / 2, 0, -10_000_000] {
+        let mut fleet = Fleet::new(5, Duration::from_millis(50), None);
+        fleet.run_for(Duration::from_secs(30));
+        let (now, witness) = (fleet.now, Group::plan(&Vec::from_iter((0..5).map(HostId)))[0].witnesses[0].0);
+        fleet.host(witness).correct_wall_clock(UnixTime::from_micros(30_000_000 + clock_ahead_us), now);
+        fleet.host(witness).outbid(HostId(0), Epoch(u64::MAX), now);
+        // With one host fewer, the witness's grant is likely to be among the first.
+        fleet.hosts[(3..5).find(|&host| host != witness).unwrap_or(2) as usize] = None;
+        for _ in 0..4 {
+            fleet.restart(fleet.holders(0)[0] as u32, Epoch(1));
+            fleet.run_for(Duration::from_secs(30));
+            assert_eq!(fleet.holders(0).len(), 1, "{clock_ahead_us}");
+        }
+    }
+}
+
+#[test]
+fn a_shard_runs_again_once_a_standby_that_claimed_the_last_epoch_is_replaced() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.restart(1, Epoch(u64::MAX));
+    fleet.hosts[0] = None;
+    fleet.run_for(Duration::from_secs(30));
+    (0..2).for_each(|host| fleet.restart(host, Epoch(1)));
+    fleet.set_clocks();
+    fleet.run_for(Duration::from_secs(30));
+    assert_eq!(fleet.holders(0).len(), 1);
+}
+
+#[test]
+fn so_it_does_after_a_neighbour_has_told_of_the_last_epoch() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    let now = fleet.now;
+    fleet.host(0).outbid(HostId(0), Epoch(u64::MAX), now);
+    fleet.run_for(Duration::from_secs(30));
+    fleet.hosts[1] = None;
+    fleet.restart(2, Epoch(1));
+    fleet.run_for(Duration::from_secs(30));
+    assert_eq!(fleet.holders(0).len(), 1);
+}
+
+#[test]
+fn a_host_that_becomes_a_standby_gets_the_records_although_it_took_its_bundle_first() {
+    let mut fleet = Fleet::new(5, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    let now = fleet.now;
+    fleet.host(0).copy(HostId(0), (BusId(4), 0), b"a commit", false, now);
+    let promoted = |host| {
+        let mut config = config(HostId(host), 5, 1);
+        let Group { standbys, witnesses, .. } = &mut config.groups[0];
+        standbys.push(witnesses.remove(0));
+        config
+    };
+    let standby = promoted(0).groups[0].standbys[2].0;
+    for host in [standby, 0] {
+        fleet.run_for(Duration::from_secs(10));
+        let now = fleet.now;
+        fleet.host(host).configure(&promoted(host), now);
+    }
+    fleet.run_for(Duration::from_secs(10));
+    assert!(fleet.stores.contains(&(standby as usize)), "{:?}", fleet.stores);
+}
+
+#[test]
+fn a_host_whose_disk_does_not_work_is_no_spare() {
+    let mut fleet = Fleet::new(7, Duration::from_millis(50), None);
+    for (host, spares) in [(0, 2), (1, 1)] {
+        fleet.host(host).set_has_working_disk(false);
+        fleet.run_for(Duration::from_secs(20));
+        let now = fleet.now;
+        assert_eq!(fleet.host(0).status(now).shards[0].failures_tolerated, Some(spares));
+    }
+}
+
+#[test]
+fn a_request_to_forward_is_carried_out_once_and_never_late() {
+    let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
+    fleet.run_for(Duration::from_secs(30));
+    let now = fleet.now;
+    let [first, second] = [1, 2].map(|byte| {
+        let forward = Forward { host: Some(HostId(2)), datagram: vec![byte; 100] };
+        fleet.host(0).forward(HostId(0), forward, now).remove(0).1
+    });
+    let mut is_taken = |datagram: &[u8], after_s| {
+        fleet.host(1).on_datagram(datagram, |_, _, _| true, now + Duration::from_secs(after_s)).is_some()
+    };
+    assert!(is_taken(&first, 0) && !is_taken(&first, 0));
+    assert!(!is_taken(&first, 7) && !is_taken(&second, 7));
 }

@@ -93,3 +93,19 @@ impl<T: Tap> Host<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::BusId;
+
+    #[test]
+    fn the_room_for_unknown_buses_is_bounded_for_each_shard() {
+        let mut strays = Strays::default();
+        let mut admit = |shard, bus, bytes| strays.admit(&[], HostId(shard), (BusId(bus), 0), bytes);
+        assert_eq!((0..100).filter(|&bus| admit(0, bus, 1 << 20)).count(), 16);
+        assert!(admit(0, 3, 1 << 20), "a newer version takes the room of the older");
+        assert!(!admit(0, 3, 2 << 20));
+        assert!(admit(1, 3, 1 << 20));
+    }
+}

@@ -120,7 +120,6 @@ impl<T: Tap> Host<T> {
         let is_border = !config.site.neighbours.iter().all(|&other| self.is_in_shard(other, *shard));
         let is_urgent = is_border || running.controller.is_centre();
         let copy = running.controller.standby_copy(slot, record);
-        // SIZES
         self.failover.copy(config.home, (config.site.bus, slot.0), &copy, is_urgent, now);
         if is_urgent {
             self.review_due = now;

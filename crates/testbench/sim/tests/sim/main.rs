@@ -7,6 +7,7 @@ mod calm;
 mod curves;
 mod devices;
 mod failover;
+mod hosts;
 mod kept;
 mod meters;
 mod obedience;

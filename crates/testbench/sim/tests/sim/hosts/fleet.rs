@@ -1,0 +1,218 @@
+//! A few bare hosts on a fast network. Unlike the simulator's, they can have witnesses, and each a bundle of its own.
+
+use feederwide_controller::{ClockId, Event, ForecastKind, ForecastRecord, Key, Method, Slot, Status};
+use feederwide_failover::Group;
+use feederwide_grid::Case;
+use feederwide_host::{BusConfig, Config, Host, Now, Output, Record, Settings};
+use feederwide_model::{
+    BusId, DeviceId, DeviceTiming, Fingerprint, HostId, Instant, Policy, Resolution, Session, UnixTime,
+};
+use feederwide_plant::{Mode, Registers};
+use feederwide_supervisor::Failure;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const STEP: Duration = Duration::from_millis(20);
+
+pub struct Machine {
+    pub config: Config,
+    pub host: Option<Host>,
+    pub disk: BTreeMap<BusId, BTreeMap<Slot, Record>>,
+    /// Whether it neither hears nor is heard.
+    pub is_cut: bool,
+    /// The machines whose buses' devices it cannot reach.
+    pub out_of_reach: BTreeSet<usize>,
+    writes: u64,
+}
+
+pub struct Fleet {
+    case: Case,
+    /// By bus index.
+    homes: Vec<usize>,
+    pub machines: Vec<Machine>,
+    /// With their buses' indices, and the sessions whose setpoints they hold.
+    devices: BTreeMap<DeviceId, (usize, Registers, Option<Session>)>,
+    pub in_flight: Vec<(HostId, Vec<u8>)>,
+    pub reports: Vec<(BusId, Event)>,
+    pub now: Instant,
+}
+
+impl Fleet {
+    /// Starts them, and waits for their leases. `homes` has the machine of each bus.
+    pub fn new(case: Case, homes: &[usize], has_standbys: bool) -> Self {
+        let mut devices = BTreeMap::new();
+        for (bus, device) in case.network().devices() {
+            devices.insert(device.id, (*bus, Registers::new(device, Resolution::default()), None));
+        }
+        let (machines, in_flight, reports, now) = Default::default();
+        let mut fleet = Self { case, homes: homes.to_vec(), machines, devices, in_flight, reports, now };
+        for machine in 0..=*homes.iter().max().unwrap() {
+            let (config, (host, disk, is_cut, out_of_reach, writes)) =
+                (fleet.config(machine, has_standbys), Default::default());
+            fleet.machines.push(Machine { config, host, disk, is_cut, out_of_reach, writes });
+            fleet.start(machine);
+        }
+        fleet.run_for(25);
+        fleet
+    }
+
+    fn config(&self, machine: usize, has_standbys: bool) -> Config {
+        let (host, sites, key) = (HostId(machine as u32), self.case.sites(), Key([7; 32]).into());
+        let home = |bus: usize| HostId(self.homes[bus] as u32);
+        let own = || (0..sites.len()).filter(|&bus| home(bus) == host);
+        let next = own().flat_map(|bus| self.case.network().links(bus)).map(|&(other, _)| other);
+        let next = next.filter(|&other| !has_standbys && home(other) != host);
+        let adjacent = BTreeMap::from_iter(next.map(|other| (sites[other].bus, home(other))));
+        let mut groups = Group::plan(&Vec::from_iter(BTreeSet::from_iter((0..sites.len()).map(home))));
+        if !has_standbys {
+            let witnesses = Vec::from_iter(BTreeSet::from_iter(adjacent.values().copied()));
+            let group = |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0 };
+            groups = witnesses.iter().map(|&home| group(home, vec![host])).collect();
+            groups.push(group(host, witnesses));
+        }
+        let can_run =
+            |&bus: &usize| groups.iter().any(|it| it.home == home(bus) && it.rank_of(host).is_some());
+        let buses = (0..sites.len()).filter(can_run).map(|bus| BusConfig {
+            site: sites[bus].clone(),
+            keys: vec![key; sites[bus].neighbours.len()],
+            home: home(bus),
+        });
+        let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);
+        let settings = Settings {
+            method: Method::default(),
+            policy: Policy::default(),
+            link_rate_bit_s: None,
+            clock: ClockId::of_host(&host.to_string()),
+            devices: Some(DeviceTiming::default()),
+        };
+        let (buses, keys) = (buses.collect(), peers.map(|peer| (peer, key)).collect());
+        let revisions = groups.iter().map(|group| (group.home, 1)).collect();
+        let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s: None };
+        Config { settings, buses, adjacent, failover }
+    }
+
+    pub fn clocks(&self) -> Now {
+        Now { instant: self.now, wall: UnixTime::from_secs_f64(1.8e9 + self.now.as_secs_f64()) }
+    }
+
+    pub fn start(&mut self, machine: usize) {
+        let (now, own, mut out) = (self.clocks(), &mut self.machines[machine], Vec::new());
+        let Key(seed) = Key([1; 32]).derive(&(machine, now.instant));
+        (own.host, own.writes) =
+            (Some(Host::boot(own.config.clone(), own.disk.clone(), seed, (), now, &mut out)), 0);
+        self.carry_out(machine, out);
+    }
+
+    pub fn kill(&mut self, machine: usize) {
+        self.machines[machine].host = None;
+    }
+
+    pub fn reload(&mut self, machine: usize, config: Config) {
+        let (now, own, mut out) = (self.clocks(), &mut self.machines[machine], Vec::new());
+        own.config = config.clone();
+        own.host.as_mut().unwrap().reload(config, now, &mut out);
+        self.carry_out(machine, out);
+    }
+
+    /// Gives every live host the forecast, and waits out the deadline.
+    pub fn run_session(&mut self, session: u32) {
+        self.publish(session);
+        self.run_for(62);
+    }
+
+    pub fn publish(&mut self, session: u32) {
+        let (now, trees) = (self.clocks(), Fingerprint::of_trees(self.case.sites()));
+        for machine in 0..self.machines.len() {
+            let (Machine { config, host: Some(host), .. }, mut out) =
+                (&mut self.machines[machine], Vec::new())
+            else {
+                continue;
+            };
+            for BusConfig { site, .. } in &config.buses {
+                let bus = self.case.network().bus_index(site.bus).unwrap();
+                let (trees, forecast) =
+                    (Vec::from_iter(trees[bus]), self.case.forecast_at(Session(session), bus));
+                let record = ForecastRecord::new(site, ForecastKind::Real, now.wall, trees, forecast);
+                host.on_forecast(now, site.bus, record, &mut out).unwrap();
+            }
+            self.carry_out(machine, out);
+        }
+    }
+
+    pub fn run_for(&mut self, seconds: u64) {
+        let end = self.now + Duration::from_secs(seconds);
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// It checks the second promise.
+    pub fn step(&mut self) {
+        self.now = self.now + STEP;
+        for (to, datagram) in std::mem::take(&mut self.in_flight) {
+            for own in self.machines.iter_mut().filter(|own| own.config.failover.host == to && !own.is_cut) {
+                let _ = own.host.as_mut().map(|host| host.on_datagram(self.now, &datagram));
+            }
+        }
+        for machine in 0..self.machines.len() {
+            let (now, mut out) = (self.clocks(), Vec::new());
+            if let Some(host) = &mut self.machines[machine].host {
+                host.wake(now.instant);
+                while host.step(now, &mut out) {}
+            }
+            self.carry_out(machine, out);
+        }
+        for (_, registers, held) in self.devices.values_mut() {
+            for mode in registers.take_changes(self.now) {
+                *held = if let Mode::Setpoint(session, _) = mode { Some(session) } else { None };
+            }
+        }
+        for bus in 1..self.homes.len() {
+            for &(other, _) in self.case.network().links(bus) {
+                let sessions = self.held([bus, other]).into_iter().flatten();
+                assert!(sessions.count() <= 1, "buses {bus} and {other} hold different sessions");
+            }
+        }
+    }
+
+    fn carry_out(&mut self, machine: usize, outputs: Vec<Output>) {
+        let (count, own) = (self.machines.len() as u32, &mut self.machines[machine]);
+        for output in outputs {
+            let host = own.host.as_mut().unwrap();
+            match output {
+                Output::ToBus { host: to, datagram, .. } if !own.is_cut => {
+                    let hosts = (0..count).map(HostId).filter(|&host| to.is_none_or(|to| to == host));
+                    self.in_flight.extend(hosts.map(|host| (host, datagram.clone())));
+                }
+                Output::ToHost { host, datagram, .. } if !own.is_cut => self.in_flight.push((host, datagram)),
+                Output::Write { bus, slot, record } => {
+                    own.disk.entry(bus).or_default().insert(slot, record);
+                    own.writes += 1;
+                    host.on_synced(self.now, own.writes);
+                }
+                Output::Request { asker, device, request } => {
+                    let (bus, registers, _) = self.devices.get_mut(&device).unwrap();
+                    let is_in_reach = !own.out_of_reach.contains(&self.homes[*bus]);
+                    let answer = is_in_reach.then(|| registers.serve(self.now, request)).flatten();
+                    host.on_answer(asker, answer.unwrap_or(Err(Failure::silence(request))));
+                }
+                Output::Report(bus, event) => self.reports.push((bus, event)),
+                _ => {}
+            }
+        }
+    }
+
+    /// The sessions whose setpoints the devices of these buses hold.
+    pub fn held(&self, buses: impl IntoIterator<Item = usize>) -> Vec<Option<u32>> {
+        let buses = Vec::from_iter(buses);
+        let devices = self.devices.values().filter(|(bus, ..)| buses.contains(bus));
+        let sessions = devices.map(|(.., held)| held.map(|Session(session)| session));
+        Vec::from_iter(BTreeSet::from_iter(sessions))
+    }
+
+    /// What one machine shows of its buses.
+    pub fn statuses(&self, machine: usize) -> Vec<Status> {
+        let host = self.machines[machine].host.iter();
+        host.flat_map(|host| host.bus_statuses(None, self.now)).map(|status| status.controller).collect()
+    }
+}

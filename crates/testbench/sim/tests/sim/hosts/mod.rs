@@ -1,0 +1,143 @@
+//! Leases and copies, on whole hosts.
+
+mod fleet;
+
+use feederwide_controller::{Cause, Phase, Slot};
+use feederwide_failover::{Action, Failover};
+use feederwide_grid::Case;
+use feederwide_host::Config;
+use feederwide_model::{BusId, Epoch, HostId, Session};
+use fleet::Fleet;
+use std::ops::Range;
+
+/// Chains of so many buses, with a battery at each.
+fn chains(lengths: &[usize]) -> Case {
+    let mut buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n".to_owned();
+    let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n".to_owned();
+    let mut forecast = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n".to_owned();
+    for (bus, depth) in lengths.iter().flat_map(|&length| 0..length).enumerate() {
+        let line = if depth == 0 { ",,,,1,1".into() } else { format!("{},0.01,0.01,,0.95,1.05", bus - 1) };
+        buses += &format!("{bus},{line}\n");
+        devices += &format!("{bus},{bus},battery,50,,40,200,200\n");
+        for session in 1..=3 {
+            forecast += &format!("{session},{bus},,100,20,,\n{session},{bus},{bus},0,,-40,40\n");
+        }
+    }
+    let sessions = "session,energy_price,loss_price\n1,45,50\n2,50,50\n3,55,50\n".to_owned();
+    let folder = tempfile::tempdir().unwrap();
+    for (name, text) in
+        [("buses", buses), ("devices", devices), ("forecast", forecast), ("sessions", sessions)]
+    {
+        std::fs::write(folder.path().join(format!("{name}.csv")), text).unwrap();
+    }
+    Case::read(folder.path()).unwrap()
+}
+
+const FIRST: Range<usize> = 0..4;
+const SECOND: Range<usize> = 4..8;
+
+/// Machine 1 has buses in both trees. The first has two more machines, or none.
+#[test]
+fn a_dead_host_in_one_tree_costs_nothing_in_another() {
+    for homes in [[0, 1, 1, 3, 1, 1, 2, 2], [1, 1, 1, 1, 1, 0, 2, 2]] {
+        let mut fleet = Fleet::new(chains(&[4, 4]), &homes, false);
+        fleet.run_session(1);
+        fleet.kill(if homes[0] == 0 { 2 } else { 0 });
+        fleet.run_for(10);
+        fleet.run_session(2);
+        assert_eq!(fleet.held(FIRST), [Some(2)], "{homes:?}");
+        fleet.start(1);
+        fleet.run_for(20);
+        fleet.run_session(3);
+        assert_eq!((fleet.held(FIRST), fleet.held(4..5)), (vec![Some(3)], vec![Some(1)]), "{homes:?}");
+    }
+}
+
+/// Machine 0 does not grant, as if a second copy of machine 1 had its word. The links work.
+#[test]
+fn a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[0, 0, 1, 1, 1, 1, 2, 2], false);
+    fleet.run_session(1);
+    let mut stingy = fleet.machines[0].config.clone();
+    stingy.failover.groups.retain(|group| group.home == HostId(0));
+    let right = fleet.machines[0].config.clone();
+    fleet.reload(0, stingy);
+    fleet.run_for(10);
+    fleet.run_session(2);
+    assert_eq!((fleet.held(FIRST), fleet.held(SECOND)), (vec![Some(1)], vec![Some(2)]));
+    for status in fleet.statuses(0) {
+        assert_eq!((status.phase, status.cause), (Phase::Failed, Some(Cause::NoLease)));
+    }
+    fleet.reload(0, right);
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..8), [Some(3)]);
+}
+
+/// The bundle from before the last bus of machine 2 was added.
+fn without_last_bus(config: &Config) -> Config {
+    let mut old = config.clone();
+    let last = old.buses.pop().unwrap().site.bus;
+    let parent = old.buses.last_mut().unwrap();
+    assert_eq!((parent.site.neighbours.pop(), parent.keys.pop().is_some()), (Some(last), true));
+    old.failover.revisions.insert(HostId(2), 0);
+    old
+}
+
+/// The home takes its new bundle just before it gains the lease, or just after.
+#[test]
+fn a_home_that_missed_a_change_has_the_new_buss_records_although_their_holder_has_died() {
+    for wait_s in [1, 9] {
+        let mut fleet = Fleet::new(chains(&[6]), &[0, 0, 1, 1, 2, 2], true);
+        let new = fleet.machines[2].config.clone();
+        (fleet.machines[2].config, fleet.machines[2].disk) = (without_last_bus(&new), Default::default());
+        fleet.start(2);
+        fleet.run_for(30);
+        fleet.run_session(1);
+        let holder = (0..2).find(|&machine| fleet.statuses(machine).len() == 4).unwrap();
+        fleet.kill(holder);
+        fleet.run_for(wait_s);
+        fleet.reload(2, new);
+        assert!(fleet.machines[2].disk.contains_key(&BusId(5)), "{wait_s}");
+        fleet.run_for(40);
+        assert_eq!(fleet.held(0..6), [Some(1)], "{wait_s}");
+    }
+}
+
+#[test]
+fn a_standby_saves_no_copy_that_a_controller_could_not_have_made() {
+    let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], true);
+    fleet.kill(0);
+    let (home, mut liar) = (HostId(0), Failover::boot(HostId(0), [9; 32], Epoch(1), fleet.now));
+    liar.configure(&fleet.machines[0].config.failover, fleet.now);
+    let lies = [(5, 10_000), (0, 100_000), (256, 100_000), (257, 100), (258, 100), (7, 100)];
+    let mut has_lied = false;
+    for _ in 0..3000 {
+        for (_, datagram) in fleet.in_flight.iter().filter(|(to, _)| *to == home) {
+            liar.on_datagram(datagram, |_, _, _| false, fleet.now);
+        }
+        fleet.step();
+        let mut actions = Vec::new();
+        liar.poll(fleet.now, &mut actions);
+        if liar.lease(home, fleet.now).is_some() && !std::mem::replace(&mut has_lied, true) {
+            for (slot, bytes) in lies.into_iter().rev() {
+                liar.copy(home, (BusId(0), slot), &vec![0xAB; bytes], true, fleet.now);
+            }
+        }
+        for action in actions {
+            let Action::Transmit { to, datagram, .. } = action else { continue };
+            fleet.in_flight.push((to, datagram));
+        }
+    }
+    let saved = fleet.machines[1].disk[&BusId(0)].iter().filter(|(_, record)| record.starts_with(&[0xAB; 9]));
+    assert_eq!(Vec::from_iter(saved.map(|(&slot, _)| slot)), [Slot(7)]);
+}
+
+#[test]
+fn a_record_of_any_length_on_the_disk_does_not_stop_its_host() {
+    let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], true);
+    fleet.machines[0].disk.entry(BusId(0)).or_default().insert(Slot(5), vec![0; 51 << 20].into());
+    fleet.start(0);
+    fleet.run_for(40);
+    fleet.run_session(1);
+    assert_eq!(fleet.statuses(0)[0].applied.as_ref().map(|applied| applied.session), Some(Session(1)));
+}
