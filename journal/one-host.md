@@ -63,7 +63,7 @@ Random faults still force such reloads, since a bundle can be newer than a host'
 
 The audit found a hole in this, with `audit/run aimed`. A home that came back with an old bundle acknowledged the copies of buses that it lacked, and dropped them. After its reload it was handed
 those buses without their records, so they released their devices. A holder now sends every record again when another candidate's revision changes.
-A review found three orders of events that still leave a host without some records, as an old disk would: the holder dies just as the home reloads; a stale host reloads while it holds the shard; or, after `--refill-groups`, a new standby reloads before the holder.
+A review found three orders of events that still leave a host without some records, as an old disk would: the holder dies just as the home reloads; a stale host reloads while it holds the shard; or, after `--refill-groups`, a new standby reloads before the holder. All three [are mended](bugs/a-takeover-lacked-records-that-live-hosts-had.md).
 We have not reproduced or mended them.
 
 ## A shard that waits for its disk

@@ -1,0 +1,13 @@
+# A hung disk was shown as healthy
+
+F3.
+
+**How it showed.** With a disk that hung, no session could commit, but `feederwided status` exited with 0 and `watch` listed no problem. With standbys, that host still counted as a spare.
+
+**Cause.** The node knew, as `has_working_disk`, but neither tool read that, nor did `failures_tolerated`.
+
+**Fix.** All three read it now.
+
+**Cost.** One sync of over 3 s makes `status` exit with 1 until a later one has been in time.
+
+**Tests.** `a_host_whose_disk_does_not_work_is_no_spare`, and `on_a_full_disk_nothing_is_confirmed_or_applied_until_there_is_room` for the status.

@@ -1,0 +1,17 @@
+# One host could crash its standbys
+
+H7.
+
+**How it showed.** A compromised host sent fragments for buses that do not exist, and a standby's memory grew by 217 MB. Then it sent one record of 51 MB.
+Each standby saved that, and aborted at every takeover from then on.
+
+**Cause.** A copy could have any bus, slot and length, and the sender of copies asserted that no record was over 50 MB.
+
+**Fix.** A fragment is taken only if its record fits the room of its bus and slot, which grows with the bus's neighbours and devices (`host/src/copies.rs`).
+Buses that the host does not know share 16 MB for each shard. A record that is too long to copy is left out. A false version no longer outlasts the next lease,
+where it would have kept all true copies out.
+
+**Cost.** A true record that outgrew its room would not be copied. In 400 seeds with standbys, curves and meters, and the tests of failover, none took over 30% of it.
+
+**Tests.** `a_standby_saves_no_copy_that_a_controller_could_not_have_made`, `a_record_of_any_length_on_the_disk_does_not_stop_its_host` and
+`the_room_for_unknown_buses_is_bounded_for_each_shard`.
