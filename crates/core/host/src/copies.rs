@@ -36,7 +36,7 @@ impl Strays {
     ) -> bool {
         if let Ok(place) = buses.binary_search_by_key(&bus, |bus| bus.config.site.bus) {
             let config = &buses[place].config;
-            return config.home == shard && bytes <= room_for(&config.site, Slot(slot));
+            return config.home == shard && Some(bytes) <= room_for(&config.site, Slot(slot));
         }
         let room = self.0.entry(shard).or_default();
         let more = bytes.saturating_sub(room.records.get(&key).map_or(0, |&(set_aside, _)| set_aside));
@@ -50,12 +50,11 @@ impl Strays {
 }
 
 /// Several times the bytes that a controller's record can have. Only votes are many, and their copies are short.
-pub(crate) fn room_for(site: &Site, slot: Slot) -> usize {
+fn room_for(site: &Site, slot: Slot) -> Option<usize> {
     let parts = site.neighbours.len() + site.equipment().count();
     match slot {
-        Slot(0) | ITERATE_SLOT => 16_384 + 4096 * parts,
-        _ if slot < ITERATE_SLOT => 1536 + 256 * parts,
-        _ => 0,
+        Slot(0) | ITERATE_SLOT => Some(16_384 + 4096 * parts),
+        _ => (slot < ITERATE_SLOT).then_some(1536 + 256 * parts),
     }
 }
 
@@ -77,7 +76,7 @@ impl<T: Tap> Host<T> {
             return;
         };
         let (config, slot) = (&self.buses[place].config, Slot(key.1));
-        if config.home == shard && (1..=room_for(&config.site, slot)).contains(&record.len()) {
+        if config.home == shard && Some(record.len()) <= room_for(&config.site, slot) {
             self.write(place, slot, record, None, now, out);
         }
     }
