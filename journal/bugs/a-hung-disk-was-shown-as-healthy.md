@@ -4,9 +4,9 @@ F3.
 
 **How it showed.** With a disk that hung, no session could commit, but `feederwided status` exited with 0 and `watch` listed no problem. With standbys, that host still counted as a spare.
 
-**Cause.** The node knew, as `has_working_disk`, but neither tool read that, nor did `failures_tolerated`.
+**Cause.** The node knew, as `has_working_disk`, but neither tool read that, nor did `failures_tolerated`. A host that is in no group did not even know, since it looked only when a lease was due.
 
-**Fix.** All three read it now.
+**Fix.** All three read it now, and the status looks for itself.
 
 **Cost.** One sync of over 3 s makes `status` exit with 1 until a later one has been in time.
 

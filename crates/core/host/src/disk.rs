@@ -50,11 +50,11 @@ impl Disk {
 
     /// Takes note if a write is overdue. The disk then does not work until a later write has been in time.
     pub fn check(&mut self, now: Instant) {
-        self.has_stalled |= self.timed.is_some_and(|(_, since)| now - since > LONGEST_SYNC);
+        self.has_stalled = !self.works(now);
     }
 
-    pub fn works(&self) -> bool {
-        !self.has_stalled
+    pub fn works(&self, now: Instant) -> bool {
+        !self.has_stalled && self.timed.is_none_or(|(_, since)| now - since <= LONGEST_SYNC)
     }
 
     /// Whether to write something, only to see how long that takes.

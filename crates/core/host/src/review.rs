@@ -59,7 +59,7 @@ impl<T: Tap> Host<T> {
 
     fn brief_failover(&mut self, now: Instant, out: &mut Vec<Output>) {
         self.disk.check(now);
-        self.failover.set_has_working_disk(self.disk.works());
+        self.failover.set_has_working_disk(self.disk.works(now));
         if let Some(bus) = self.buses.first().filter(|_| self.disk.needs_trial(now)) {
             bus.write_held(&mut self.disk, now, out);
         }
@@ -109,7 +109,9 @@ impl<T: Tap> Host<T> {
         self.schedule.mark(Task::Supervisor(place));
         let must_wait = match self.shards[bus.shard].guard {
             Guard::Standbys => bus.records.has_pending(),
-            Guard::Witnesses | Guard::Nobody => bus.records.has_pending_agreement() && self.disk.works(),
+            Guard::Witnesses | Guard::Nobody => {
+                bus.records.has_pending_agreement() && self.disk.works(now.instant)
+            }
         };
         if must_wait {
             self.review_due = self.review_due.min(now.instant + CHECK_INTERVAL);

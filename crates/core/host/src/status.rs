@@ -77,7 +77,7 @@ impl<T: Tap> Host<T> {
                 && failover.as_ref().is_none_or(|failover| failover.stopped().next().is_none()),
             epoch: epochs.max().unwrap_or_default(),
             has_seen_second_copy: self.has_seen_second_copy,
-            has_working_disk: self.disk.works(),
+            has_working_disk: self.disk.works(now),
             held_sessions: idle
                 .map(|bus| (bus.held.newest(ForecastKind::Real), bus.held.newest(ForecastKind::Provisional)))
                 .collect(),
