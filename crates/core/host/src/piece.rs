@@ -3,7 +3,8 @@
 //! Without, a host's buses may be in several trees, and each must keep the promises on its own. So buses that are
 //! connected within the host need only the hosts next to them, which they need for a session too.
 
-use crate::Host;
+use crate::bus::Bus;
+use crate::{Host, Tap};
 use feederwide_failover::lease::Joint;
 use feederwide_failover::{Failover, Lease};
 use feederwide_model::{BusId, Epoch, HostId, Instant};
@@ -19,6 +20,8 @@ pub(crate) struct Piece {
     joint: Joint,
     /// The lease while it is held, and when it was gained. All former leases had ended by then.
     pub lease: Option<(Lease, Instant)>,
+    /// When it was last found to have ended.
+    pub lost_at: Option<Instant>,
 }
 
 impl Piece {
@@ -37,6 +40,9 @@ impl Piece {
     pub fn set_lease(&mut self, lease: Option<Lease>, now: Instant) -> bool {
         let kept = self.lease.filter(|(known, _)| Some(known.epoch) == lease.map(|lease| lease.epoch));
         let held = lease.map(|lease| (lease, kept.map_or(now, |(_, gained)| gained)));
+        if self.lease.is_some() && held.is_none() {
+            self.lost_at = Some(now);
+        }
         std::mem::replace(&mut self.lease, held) != held
     }
 
@@ -51,7 +57,20 @@ impl Piece {
     }
 }
 
-impl<T> Host<T> {
+impl<T: Tap> Host<T> {
+    /// A piece that has just lost its lease may have been replaced. It must learn that from its neighbours before it gains
+    /// the lease again, or it would take the devices from the other copy and then leave them.
+    pub(crate) fn inquire_if_lease_lost(&mut self, place: usize, now: Instant) {
+        let Bus { config, shard, piece, .. } = &self.buses[place];
+        if self.shards[*shard].pieces[*piece].lost_at == Some(now) {
+            let ports = config.site.neighbours.iter().enumerate();
+            let outward = ports.filter(|&(_, &other)| !self.is_in_shard(other, *shard));
+            for port in Vec::from_iter(outward.map(|(port, _)| port)) {
+                self.tell_controller(place, |controller| controller.inquire(port, now));
+            }
+        }
+    }
+
     /// Divides the buses at `places` into pieces, and returns the hosts next to each. `homes` has those of other buses.
     pub(crate) fn divide(
         &mut self,

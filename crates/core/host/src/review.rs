@@ -96,6 +96,9 @@ impl<T: Tap> Host<T> {
         out.extend(has_stopped.then_some(Output::Stopped(shard.home)));
         out.extend(started.map(|epoch| Output::Started(shard.home, epoch)));
         self.has_boots_pending |= started.is_some();
+        if shard.pieces.iter().any(|piece| piece.lost_at == Some(now.instant)) {
+            shard.places.clone().into_iter().for_each(|place| self.inquire_if_lease_lost(place, now.instant));
+        }
     }
 
     /// A controller starts from durable records only, so it waits for those that are pending. Its supervisor keeps the devices

@@ -53,6 +53,8 @@ pub struct Link {
     /// When the settling time after the last stall ends.
     steady_from: Instant,
     suspect_until: Instant,
+    /// When it was last told to [`inquire`](Self::inquire).
+    doubted_at: Option<Instant>,
     counters: Counters,
     pairing: Option<Pairing>,
     outboxes: [Outbox; LANES],
@@ -110,6 +112,7 @@ impl Link {
             free_at: now,
             steady_from: now,
             suspect_until: now,
+            doubted_at: None,
             counters: Counters::default(),
             pairing: None,
             outboxes: Default::default(),
@@ -125,6 +128,12 @@ impl Link {
         if let Some(pairing) = &mut self.pairing {
             pairing.set_keys(&keys);
         }
+    }
+
+    /// Sends hellos until the neighbour is next heard, to find out whether it has accepted another incarnation.
+    pub fn inquire(&mut self, now: Instant) {
+        self.doubted_at = Some(now);
+        self.schedule();
     }
 
     /// Replaces a lane's value. `latency_budget` is the mean delay above the link's minimum delay that it can afford; zero
@@ -260,6 +269,7 @@ impl Link {
             let unanswered = self.outboxes.iter().filter_map(Outbox::unanswered_since);
             unanswered
                 .map(|since| since.max(heard_at) + INQUIRE_AFTER)
+                .chain(self.doubted_at.filter(|&doubted_at| heard_at < doubted_at))
                 .fold(heard_at + INQUIRE_WHEN_IDLE, Instant::min)
         });
         self.handshake.due(in_doubt_from)

@@ -265,6 +265,11 @@ impl Controller {
         self.links[port].is_suspect(now)
     }
 
+    /// Asks the neighbour on `port` until it answers, so that a [`rival`](Self::rival) shows soon.
+    pub fn inquire(&mut self, port: Port, now: Instant) {
+        self.links[port].inquire(now);
+    }
+
     /// Replaces one link's keys, without interrupting it.
     pub fn set_keys(&mut self, port: Port, keys: LinkKeys) {
         self.links[port].set_keys(keys);

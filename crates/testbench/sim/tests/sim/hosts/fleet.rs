@@ -103,6 +103,16 @@ impl Fleet {
         self.carry_out(machine, out);
     }
 
+    /// Starts a second copy of a machine, from the same disk. Returns its index.
+    pub fn copy(&mut self, machine: usize) -> usize {
+        let Machine { config, disk, .. } = &self.machines[machine];
+        let (config, disk, (host, is_cut, out_of_reach, writes)) =
+            (config.clone(), disk.clone(), Default::default());
+        self.machines.push(Machine { config, host, disk, is_cut, out_of_reach, writes });
+        self.start(self.machines.len() - 1);
+        self.machines.len() - 1
+    }
+
     pub fn kill(&mut self, machine: usize) {
         self.machines[machine].host = None;
     }
