@@ -1,6 +1,7 @@
 """A circuit's file is a program from someone else. It may neither run code, nor write outside its temporary folder."""
 
 import contextlib
+import os
 import subprocess
 
 import pytest
@@ -33,6 +34,19 @@ def test_a_circuit_cannot_write_outside_its_folder(circuit, kernel, tmp_path_fac
         from_opendss(circuit(LOAD, SOLAR, then=then.format(folder)), shapes="daily", sessions=2)
     assert {file.name: file.is_file() and file.read_text() for file in folder.iterdir()} == {"keys.json": "the only copy"}
     (folder / "keys.json").write_text("the caller is not confined")
+
+
+def test_the_sandbox_has_no_pipe_to_its_caller_that_a_circuit_could_name():
+    """Landlock does not guard pipes, and what comes through one may be unpickled."""
+
+    def writable(_):
+        for number in (int(name) for name in os.listdir("/proc/self/fd") if int(name) > 2):
+            with contextlib.suppress(OSError):
+                return os.open(f"/proc/self/fd/{number}", os.O_WRONLY)
+
+    reading, writing = os.pipe()
+    with open(reading), open(writing, "w"):
+        assert sandbox.confined(writable) is None
 
 
 @pytest.mark.parametrize("generator", ["generator.g usermodel={0}", "generator.g\nnew 'generator.g usermodel={0}'"], ids=["property", "name"])

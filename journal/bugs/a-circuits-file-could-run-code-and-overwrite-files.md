@@ -5,7 +5,7 @@ H10. `from_opendss` loaded the library that `usermodel=` named, and `export volt
 **Cause.** The engine ran the file in the caller's process, with all its rights.
 
 **Fix.** The import and `OpenDssPlant` work in a forked child (`opendss/sandbox.py`). Seccomp refuses to map or start code, and Landlock to write outside a temporary folder. Without Landlock, seccomp refuses all writing.
-Without seccomp the import is refused, unless `FEEDERWIDE_TRUST_CIRCUITS=1`.
+The child has no pipe that a file could name through `/proc`, since Landlock does not guard those. Without seccomp the import is refused, unless `FEEDERWIDE_TRUST_CIRCUITS=1`.
 
 **What failed.** A confined thread would have needed no copying of results. But the engine's runtime reads a stale pointer to the environment when it first meets a new thread, and crashed.
 

@@ -13,6 +13,7 @@ import pickle
 import platform
 import re
 import signal
+import socket
 import struct
 import sys
 import warnings
@@ -35,7 +36,7 @@ ALWAYS_FILTERED = ("mmap", "execve", "execveat", "truncate")
 PROT_EXEC, OPEN_TO_WRITE = 4, 0o1103
 # These calls are refused only if this argument has one of these bits.
 CONDITIONS = {"mmap": (2, PROT_EXEC), "open": (1, OPEN_TO_WRITE), "openat": (2, OPEN_TO_WRITE)}
-PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 22, 38, 2
+PR_SET_PDEATHSIG, PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 1, 22, 38, 2
 LOAD, IF_EQUAL, IF_ANY_BIT, RETURN = 0x20, 0x15, 0x45, 0x06
 ALLOW, ACCESS_DENIED = (RETURN, 0, 0, 0x7FFF0000), (RETURN, 0, 0, 0x50000 + 13)
 LANDLOCK_CREATE_RULESET, LANDLOCK_ADD_RULE, LANDLOCK_RESTRICT_SELF, LANDLOCK_RULE_PATH_BENEATH = 444, 445, 446, 1
@@ -50,7 +51,7 @@ def confined(work):
             return work(folder)
         if sys.platform != "linux" or platform.machine() not in MACHINES:
             raise unconfined(f"that needs Linux on {' or '.join(MACHINES)}")
-        reading, writing = os.pipe()
+        reading, writing = (end.detach() for end in socket.socketpair())  # a circuit could open a pipe, through /proc
         with open(reading, "rb") as answers:
             with open(writing, "wb") as answer:
                 if not (child := fork()):
@@ -76,9 +77,11 @@ def fork():
 
 
 def serve(work, folder, answer):
-    """The child's whole life. It must finalise none of its parent's objects."""
+    """The child's whole life. It must finalise none of its parent's objects, and keeps none of its descriptors."""
     try:
         gc.freeze()
+        os.closerange(3, answer.fileno())
+        os.closerange(answer.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
         try:
             confine(folder)
             outcome = work(folder), None
@@ -103,6 +106,7 @@ def unconfined(why):
 def confine(folder):
     machine, calls = MACHINES[platform.machine()]
     try:
+        call("prctl", PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
         call("prctl", PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
         if has_landlock():
             write_only_in(folder)
