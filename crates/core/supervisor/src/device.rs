@@ -179,7 +179,6 @@ impl DeviceVisits {
         }
         self.polled_at = now;
         if let (Stage::Asking { since, change }, Some(answer)) = (self.stage, self.answer.take()) {
-            self.permitted_until = None;
             match answer {
                 Ok(reading) => self.take_reading(reading, since, change, turn),
                 Err(failure) => self.take_failure(failure, since, change, turn),
@@ -211,7 +210,7 @@ impl DeviceVisits {
         let contents = reading.contents;
         if let Some(change) = change {
             self.note_writes(change, Writes::Settled, turn);
-            if self.is_effect_of(change, &reading) {
+            if self.permitted_until.take().is_some() && self.is_effect_of(change, &reading) {
                 self.permit.left(contents);
             }
             if matches!(change, Change::Hold(..) | Change::Renew) {
@@ -228,6 +227,7 @@ impl DeviceVisits {
         }
         self.recognise(&reading, turn);
         self.resolution = reading.resolution;
+        self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
         if change.is_none() {
             self.reporter.status.set_measured(reading.terminals);
@@ -328,11 +328,13 @@ impl DeviceVisits {
         }
     }
 
-    /// For a device that follows its setpoint. Nothing waits for this, so without the lease it is simply left undone.
-    fn needed_shedding(&self, reading: &Reading) -> Option<Change> {
+    /// For a device that follows its setpoint. Nothing waits for this, so unless a change `is_permitted` the cap only rises.
+    /// That goes back towards what was committed, and needs no more than a renewal does.
+    fn needed_shedding(&self, reading: &Reading, is_permitted: bool) -> Option<Change> {
         let Goal::Hold(_, setpoint) = self.goal else { return None };
         let shed_mw = self.shedding.cap(setpoint.told_p(), reading.resolution.p);
-        (shed_mw != self.shed_read).then_some(Change::Shed(setpoint, shed_mw))
+        let rises = shed_mw.unwrap_or(f64::INFINITY) > self.shed_read.unwrap_or(f64::INFINITY);
+        (shed_mw != self.shed_read && (rises || is_permitted)).then_some(Change::Shed(setpoint, shed_mw))
     }
 
     /// Writes, or ends the visit. `done` is the write that `reading` came from.
@@ -342,14 +344,17 @@ impl DeviceVisits {
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);
-        let shedding = self.needed_shedding(reading).filter(|_| follows && done.is_none());
-        match needed.or(shedding.filter(|_| is_permitted)) {
+        let shedding = self.needed_shedding(reading, is_permitted).filter(|_| follows && done.is_none());
+        match needed.or(shedding) {
             Some(change) if Some(change) == done => {
                 self.fail_at(Some(change), "it does not keep what is written to it".into(), asked, turn)
             }
             Some(change) if is_permitted => {
                 self.permitted_until = Some(terms.change_until);
                 self.write(change, reading, terms.change_until, turn)
+            }
+            Some(change @ Change::Shed(..)) if now < renew_until => {
+                self.write(change, reading, renew_until, turn)
             }
             _ if follows && done != Some(Change::Renew) && self.renewal_due <= now && now < renew_until => {
                 self.write(Change::Renew, reading, renew_until, turn)
@@ -409,6 +414,7 @@ impl DeviceVisits {
     }
 
     fn take_failure(&mut self, failure: Failure, asked: Instant, change: Option<Change>, turn: &mut Turn) {
+        self.permitted_until = None;
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
             if self.is_mark_of_released(change) {

@@ -72,6 +72,8 @@ pub struct Reading {
     pub terminals: Option<Terminals>,
     /// How long a reading takes when the devices that share its line are read too.
     pub reading_time: Duration,
+    /// Whether it closes a connection that is left idle, once that has been tested.
+    pub drops_idle: Option<bool>,
     /// Whether a stepper is under its own control, or an operator's.
     pub is_local: bool,
 }

@@ -61,6 +61,10 @@ pub struct DeviceStatus {
     /// Where a regulator or capacitor was last found.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub position: Option<Position>,
+    /// Whether it closes a connection that is left idle, once that has been tested. Only that stops the late write of a
+    /// machine whose clocks stood still.
+    #[serde(default)]
+    pub drops_idle_connections: Option<bool>,
     /// The visits that went wrong in this incarnation.
     pub failures: u64,
 }

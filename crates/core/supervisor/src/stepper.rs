@@ -83,7 +83,7 @@ impl StepperVisits {
     }
 
     pub fn awaits_lease(&self) -> bool {
-        self.awaits_lease
+        self.awaits_lease || matches!(self.asked, Some((Request::Step { .. }, _)))
     }
 
     pub fn status(&self, now: Instant) -> DeviceStatus {
@@ -126,6 +126,12 @@ impl StepperVisits {
             self.asked = Some((request, now));
             turn.out.push(Output::Request(self.reporter.position, request));
         }
+        if let Some((Request::Step { until, .. }, _)) = &mut self.asked
+            && *until < terms.change_until
+        {
+            *until = terms.change_until;
+            turn.out.push(Output::Extend(self.reporter.position, *until));
+        }
         let is_stepping = self.step.is_some() || matches!(self.asked, Some((Request::Step { .. }, _)));
         self.is_still = self.goal.is_none() && !is_stepping && is_alone(now);
         self.asked.is_none().then_some(self.read_due)
@@ -159,6 +165,7 @@ impl StepperVisits {
         let condition =
             if problem.is_some() { DeviceCondition::Fixed(at) } else { DeviceCondition::Movable(at) };
         self.reporter.status.position = Some(at);
+        self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.read_due = now + if self.resting_at.is_some() { self.timing.renewal_interval() } else { WATCH };
         self.report(condition, problem.map(Into::into), turn);
     }

@@ -25,6 +25,8 @@ struct Incarnation {
     /// When its lease was last confirmed. That goes on unless it is cut off.
     confirmed_at: Instant,
     is_cut_off: bool,
+    /// Without any, it renews whether or not it has the lease.
+    has_standbys: bool,
     /// A request that the device has not answered, and when it times out.
     unanswered: Option<(Request, Instant)>,
     confirmed: Option<Ticket>,
@@ -65,6 +67,7 @@ impl Incarnation {
             now,
             confirmed_at: now,
             is_cut_off: false,
+            has_standbys: true,
             unanswered: None,
             confirmed: None,
             due: None,
@@ -99,7 +102,8 @@ impl Incarnation {
     fn terms(&self) -> Terms {
         let (until, confirmed_at) = (self.confirmed_at + LEASE, self.confirmed_at);
         let (former_until, all_heard_since) = (Some(Instant::default()), self.now);
-        Terms { change_until: until, renew_until: until, confirmed_at, former_until, all_heard_since }
+        let renew_until = if self.has_standbys { until } else { Instant::NEVER };
+        Terms { change_until: until, renew_until, confirmed_at, former_until, all_heard_since }
     }
 }
 
@@ -447,4 +451,21 @@ fn a_device_that_had_lapsed_and_has_been_given_its_setpoint_again_is_really_rele
     own.release();
     poll(&mut own);
     assert_eq!(own.confirmed, None);
+}
+
+#[test]
+fn a_cap_that_sheds_rises_without_the_lease_unless_there_is_a_successor() {
+    for has_successor in [false, true] {
+        let (mut bench, mut own) = Bench::following();
+        bench.overload(&mut own, 3).unwrap();
+        (own.is_cut_off, own.has_standbys) = (true, false);
+        if has_successor {
+            bench.run(&mut Incarnation::new(), 1.0);
+        }
+        let shed_mw = bench.device.shed_mw();
+        bench.run(&mut own, 15.0);
+        assert_eq!(bench.device.shed_mw() == shed_mw, has_successor);
+        bench.run(&mut own, 60.0);
+        assert!(has_successor || (bench.device.shed_mw(), &bench.modes[..]) == (None, &[]));
+    }
 }

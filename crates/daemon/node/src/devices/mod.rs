@@ -7,11 +7,13 @@ mod sunspec;
 
 pub use feederwide_supervisor::{DeviceState, DeviceStatus};
 
-use crate::DevicesConfig;
-use feederwide_model::{BusId, DeviceId, DeviceTiming, Instant, Measurement, Site};
+use crate::{DevicesConfig, clock};
+use feederwide_failover::Lease;
+use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, Instant, Measurement, Site};
 use feederwide_supervisor::{Answer, Request};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -40,6 +42,22 @@ pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request, Extension)>;
 pub struct Extension(Arc<AtomicU64>);
 
 impl Extension {
+    /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
+    /// time that a connection may be idle. Returns whether it has, unless the lease has ended.
+    pub(crate) async fn await_confirmation(&self, since: Instant, until: Instant) -> Option<bool> {
+        const LONGEST_IDLE: Duration = Duration::from_secs(1);
+        const POLL_INTERVAL: Duration = Duration::from_millis(10);
+        let began = clock::now();
+        loop {
+            let (now, lease) = (clock::now(), Lease { epoch: Epoch(0), expires: until.max(self.until()) });
+            let is_confirmed = lease.confirmed_at() > since;
+            if is_confirmed || now >= lease.expires.min(began + LONGEST_IDLE) {
+                return (now < lease.expires).then_some(is_confirmed);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub(crate) fn until(&self) -> Instant {
         Instant::from_micros(self.0.load(Ordering::Relaxed))
     }

@@ -168,6 +168,7 @@ impl Controls {
         if let Some(control) = &self.displaced {
             writer.ensure(control.enable, DISABLED).await?;
         }
+        writer.confirm_lease().await?;
         if let Some(volt_var) = &self.volt_var {
             volt_var.hold(writer, setpoint.curve()).await?;
         }

@@ -2,6 +2,9 @@
 //!
 //! Each unit gets a connection of its own while it is visited, so that a dead one holds up no other. But many gateways take
 //! only a few. One that turns a connection away while it serves others is *narrowed* to those, and its units take turns.
+//!
+//! A machine whose clocks stand still between a check and a write can be stopped only by the other end, if that closes a
+//! connection which has been idle for less than the write delay. So each gateway is tested for that, once.
 
 use super::Fault;
 use super::modbus::Connection;
@@ -12,7 +15,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 /// For connecting and discovery, and again for all the reads and writes of a request.
@@ -27,11 +30,20 @@ const CLOSING_TIME: Duration = Duration::from_millis(50);
 /// The cause may pass, so after this time a gateway is offered more connections again.
 const NARROWED_FOR: Duration = Duration::from_secs(600);
 
+/// How long a connection is kept for the next request of the same visit, and how long if others may be waiting for it.
+const LINGER: Duration = Duration::from_millis(100);
+const SHORT_LINGER: Duration = Duration::from_millis(5);
+
+/// An idle test must fit between two renewals. One that a visit interrupts is repeated after this time.
+const LONGEST_IDLE_TEST: Duration = Duration::from_secs(6);
+const IDLE_TEST_INTERVAL: Duration = Duration::from_secs(60);
+
 /// All that a node's shards use.
 pub(super) struct Gateways {
     by_address: HashMap<SocketAddr, Arc<Gateway>>,
     /// The connections leave half of the process's open files to its store and its clients.
     files: Arc<Semaphore>,
+    write_delay: Duration,
 }
 
 struct Gateway {
@@ -48,9 +60,13 @@ struct Gateway {
 struct State {
     units: usize,
     open: usize,
+    /// Whether a unit is at the head of the queue. It may have given up since.
+    is_awaited: bool,
     /// How many connections it takes, and until when that is believed.
     narrowed: (usize, Instant),
     answered_at: Instant,
+    drops_idle: Option<bool>,
+    idle_test_due: Instant,
 }
 
 /// The way to one unit.
@@ -58,6 +74,8 @@ pub(super) struct Route {
     gateway: Arc<Gateway>,
     unit: u8,
     has_failed: bool,
+    connected_at: Instant,
+    idle_test: Duration,
 }
 
 /// The right to one connection.
@@ -68,12 +86,15 @@ pub(super) struct Place {
 }
 
 impl Gateways {
-    pub fn new() -> Self {
-        Self::with_files(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize)
+    pub fn new(write_delay: Duration) -> Self {
+        Self::with_files(
+            getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize,
+            write_delay,
+        )
     }
 
-    pub fn with_files(files: usize) -> Self {
-        Self { by_address: HashMap::new(), files: Arc::new(Semaphore::new(files / 2)) }
+    pub fn with_files(files: usize, write_delay: Duration) -> Self {
+        Self { by_address: HashMap::new(), files: Arc::new(Semaphore::new(files / 2)), write_delay }
     }
 
     pub fn route(&mut self, address: SocketAddr, unit: u8) -> Route {
@@ -82,7 +103,13 @@ impl Gateways {
             Arc::new(Gateway { address, files: Arc::clone(&self.files), state, queue, doubtful })
         });
         gateway.state.send_modify(|state| state.units += 1);
-        Route { gateway: Arc::clone(gateway), unit, has_failed: false }
+        Route {
+            gateway: Arc::clone(gateway),
+            unit,
+            has_failed: false,
+            connected_at: Instant::default(),
+            idle_test: self.write_delay.min(LONGEST_IDLE_TEST),
+        }
     }
 }
 
@@ -106,6 +133,7 @@ impl Route {
             let began = clock::now();
             let (outcome, was_cut) = match Connection::open(self.gateway.address, self.unit, place).await {
                 Ok(connection) => {
+                    self.connected_at = clock::now();
                     let outcome = timeout(REQUEST_TIME, read(connection.clone())).await;
                     (outcome.unwrap_or(Err(Fault::Silent)), connection.is_cut().await)
                 }
@@ -116,6 +144,56 @@ impl Route {
                 return outcome;
             }
         }
+    }
+
+    /// Waits for the next request, and meanwhile closes what is `open`.
+    pub async fn next<R, T>(
+        &self,
+        requests: &mut mpsc::Receiver<R>,
+        open: &mut Option<T>,
+        connection: impl Fn(&T) -> &Connection,
+    ) -> Option<R> {
+        if let Some(connection) = open.as_ref().map(connection) {
+            tokio::select! {
+                biased;
+                request = requests.recv() => return request,
+                () = self.linger(connection) => {}
+            }
+        }
+        *open = None;
+        requests.recv().await
+    }
+
+    /// The last connection that is open makes the idle test, and gives that up for any other unit.
+    async fn linger(&self, connection: &Connection) {
+        sleep(if self.is_narrowed() { SHORT_LINGER } else { LINGER }).await;
+        let Gateway { address, state, .. } = &*self.gateway;
+        let is_due = |state: &State| state.drops_idle.is_none() && state.idle_test_due <= clock::now();
+        let is_alone = |state: &State| state.open == 1 && !state.is_awaited;
+        if !is_due(&state.borrow()) || !is_alone(&state.borrow()) {
+            return;
+        }
+        state.send_modify(|state| state.idle_test_due = clock::now() + IDLE_TEST_INTERVAL);
+        if timeout(self.idle_test, state.subscribe().wait_for(|state| !is_alone(state))).await.is_ok() {
+            return;
+        }
+        let drops_idle = connection.has_been_closed().await;
+        state.send_modify(|state| state.drops_idle = Some(drops_idle));
+        if !drops_idle {
+            tracing::warn!(%address, "idle connections are kept open, so a paused virtual machine could make a late write");
+        }
+    }
+
+    /// A write waits for the lease to be confirmed after this time. If the gateway closes idle connections, a write that gets
+    /// through shows that there has been no long pause since. Units that take turns would each wait anew, so for them it is
+    /// only the time when their visit `began`.
+    pub fn unpaused_since(&self, began: Instant) -> Instant {
+        if self.is_narrowed() { began } else { self.connected_at }
+    }
+
+    /// Whether the gateway closes idle connections, once that is known.
+    pub fn drops_idle(&self) -> Option<bool> {
+        self.gateway.state.borrow().drops_idle
     }
 
     /// Whether other units may be waiting for the connection.
@@ -135,10 +213,11 @@ impl Route {
         let _doubtful =
             if is_doubtful { Some(Arc::clone(&gateway.doubtful).lock_owned().await) } else { None };
         let _next = gateway.queue.lock().await;
+        gateway.state.send_modify(|state| state.is_awaited = true);
         let has_room = |state: &State| state.width().is_none_or(|width| state.open < width);
         drop(gateway.state.subscribe().wait_for(has_room).await);
         let _file = Arc::clone(&gateway.files).acquire_owned().await.expect("it is never closed");
-        gateway.state.send_modify(|state| state.open += 1);
+        gateway.state.send_modify(|state| (state.open, state.is_awaited) = (state.open + 1, false));
         Place { gateway: Arc::clone(gateway), _file, _doubtful }
     }
 

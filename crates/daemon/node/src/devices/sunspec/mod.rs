@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `gateway` | the connections to one address |
 //! | `modbus` | one connection, and writes that are guarded and read back |
+//! | `fuse` | stopping a write that a pause has made late |
 //! | `discovery` | which registers control a device, from its own list of models |
 //! | `control` | setting, reading and releasing one quantity |
 //! | `controls` | all the quantities of one device, and its fallback cap |
@@ -14,6 +15,7 @@
 mod control;
 mod controls;
 mod discovery;
+mod fuse;
 mod gateway;
 mod measuring;
 mod modbus;
@@ -38,10 +40,6 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-/// How long a connection is kept for the next request of the same visit, and how long if others may be waiting for it.
-const LINGER: Duration = Duration::from_millis(100);
-const SHORT_LINGER: Duration = Duration::from_millis(5);
-
 /// The driver of all of a node's shards.
 pub(super) struct SunSpec {
     config: SunSpecConfig,
@@ -50,7 +48,7 @@ pub(super) struct SunSpec {
 
 impl SunSpec {
     pub fn new(config: SunSpecConfig) -> Self {
-        Self { config, gateways: Gateways::new().into() }
+        Self { gateways: Gateways::new(Duration::from_secs(config.write_delay_s.into())).into(), config }
     }
 }
 
@@ -130,17 +128,9 @@ impl Visits {
     }
 
     async fn serve(mut self, mut requests: mpsc::Receiver<(Request, Extension)>, answers: Answers) {
-        loop {
-            let linger = if self.route.is_narrowed() { SHORT_LINGER } else { LINGER };
-            let request = tokio::select! {
-                biased;
-                request = requests.recv() => request,
-                () = tokio::time::sleep(linger), if self.open.is_some() => {
-                    self.open = None;
-                    continue;
-                }
-            };
-            let Some((request, extension)) = request else { return };
+        while let Some((request, extension)) =
+            self.route.next(&mut requests, &mut self.open, |open| &open.connection).await
+        {
             answers.send(self.target.device.id, self.answer(request, &extension).await);
         }
     }
@@ -200,6 +190,7 @@ impl Visits {
                 visited_at,
                 until,
                 extension,
+                unpaused_since: self.route.unpaused_since(visited_at.instant),
                 writes,
                 takes_spans: &mut self.takes_spans,
             };
@@ -208,7 +199,12 @@ impl Visits {
             terminals = sensors.read(connection).await;
         }
         self.expected = connection.snapshot(&controls.watched()).await?;
-        Ok(Reading { terminals, reading_time: *reading_time, ..controls.read(connection).await? })
+        Ok(Reading {
+            terminals,
+            reading_time: *reading_time,
+            drops_idle: self.route.drops_idle(),
+            ..controls.read(connection).await?
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 //! A serial line takes tens of milliseconds for each request. So a model is read whole, and remembered until the next write.
 
 use super::Fault;
+use super::fuse::Fuse;
 use super::gateway::Place;
 use crate::devices::Extension;
 use crate::{PointTable, clock};
@@ -13,6 +14,7 @@ use rustix::net::sockopt::{set_socket_linger, set_tcp_user_timeout};
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::Duration;
 use sunspec::client::{AsyncModbusClient, ModbusError};
@@ -78,6 +80,7 @@ pub(super) struct Connection(Arc<Mutex<Line>>);
 
 struct Line {
     context: Context,
+    socket: RawFd,
     /// After the socket, so that this is given up last.
     place: Place,
     /// What has been read since the last write, and when the first of it was asked for.
@@ -99,6 +102,8 @@ pub(super) struct Writer<'a> {
     pub visited_at: Now,
     pub until: Instant,
     pub extension: &'a Extension,
+    /// See [`Route::unpaused_since`](super::gateway::Route::unpaused_since).
+    pub unpaused_since: Instant,
     pub writes: &'a mut Writes,
     /// Whether the device has taken a write that spans points which it may not let be written, once that has been tried.
     pub takes_spans: &'a mut Option<bool>,
@@ -112,15 +117,33 @@ impl Connection {
         // The same for a frozen node, which cannot give up.
         set_tcp_user_timeout(&stream, ANSWER_TIME.as_millis() as u32).map_err(io::Error::from)?;
         stream.set_nodelay(true)?;
-        let context = tcp::attach_slave(stream, Slave(unit));
-        let line =
-            Line { context, place, words: HashMap::new(), asked: None, busy: Duration::ZERO, is_cut: false };
+        let (socket, context) = (stream.as_raw_fd(), tcp::attach_slave(stream, Slave(unit)));
+        let line = Line {
+            context,
+            socket,
+            place,
+            words: HashMap::new(),
+            asked: None,
+            busy: Duration::ZERO,
+            is_cut: false,
+        };
         Ok(Self(Arc::new(Mutex::new(line))))
     }
 
     /// Whether the connection has ended, which says nothing of the unit.
     pub async fn is_cut(&self) -> bool {
         self.0.lock().await.is_cut
+    }
+
+    /// To be called before the last look at the clocks, and dropped once the write has been answered.
+    pub async fn light_fuse(&self) -> Result<Fuse, Fault> {
+        Ok(Fuse::light(self.0.lock().await.socket, ANSWER_TIME)?)
+    }
+
+    /// Whether the other end has closed it. Any answer shows that it has not, even a refusal.
+    pub async fn has_been_closed(&self) -> bool {
+        drop(self.read_words(40_000, 2).await);
+        self.is_cut().await
     }
 
     pub async fn busy(&self) -> Duration {
@@ -250,6 +273,22 @@ impl Connection {
 }
 
 impl Writer<'_> {
+    /// To be awaited before a setpoint is put in force. Finding the device unchanged is not enough for that, since a
+    /// successor that cannot reach it waits out its timer, and goes on without it.
+    pub async fn confirm_lease(&mut self) -> Result<(), Fault> {
+        while !self
+            .extension
+            .await_confirmation(self.unpaused_since, self.until)
+            .await
+            .ok_or(Fault::Outdated)?
+        {
+            self.device.forget().await;
+            self.device.read(self.mark.0).await?;
+        }
+        self.device.forget().await;
+        Ok(())
+    }
+
     /// Writes a value, unless the register has it already.
     pub async fn ensure(&mut self, register: Register, value: i32) -> Result<(), Fault> {
         if self.device.read(register).await? == value { Ok(()) } else { self.set(register, value).await }
@@ -312,6 +351,7 @@ impl Writer<'_> {
         // Nothing may be waited for from here to the write.
         let is_ours = self.expected.contains(&self.mark) && self.device.holds(self.expected).await?;
         let asked = self.device.forget().await.unwrap_or_default();
+        let _fuse = self.device.light_fuse().await?;
         let (now, until) = (clock::read(), self.until.max(self.extension.until()));
         if !is_ours || now.instant >= until.min(asked + ANSWER_TIME) || now.shows_pause_since(self.visited_at)
         {

@@ -15,13 +15,18 @@ pub(super) async fn serve(
     mut requests: mpsc::Receiver<(Request, Extension)>,
     answers: Answers,
 ) {
-    let mut visited_at = clock::read();
-    while let Some((request, extension)) = requests.recv().await {
+    let (mut visited_at, mut open) = (clock::read(), None);
+    while let Some((request, extension)) = route.next(&mut requests, &mut open, |open| open).await {
+        open = None;
         if request == Request::Read {
             visited_at = clock::read();
         }
         let mut writes = Writes::None;
         let outcome = carry_out(&stepper, &mut route, request, &extension, visited_at, &mut writes).await;
+        let outcome = outcome.map(|(reading, connection)| {
+            open = Some(connection);
+            Reading { drops_idle: route.drops_idle(), ..reading }
+        });
         answers.send(stepper.device, outcome.map_err(|fault| Failure { cause: fault.cause(), writes }));
     }
 }
@@ -33,11 +38,18 @@ async fn carry_out(
     extension: &Extension,
     visited_at: Now,
     writes: &mut Writes,
-) -> Result<Reading, Fault> {
-    let first = |connection| async move { Ok((clock::now(), read(stepper, &connection).await?, connection)) };
-    let (asked, found, connection) = route.open(first).await?;
-    let Request::Step { from, to, until, .. } = request else { return Ok(found) };
+) -> Result<(Reading, Connection), Fault> {
+    let first = |connection| async move { Ok((read(stepper, &connection).await?, connection)) };
+    let (found, connection) = route.open(first).await?;
+    let Request::Step { from, to, until, .. } = request else { return Ok((found, connection)) };
+    let since = route.unpaused_since(visited_at.instant);
+    while !extension.await_confirmation(since, until).await.ok_or(Fault::Outdated)? {
+        read(stepper, &connection).await?;
+    }
+    let asked = clock::now();
+    let found = read(stepper, &connection).await?;
     // Nothing may be waited for from here to the write.
+    let fuse = connection.light_fuse().await?;
     let (now, until) = (clock::read(), until.max(extension.until()));
     let is_in_time =
         now.instant < until.min(asked + 2 * DeviceTiming::ANSWER_TIME) && !now.shows_pause_since(visited_at);
@@ -47,7 +59,8 @@ async fn carry_out(
     *writes = Writes::InDoubt;
     let (name, command) = if to > from { ("raise", stepper.raise) } else { ("lower", stepper.lower) };
     connection.write_point(name, command).await?;
-    read(stepper, &connection).await
+    drop(fuse);
+    Ok((read(stepper, &connection).await?, connection))
 }
 
 async fn read(stepper: &StepperUnit, connection: &Connection) -> Result<Reading, Fault> {

@@ -14,6 +14,8 @@ use tokio::net::{TcpListener, TcpStream};
 const DEVICE: Device = Device::new(DeviceId(0), DeviceKind::Solar, 0.01);
 const CURVED: Device = Device { control: ControlMode::Curve, ..DEVICE };
 
+const WRITE_DELAY: Duration = Duration::from_millis(300);
+
 const BASE: usize = 40_000;
 const CURVE_WORDS: usize = 18;
 /// Where models 704, 702 and 705 begin, and then the first of that one's three curves.
@@ -36,6 +38,8 @@ struct Served {
     rule: Rule,
     silent_units: Range<u8>,
     answer_time: Duration,
+    /// Whether a connection that has been idle for a test's length is closed.
+    drops_idle: bool,
     free_connections: usize,
     requests: usize,
     /// After this many writes, something else changes this register.
@@ -104,7 +108,11 @@ impl Served {
 async fn converse(stream: &mut TcpStream, served: &Mutex<Served>) -> std::io::Result<()> {
     let mut header = [0; 7];
     loop {
+        let since = std::time::Instant::now();
         stream.read_exact(&mut header).await?;
+        if served.lock().unwrap().drops_idle && since.elapsed() >= WRITE_DELAY {
+            return Ok(());
+        }
         let mut request = vec![0; usize::from(header[5]) - 1];
         stream.read_exact(&mut request).await?;
         let answer_time = served.lock().unwrap().answer_time;
@@ -125,6 +133,7 @@ impl Rig {
             rule: Box::new(|_| true),
             silent_units: 0..0,
             answer_time: Duration::ZERO,
+            drops_idle: false,
             free_connections: 1000,
             requests: 0,
             overwrite: None,
@@ -133,7 +142,7 @@ impl Rig {
         let rig = Self {
             served: Arc::clone(&served),
             address: listener.local_addr().unwrap(),
-            gateways: Gateways::new(),
+            gateways: Gateways::new(WRITE_DELAY),
         };
         tokio::spawn(async move {
             while let Ok((mut stream, _)) = listener.accept().await {
@@ -252,7 +261,7 @@ async fn a_reading_asks_for_each_model_once_and_a_write_for_those_with_controls(
     assert_eq!(std::mem::take(&mut rig.served().requests), 8);
     assert!(unit.write(hold()).await.unwrap().contents.is_whole);
     let served = rig.served();
-    assert!(served.requests <= 2 + 3 * served.history.len(), "{}", served.requests);
+    assert!(served.requests <= 4 + 3 * served.history.len(), "{}", served.requests);
 }
 
 #[tokio::test]
@@ -279,7 +288,7 @@ async fn units_take_turns_at_a_gateway_with_few_connections_though_one_is_dead()
 
 #[tokio::test]
 async fn they_also_take_turns_at_the_open_files_of_the_process() {
-    let mut rig = Rig { gateways: Gateways::with_files(4), ..Rig::new().await };
+    let mut rig = Rig { gateways: Gateways::with_files(4, WRITE_DELAY), ..Rig::new().await };
     rig.served().answer_time = Duration::from_millis(2);
     let served = Arc::clone(&rig.served);
     let watch = async {
@@ -373,5 +382,60 @@ async fn a_rehearsal_shows_a_refusal_and_puts_nothing_in_force() {
         assert!(unit.write(Change::Rehearse(setpoint())).await.is_err());
         rig.served().rule = Box::new(|_| true);
         assert!(!unit.visit(Change::Rehearse(setpoint())).await.contents.is_in_force);
+    }
+}
+
+#[tokio::test]
+async fn a_pause_during_a_write_ends_the_connection_before_the_driver_runs_again() {
+    let mut rig = Rig::new().await;
+    // The device shares the driver's only thread.
+    let mut pause = DeviceTiming::ANSWER_TIME + Duration::from_millis(100);
+    rig.served().rule = Box::new(move |_| {
+        std::thread::sleep(std::mem::take(&mut pause));
+        true
+    });
+    let mut unit = rig.unit(DEVICE, 1);
+    unit.read().await.unwrap();
+    assert!(unit.write(hold()).await.is_err());
+    assert_eq!(rig.served().history.len(), 1);
+}
+
+#[tokio::test]
+async fn a_gateway_is_tested_for_whether_it_closes_idle_connections() {
+    for drops_idle in [true, false] {
+        let mut rig = Rig::new().await;
+        let mut unit = rig.unit(DEVICE, 1);
+        assert_eq!(unit.read().await.unwrap().drops_idle, None);
+        rig.served().drops_idle = drops_idle;
+        let (_queue, mut requests) = mpsc::channel::<()>(1);
+        let has_verdict = async {
+            while unit.route.drops_idle().is_none() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            _ = unit.route.next(&mut requests, &mut unit.open, |open| &open.connection) => unreachable!(),
+            () = has_verdict => {}
+        }
+        rig.served().drops_idle = false;
+        assert_eq!(unit.read().await.unwrap().drops_idle, Some(drops_idle));
+    }
+}
+
+#[tokio::test]
+async fn no_setpoint_is_put_in_force_on_a_lease_from_before_the_connection() {
+    for device in [DEVICE, CURVED] {
+        let mut rig = Rig::new().await;
+        let (mut unit, extension) = (rig.unit(device, 1), Extension::default());
+        let lease = || clock::now() + Duration::from_secs(5);
+        let request = Request::Write { change: hold(), timer_s: 30, until: lease() };
+        unit.read().await.unwrap();
+        let confirm = async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            let words = &rig.served().words;
+            assert_eq!([words[at(CONTROLS, Model704::W_SET_ENA)], words[ACTIVE_CURVE + 13]], [0, 0]);
+            extension.set(Instant::NEVER);
+        };
+        assert!(tokio::join!(unit.answer(request, &extension), confirm).0.unwrap().contents.is_whole);
     }
 }
