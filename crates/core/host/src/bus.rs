@@ -71,10 +71,17 @@ impl Bus {
     /// Starts a supervisor, if it needs one and has none.
     pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, now: Instant) {
         let site = &self.config.site;
-        let is_needed = self.supervising.is_none() && site.equipment().next().is_some();
+        // The forecasts that it holds, also on its disk, tell which devices it had before a change.
+        let former =
+            self.held.iter().filter(|held| held.kind == ForecastKind::Real).flat_map(|held| &held.devices);
+        let has_lost_device = former.copied().any(|id| site.equipment().all(|own| own != id));
+        let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
         if let Some(timing) = settings.devices.filter(|_| is_needed) {
             let steppers = Vec::from_iter(site.steppers().iter().map(|stepper| stepper.id));
-            let supervisor = Supervisor::new(&site.devices, &steppers, timing, now);
+            let mut supervisor = Supervisor::new(&site.devices, &steppers, timing, now);
+            if has_lost_device {
+                supervisor.wait_for_removed(timing, now);
+            }
             self.supervising = Some(Supervising { supervisor, epoch });
         }
     }

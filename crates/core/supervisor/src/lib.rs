@@ -31,6 +31,8 @@ pub use status::{DeviceState, DeviceStatus};
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{Device, DeviceId, DeviceTiming, Instant, Overload};
+use lapse::Lapse;
+use std::time::Duration;
 use stepper::StepperVisits;
 
 /// Something for the host to do. Devices are named by their position among the bus's own, with the steppers last.
@@ -58,6 +60,8 @@ pub struct Supervisor {
     steppers: Vec<StepperVisits>,
     /// The newest order, until every device has met it.
     open: Option<Ticket>,
+    /// Of the devices that the bus no longer has, until they have surely dropped their setpoints, and when it was last polled.
+    removed: Option<(Lapse, Instant)>,
 }
 
 /// One call of [`Supervisor::poll`].
@@ -73,7 +77,12 @@ impl Supervisor {
         let steppers =
             (devices.len()..).zip(steppers).map(|(at, &id)| StepperVisits::new(at, id, timing, now));
         let devices = (0..).zip(devices).map(|(at, device)| DeviceVisits::new(at, device, timing, now));
-        Self { devices: devices.collect(), steppers: steppers.collect(), open: None }
+        Self { devices: devices.collect(), steppers: steppers.collect(), open: None, removed: None }
+    }
+
+    /// Confirms no order until the timers have run out of the devices that a former incarnation had, and this one lacks.
+    pub fn wait_for_removed(&mut self, timing: DeviceTiming, now: Instant) {
+        self.removed = Some((Lapse::new(timing, now), now));
     }
 
     /// Takes an order in place of any earlier one. A release does not wait for devices that are `already_released`.
@@ -119,10 +128,22 @@ impl Supervisor {
         let turn = &mut Turn { now, terms, out };
         let due = self.devices.iter_mut().filter_map(|device| device.poll(turn)).min();
         let due = self.steppers.iter_mut().filter_map(|stepper| stepper.poll(turn)).chain(due).min();
-        let are_met = self.devices.iter().all(DeviceVisits::has_met_goal)
+        let due = self.poll_removed(now, terms).into_iter().chain(due).min();
+        let are_met = self.removed.is_none()
+            && self.devices.iter().all(DeviceVisits::has_met_goal)
             && self.steppers.iter().all(StepperVisits::has_met_goal);
         out.extend(self.open.take_if(|_| are_met).map(Output::Confirmed));
         due
+    }
+
+    fn poll_removed(&mut self, now: Instant, terms: Terms) -> Option<Instant> {
+        const TICK: Duration = Duration::from_secs(1);
+        let (lapse, polled_at) = self.removed.as_mut()?;
+        if now > *polled_at + 2 * TICK {
+            lapse.note_stall(*polled_at + TICK, now, terms);
+        }
+        *polled_at = now;
+        self.removed.take_if(|(lapse, _)| lapse.has_lapsed(now, terms)).is_none().then_some(now + TICK)
     }
 
     /// Whether some write is waiting for better [`Terms`], or is under way and may need them.

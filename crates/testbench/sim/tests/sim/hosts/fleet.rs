@@ -26,7 +26,7 @@ pub struct Machine {
 }
 
 pub struct Fleet {
-    case: Case,
+    pub case: Case,
     /// By bus index.
     homes: Vec<usize>,
     pub machines: Vec<Machine>,
@@ -56,7 +56,7 @@ impl Fleet {
         fleet
     }
 
-    fn config(&self, machine: usize, has_standbys: bool) -> Config {
+    pub fn config(&self, machine: usize, has_standbys: bool) -> Config {
         let (host, sites, key) = (HostId(machine as u32), self.case.sites(), Key([7; 32]).into());
         let home = |bus: usize| HostId(self.homes[bus] as u32);
         let own = || (0..sites.len()).filter(|&bus| home(bus) == host);

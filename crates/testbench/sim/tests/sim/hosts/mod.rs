@@ -12,15 +12,25 @@ use std::ops::Range;
 
 /// Chains of so many buses, with a battery at each.
 fn chains(lengths: &[usize]) -> Case {
+    chains_without(lengths, None)
+}
+
+/// The same, but for the battery at one bus.
+fn chains_without(lengths: &[usize], bare: Option<usize>) -> Case {
     let mut buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n".to_owned();
     let mut devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n".to_owned();
     let mut forecast = "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n".to_owned();
     for (bus, depth) in lengths.iter().flat_map(|&length| 0..length).enumerate() {
         let line = if depth == 0 { ",,,,1,1".into() } else { format!("{},0.01,0.01,,0.95,1.05", bus - 1) };
         buses += &format!("{bus},{line}\n");
-        devices += &format!("{bus},{bus},battery,50,,40,200,200\n");
+        if bare != Some(bus) {
+            devices += &format!("{bus},{bus},battery,50,,40,200,200\n");
+        }
         for session in 1..=3 {
-            forecast += &format!("{session},{bus},,100,20,,\n{session},{bus},{bus},0,,-40,40\n");
+            forecast += &format!("{session},{bus},,100,20,,\n");
+            if bare != Some(bus) {
+                forecast += &format!("{session},{bus},{bus},0,,-40,40\n");
+            }
         }
     }
     let sessions = "session,energy_price,loss_price\n1,45,50\n2,50,50\n3,55,50\n".to_owned();
@@ -159,4 +169,23 @@ fn a_record_of_any_length_on_the_disk_does_not_stop_its_host() {
     fleet.run_for(40);
     fleet.run_session(1);
     assert_eq!(fleet.statuses(0)[0].applied.as_ref().map(|applied| applied.session), Some(Session(1)));
+}
+
+/// The battery is still connected, and each step checks that it does not hold session 1 beside session 2.
+#[test]
+fn a_removed_device_is_waited_out_after_a_reload_or_a_restart() {
+    for (has_standbys, restarts) in [(false, false), (false, true), (true, false)] {
+        let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
+        fleet.run_session(1);
+        fleet.case = chains_without(&[4], Some(2));
+        for machine in 0..3 {
+            fleet.reload(machine, fleet.config(machine, has_standbys));
+        }
+        if restarts {
+            fleet.start(1);
+        }
+        fleet.run_for(2);
+        fleet.run_session(2);
+        assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(2)], vec![None]));
+    }
 }
