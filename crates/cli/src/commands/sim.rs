@@ -21,6 +21,9 @@ pub struct Args {
     /// Let devices take only multiples of this many W and var, as a real device's registers do.
     #[arg(long, value_name = "WATTS", value_parser = crate::numbers::positive)]
     device_step_w: Option<f64>,
+    /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    device_request_ms: u16,
     /// Run the plant under moving clouds, with wandering loads and an inexact model, and compare the sessions with local
     /// control: broken, fronts, dull or clear.
     #[arg(long, value_name = "SKY")]
@@ -41,6 +44,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     if let Some(watts) = args.device_step_w {
         options.devices.resolution = Resolution::uniform(watts / 1e6);
     }
+    options.devices.request_time = std::time::Duration::from_millis(args.device_request_ms.into());
     let (started, sessions) = (Instant::now(), case.sessions().len());
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} simulated seconds, {eta} to go")?;
     let span = options.period * sessions as u32;

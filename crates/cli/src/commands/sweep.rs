@@ -15,6 +15,7 @@ use indicatif::ProgressBar;
 use std::borrow::Cow;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{panic, thread};
 
 #[derive(Clone, clap::Args)]
@@ -48,6 +49,9 @@ pub struct Args {
     /// Give every bus a meter that reports overloads at random, and dies, freezes and goes mad.
     #[arg(long)]
     meters: bool,
+    /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    device_request_ms: u16,
     /// Give each machine standbys.
     #[arg(long)]
     failover: bool,
@@ -75,6 +79,7 @@ pub fn run(args: &Args) -> Result<Exit> {
         if args.meters {
             options.meters = Meters::Erratic;
         }
+        options.devices.request_time = Duration::from_millis(args.device_request_ms.into());
         let trial = trial(&case, &options)?;
         if !trial.findings.is_empty() {
             let lines: String =
@@ -119,6 +124,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
         "  kept: feederwide sim {at} --out {at} --faults {at}/faults.toml --links {links} --period-s {period_s} --seed {seed} --meters {meters}{}{}",
         if options.policy == Policy::BestEffort { " --best-effort" } else { "" },
         machine_flags(options.machines, options.failover)
+            + &device_flag(options.devices.request_time.as_millis())
     );
     Ok(())
 }
@@ -131,7 +137,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let steppers = if args.steppers { " --steppers" } else { "" };
     let case = case.or_else(|| args.unbalanced.then(|| format!(" --unbalanced{loads}{steppers}")));
     let strained = if args.strained { " --strained" } else { "" };
-    let machines = machine_flags(args.machines, args.failover);
+    let machines = machine_flags(args.machines, args.failover) + &device_flag(args.device_request_ms.into());
     format!(
         "  replay: feederwide sweep{}{curves}{meters}{strained}{machines} --from {seed} --seeds 1 --keep failures",
         case.unwrap_or_default()
@@ -141,6 +147,10 @@ fn replay_command(args: &Args, seed: u64) -> String {
 fn machine_flags(machines: Option<usize>, failover: bool) -> String {
     machines.map(|count| format!(" --machines {count}")).unwrap_or_default()
         + if failover { " --failover" } else { "" }
+}
+
+fn device_flag(request_ms: u128) -> String {
+    if request_ms == 0 { String::new() } else { format!(" --device-request-ms {request_ms}") }
 }
 
 fn name_the_seed_that_panics(args: Args) {

@@ -89,7 +89,7 @@ pub enum Output {
 }
 
 /// The supervisor that a request comes from.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Asker {
     /// Its bus.
     pub bus: BusId,

@@ -106,6 +106,9 @@ impl Registers {
             }
             Change::Renew => self.expiry = restarted,
             Change::Release => self.expiry = None,
+            Change::Rehearse(setpoint) if self.expiry.is_none() => {
+                (self.written.1, self.shed_mw) = (setpoint, None)
+            }
             Change::Fallback | Change::Rehearse(_) => {}
         }
         self.changes.extend(Some(self.mode()).filter(|&after| after != before));

@@ -48,6 +48,8 @@ pub struct DeviceOptions {
     pub timing: DeviceTiming,
     /// The steps of its registers. By default it has none.
     pub resolution: Resolution,
+    /// What it takes to answer one Modbus request. With none, a whole order is one write.
+    pub request_time: Duration,
 }
 
 /// Where a run's faults come from.

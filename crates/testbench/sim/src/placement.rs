@@ -121,7 +121,12 @@ impl<'a> Placement<'a> {
         };
         let links = plan.buses.iter().flat_map(|&bus| self.wires_of(bus, host));
         let wires = links.chain(plan.peers.iter().map(|&peer| self.wire_between(host, peer))).collect();
-        let world = World { links: options.links, has_standbys: options.failover, bug: options.bug };
+        let world = World {
+            links: options.links,
+            has_standbys: options.failover,
+            request_time: options.devices.request_time,
+            bug: options.bug,
+        };
         let (buses, random) =
             (plan.buses.iter().map(bus).collect(), self.random(Stream::Machine, host.0 as usize));
         Machine::new(self.config(host, plan), buses, wires, world, &self.faults_at(host, plan), random)

@@ -36,6 +36,8 @@ pub(crate) enum Input {
     Reload,
     /// A supervisor in this incarnation of that machine's process asks something of a device.
     Request { from: HostId, incarnation: u32, call: Box<(Asker, Request)> },
+    /// The driver may send its next register for that supervisor.
+    Register { incarnation: u32, asker: Asker },
     /// The answer, or the driver's timeout.
     Answer { incarnation: u32, reply: Box<(Asker, Answer)> },
     /// A fault of the device at this position begins or ends.

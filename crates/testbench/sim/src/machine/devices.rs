@@ -102,7 +102,7 @@ impl Machine {
         }
     }
 
-    pub(super) fn request(&mut self, asker: Asker, request: Request, queue: &mut EventQueue) {
+    pub(super) fn send_to_device(&mut self, asker: Asker, request: Request, queue: &mut EventQueue) {
         let home = self.config.buses[self.directory.place_of(asker.bus)].home;
         let (from, incarnation, call) = (queue.host, self.incarnation, Box::new((asker, request)));
         self.reach(home, Input::Request { from, incarnation, call }, Duration::ZERO, queue);

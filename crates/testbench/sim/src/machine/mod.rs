@@ -4,6 +4,7 @@ mod clock;
 mod devices;
 mod directory;
 mod disk;
+mod driver;
 mod faults;
 mod inspector;
 mod outages;
@@ -75,6 +76,7 @@ struct Process {
     /// How many of those the sync under way covers.
     syncing: usize,
     synced: u64,
+    jobs: driver::Jobs,
 }
 
 /// What all the machines of a run have in common.
@@ -82,6 +84,7 @@ struct Process {
 pub(crate) struct World {
     pub links: Profile,
     pub has_standbys: bool,
+    pub request_time: Duration,
     pub bug: Option<Bug>,
 }
 
@@ -168,8 +171,8 @@ impl Machine {
         let saved = buses().map(|(id, bus)| (id, bus.disk.contents().clone())).collect();
         let (probe, reading) = (Probe::new(buses(), self.world.bug), self.read(now));
         let host = Host::boot(self.bundle(), saved, self.random.random(), probe, reading, &mut queue.outputs);
-        let (backlog, starting, unsynced) = Default::default();
-        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0 });
+        let (backlog, starting, unsynced, jobs) = Default::default();
+        self.process = Some(Process { host, backlog, starting, unsynced, syncing: 0, synced: 0, jobs });
         self.carry_out_all(queue);
         // Real machines do not start in the same instant, so their heartbeats are not in step.
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
@@ -230,7 +233,9 @@ impl Machine {
             }
             // A machine that is paused or busy asks its meters nothing.
             Input::Measurement(..) if self.faults.is_stalled(queue.now) => {}
-            Input::Synced { incarnation } | Input::Answer { incarnation, .. }
+            Input::Synced { incarnation }
+            | Input::Answer { incarnation, .. }
+            | Input::Register { incarnation, .. }
                 if incarnation != self.incarnation => {}
             _ => self.offer(input, queue),
         }
@@ -297,7 +302,8 @@ impl Machine {
             Input::Measurement(place, read) => {
                 process.host.on_measurement(reading.instant, bus(place), *read)
             }
-            Input::Answer { reply, .. } => process.host.on_answer(reply.0, reply.1),
+            Input::Answer { reply, .. } => self.take_answer(reply.0, reply.1, queue),
+            Input::Register { asker, .. } => self.go_on(asker, queue),
             Input::Synced { .. } => {
                 process.synced += process.syncing as u64;
                 for place in process.unsynced.drain(..std::mem::take(&mut process.syncing)) {

@@ -134,3 +134,27 @@ fn a_takeover_late_in_a_session_does_not_wait_for_a_device_that_the_last_one_lef
     assert_eq!((verdicts(&sessions), left_out(&sessions)), (vec![Applied; 3], vec![1; 3]));
     assert!(sessions[2].applied_s > Some(25.0), "{sessions:?}");
 }
+
+fn answering_in(millis: u64, options: Options) -> Options {
+    Options {
+        devices: DeviceOptions { request_time: Duration::from_millis(millis), ..options.devices },
+        ..options
+    }
+}
+
+/// At 600 ms a request, a setpoint takes longer than one term of the lease.
+#[test]
+fn slow_devices_get_their_setpoints() {
+    let options = answering_in(600, Options { failover: true, ..Options::default() });
+    assert_eq!(endings(&capped(2), &options), [Applied; 2]);
+}
+
+#[test]
+fn a_short_sweep_with_faults_between_registers_finds_nothing() {
+    for scenario in [feederwide_sim::small_scenario, feederwide_sim::small_failover_scenario] {
+        crate::clean_sweep(0..15, |seed| {
+            let (case, options) = scenario(seed);
+            (case, answering_in(200, options))
+        });
+    }
+}
