@@ -40,7 +40,7 @@ class Balanced(Network):
             ("v_min", self.is_best_effort, self.v_min, soft["v_excess_price"] / 2),
             ("i_max", rated & self.is_best_effort, self.i_max, soft["i_excess_price"] * per_square),
         ]
-        return [Kinks(limit, np.flatnonzero(at), edge[at], slope[at]) for limit, has, edge, slope in kinks if (at := has & fed).any()]
+        return [Kinks(limit, np.flatnonzero(at), edge[at], slope[at], nth < 3) for nth, (limit, has, edge, slope) in enumerate(kinks) if (at := has & fed).any()]
 
     def subtree_sums(self, values):
         return self._walk.solve(values, trans="T")
@@ -57,6 +57,7 @@ class Kinks:
     buses: np.ndarray
     edge: np.ndarray
     slope: np.ndarray
+    is_margin: bool
 
     @property
     def sign(self):
@@ -95,8 +96,8 @@ class BalancedProblem(Problem):
         return None
 
     def cost(self, p, q, v, l, tolerances):
-        """With each kink moved outwards by so many tolerances."""
-        limits = sum(kinks.cost(v, l, tolerances) for kinks in self.net.kinks())
+        """With each limit moved outwards by so many tolerances. A margin has none."""
+        limits = sum(kinks.cost(v, l, 0 if kinks.is_margin else tolerances) for kinks in self.net.kinks())
         return self.cost_but_for_losses(p, q) + (self.energy_price + self.loss_price) * (self.net.r @ l) + limits
 
     def judge(self, p, q, declared=None):

@@ -133,8 +133,9 @@ class Problem:
     def collapse(self):
         return Verdict(np.inf, {"power flow": np.inf}, np.full(len(self.net.devices), np.nan))
 
-    def gap(self, cost, optimum):
-        return (cost - optimum) / max(abs(optimum), 10 * self.total_load)
+    def gap(self, cost, optimum, is_unproved=False):
+        """Only an unproved commit has the floor. The other number allows for the error of the optimum."""
+        return (cost - optimum) / max(abs(optimum), (10 if is_unproved else 0.01) * self.total_load)
 
     def model_devices(self, model, p, q):
         """Keeps these quantities within the devices' ranges. Returns the square and the linear part of `cost_but_for_losses`."""

@@ -216,7 +216,7 @@ class Record:
     @cached_property
     def gaps(self):
         """By committed session, the cost above the optimum, if one was found."""
-        return {s: self.problem(s).gap(self.verdicts[s].cost, best[0]) for s, best in self.optima.items() if best}
+        return {s: self.problem(s).gap(self.verdicts[s].cost, best[0], self.decision(s).get("is_unproved")) for s, best in self.optima.items() if best}
 
     @cached_property
     def seconds(self):

@@ -4,6 +4,7 @@ use super::watch::{ANY_PORT, announce, offer};
 use crate::exit::Exit;
 use crate::output::{self, Format};
 use anyhow::{Context, Result, anyhow};
+use feederwide_central::solve_sessions;
 use feederwide_client::Snapshot;
 use feederwide_faults::Script;
 use feederwide_fleet::run::Run;
@@ -62,6 +63,7 @@ struct Row {
     applied_in_s: Option<f64>,
     cost_gap_percent: Option<f64>,
     proven_below_percent: Option<f64>,
+    over_no_margins_percent: Option<f64>,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
@@ -99,8 +101,10 @@ pub fn run(args: &Args) -> Result<Exit> {
 
     say!("\nThe record, checked against an AC power flow and a central solver:\n")?;
     let report = report::write(&case, &record, &Allowances::read(&record)?, TITLE, UNWATCHED)?;
-    let rows: Vec<_> = report.verdict.sessions.iter().map(|row| Row::of(&case, row)).collect();
-    output::print(&rows, Format::Table)?;
+    let (bare, _) = solve_sessions(&case.clone().with_margins(0.0, 0.0), None, UNWATCHED)?;
+    let rows = report.verdict.sessions.iter().zip(bare).map(|(row, bare)| Row::of(&case, row, bare.cost));
+    output::print(&Vec::from_iter(rows), Format::Table)?;
+    say!("\nThe gap is to the optimum with margins. The last column also counts what those cost.")?;
     report.verdict.sessions.iter().filter_map(SessionRow::skipped).try_for_each(|line| say!("{line}"))?;
     let breaches = report.verdict.breaches;
     breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
@@ -163,7 +167,7 @@ fn snapshot_of(case: &Case, MachineStatus { failover, buses }: MachineStatus) ->
 }
 
 impl Row {
-    fn of(case: &Case, row: &SessionRow) -> Self {
+    fn of(case: &Case, row: &SessionRow, without_margins: Option<f64>) -> Self {
         let problem = case.problem(&case.network().trees()[0], row.session);
         let is_safe = problem.assess(&problem.preferred_setpoints()).within_limits();
         Self {
@@ -172,6 +176,10 @@ impl Row {
             applied_in_s: row.seconds,
             cost_gap_percent: row.gap_percent,
             proven_below_percent: row.certified_gap_percent,
+            over_no_margins_percent: row
+                .money
+                .zip(without_margins)
+                .map(|(money, least)| 100.0 * problem.relative_gap(money, least)),
         }
     }
 }

@@ -87,7 +87,9 @@ fn print(summary: &Summary) -> Result<()> {
     say!("\n{applied} of {all} applied everywhere in 60 s; p50 {p50_s:.1} s, p99 {p99_s:.1} s.")?;
     let unproved = summary.sessions.iter().filter(|session| session.unproved).count();
     if unproved > 0 {
-        say!("{unproved} were committed safe but unproved: their cost is proved only to their gap_percent.")?;
+        say!(
+            "{unproved} were committed safe but unproved: their cost is proved only to their gap_percent of the cost scale."
+        )?;
     }
     let exceeding = summary.sessions.iter().filter(|session| session.exceeded > 0).count();
     if exceeding > 0 {

@@ -116,8 +116,9 @@ impl Args {
             .filter_map(SessionRow::skipped)
             .try_for_each(|line| writeln!(out, "{line}"))?;
         for row in verdict.sessions.iter().filter(|row| row.unproved) {
-            let proved =
-                row.certified_gap_percent.map_or("no gap".to_owned(), |gap| format!("a gap of {gap:.2}%"));
+            let proved = row
+                .certified_gap_percent
+                .map_or("no gap".to_owned(), |gap| format!("a gap of {gap:.2}% of the cost scale"));
             writeln!(
                 out,
                 "UNPROVED: source {}, session {}: committed as safe, with {proved} proved",

@@ -1,6 +1,7 @@
 //! What a vote proves of one limit: a bound on the magnitude, and an upper bound on what the limit costs within it.
 //!
-//! A limit that is [kept](Reach::Kept) costs nothing up to its bound. Otherwise each kink that the bound lies beyond
+//! A margin is charged from its very edge, as in the problem. Up to a little past the edge, the bound is just beyond the
+//! estimate, and is itself charged. Inside the edge that costs nothing. Further out, each kink that the bound lies beyond
 //! costs `slope max(0, e)`, where `e` is how far the true squared magnitude is past it. Charging the bound itself would
 //! cost every bus of a sagging feeder the whole doubt in its estimate. But for any `a > 0`,
 //!
@@ -12,7 +13,7 @@
 //! estimate `ê`, it touches the cost there, and an error `Δ` in the estimate costs only `Δ² / (4 a)`.
 
 use crate::USABLE;
-use crate::tuning::KINK_ROUNDING;
+use crate::tuning::{EDGE_DOUBT, KINK_ROUNDING, NEAR_EDGE};
 use feederwide_model::{Declaration, Kink, Limit, LimitCost, Reach, Site};
 use std::ops::Add;
 
@@ -21,37 +22,46 @@ use std::ops::Add;
 pub struct DeclaredLimit {
     cost: LimitCost,
     reach: Reach,
+    /// The bound, if it is at the margin's edge or just beyond it.
+    ceiling: Option<f64>,
 }
 
 impl DeclaredLimit {
-    pub fn new(site: &Site, declared: Declaration, kind: Limit) -> Option<Self> {
-        Some(Self { cost: site.limit_cost(kind)?, reach: declared.of(kind) })
+    /// For a squared magnitude that is `estimated` to be this.
+    pub fn new(site: &Site, declared: Declaration, kind: Limit, estimated: f64) -> Option<Self> {
+        let (cost, reach) = (site.limit_cost(kind)?, declared.of(kind));
+        let ceiling = cost.margin.filter(|_| !matches!(reach, Reach::Beyond(_))).and_then(|edge| {
+            let past = kind.excess(edge.at, estimated.max(0.0).sqrt()) / kind.tolerance();
+            (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + EDGE_DOUBT).max(0.0)))
+        });
+        Some(Self { cost, reach, ceiling })
     }
 
     /// The magnitude that the power flow must be proved not to pass.
     pub fn bound(&self) -> f64 {
-        self.cost.bound(self.reach, USABLE)
+        const _: () = assert!(NEAR_EDGE + EDGE_DOUBT <= USABLE, "a ceiling is within any declared bound");
+        self.ceiling.unwrap_or_else(|| self.cost.bound(self.reach, USABLE))
     }
 
     /// At least the limit's cost up to the [`bound`](Self::bound), as a function of the squared magnitude. It is tight
     /// near the `likely` one.
     pub fn charge(&self, likely: f64) -> Option<Parabola> {
-        let kind = self.cost.kind;
-        let is_passed = |kink: &Kink| match self.reach {
-            Reach::Kept => false,
-            Reach::InMargin => kink.at != self.cost.limit.at,
-            Reach::Beyond(_) => true,
-        };
-        let above = |Kink { at, slope }| {
-            let start = kind.beyond(at, USABLE * kind.tolerance()).powi(2);
-            let least = (kind.beyond(at, KINK_ROUNDING * kind.tolerance()).powi(2) - at * at).abs();
+        if let Some(value) = self.ceiling.map(|ceiling| self.cost.of(ceiling, USABLE)) {
+            return (value > 0.0).then_some(Parabola { centre: likely, value, slope: 0.0, curvature: 0.0 });
+        }
+        let LimitCost { kind, margin, limit } = self.cost;
+        let above = |Kink { at, slope }, tolerances: f64, rounding: f64| {
+            let start = kind.beyond(at, tolerances * kind.tolerance()).powi(2);
+            let least = (kind.beyond(at, rounding * kind.tolerance()).powi(2) - at * at).abs();
             let e = kind.sign() * (likely - start);
             let a = e.abs().max(least).max(1e-18);
             let curvature = slope / (4.0 * a);
             let (value, slope) = (curvature * (e + a).powi(2), kind.sign() * 2.0 * curvature * (e + a));
             Parabola { centre: likely, value, slope, curvature }
         };
-        self.cost.priced_kinks().filter(is_passed).map(above).reduce(Add::add)
+        let is_exceeded = matches!(self.reach, Reach::Beyond(_)) && limit.slope.is_finite();
+        let of_excess = is_exceeded.then(|| above(limit, USABLE, KINK_ROUNDING));
+        margin.map(|edge| above(edge, 0.0, NEAR_EDGE)).into_iter().chain(of_excess).reduce(Add::add)
     }
 }
 

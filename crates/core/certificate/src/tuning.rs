@@ -36,6 +36,10 @@ pub const NEGLIGIBLE_V: f64 = 1e-8;
 pub const LIKELY_OFFSET: f64 = 0.1;
 /// The least `a` of a limit's parabola, in tolerances. It gives up a quarter of itself at the kink, and keeps the curvature moderate.
 pub const KINK_ROUNDING: f64 = 2.0;
+/// Up to this many tolerances past a margin's edge, a parabola would magnify the errors of a summary too much. It is also the least `a` there.
+pub const NEAR_EDGE: f64 = 0.5;
+/// So the magnitude is proved to be at most this many tolerances beyond its estimate, and is charged there.
+pub const EDGE_DOUBT: f64 = 0.05;
 /// The offset of a voltage, and that of a current as a share of the subtree's size, for which rounding a form costs least.
 pub const TYPICAL_OFFSET: f64 = 0.1;
 

@@ -28,7 +28,8 @@ const WIDEST_MARGIN: f64 = 0.4;
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Policy {
-    /// Only setpoints that are proved to keep every limit, and to be within 1% of the optimum.
+    /// Only setpoints that are proved to keep every limit, and to be within 1% of the optimum. If that is almost zero
+    /// and time runs out, also those within 1% of [the least cost scale](crate::tolerance::cost_scale), as unproved.
     #[default]
     Strict,
     /// If time runs out before their cost is proved, setpoints that are proved to keep every limit.
@@ -150,14 +151,12 @@ impl LimitCost {
         self.margin.into_iter().chain([self.limit]).filter(|kink| kink.slope.is_finite())
     }
 
-    /// What `magnitude` costs an hour, with every kink moved outwards by so many `tolerances`. It leaves out the
-    /// infinite cost beyond [`farthest`](Self::farthest).
+    /// What `magnitude` costs an hour, if the limit itself counts as kept to so many `tolerances`. A margin has none.
+    /// It leaves out the infinite cost beyond [`farthest`](Self::farthest).
     pub fn of(&self, magnitude: f64, tolerances: f64) -> f64 {
-        let beyond = |kink: Kink| {
-            let start = self.kind.beyond(kink.at, tolerances * self.kind.tolerance());
-            kink.slope * (self.kind.sign() * (magnitude.powi(2) - start.powi(2))).max(0.0)
-        };
-        self.priced_kinks().map(beyond).sum()
+        let at = self.kind.beyond(self.limit.at, tolerances * self.kind.tolerance());
+        let beyond = |Kink { at, slope }| slope * (self.kind.sign() * (magnitude.powi(2) - at * at)).max(0.0);
+        Self { limit: Kink { at, ..self.limit }, ..*self }.priced_kinks().map(beyond).sum()
     }
 
     /// A straight line that is nowhere above the cost, as a single kink that goes on below zero: `cost(x) >= ± slope

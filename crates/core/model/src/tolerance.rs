@@ -14,13 +14,14 @@ pub const CURRENT_SHARE: f64 = 5e-3;
 /// How far a device may lie outside its range or circle, in MW or MVA.
 pub const DEVICE_MW: f64 = 1e-6;
 
-/// How far the cost may exceed the optimum of the relaxation, as a share of [`cost_scale`].
+/// How far the cost may exceed the optimum of the relaxation, as a share of it. As a last resort, which is marked, it
+/// is a share of [`cost_scale`].
 pub const COST_SHARE: f64 = 0.01;
 
 /// The least cost scale, per MWh of fixed load.
 pub const LEAST_COST_SCALE_PER_MWH: f64 = 10.0;
 
-/// What a cost gap is measured against, for a tree with this optimum and this total fixed load.
+/// What the gap of an unproved cost is measured against, for a tree with this optimum and this total fixed load.
 pub fn cost_scale(optimum: f64, fixed_load_mw: f64) -> f64 {
     optimum.abs().max(LEAST_COST_SCALE_PER_MWH * fixed_load_mw).max(1e-9)
 }

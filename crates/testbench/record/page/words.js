@@ -31,7 +31,7 @@ function exposure(session) {
 /** What was proved of the cost. */
 function costProof({ unproved, certified_gap_percent: gap }) {
   if (!unproved) return gap === null ? "" : ` Certified within ${figure(gap)}% of the optimum.`;
-  const bound = gap === null ? "no bound on its cost was proved" : `its cost was proved only to be within ${figure(gap)}% of the optimum`;
+  const bound = gap === null ? "no bound on its cost was proved" : `its cost was proved only to be within ${figure(gap)}% of the optimum, or of 10 per MWh of fixed load if that is more`;
   return ` Safe but unproved: the limits were proved, but ${bound}.`;
 }
 

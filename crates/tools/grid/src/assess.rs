@@ -29,9 +29,9 @@ impl<Id> Excess<Id> {
 /// What some setpoints do to a tree. If the voltage collapses, the cost and the network's excesses are infinite.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Assessment {
-    /// The cost an hour. Margins and exceeded limits are charged from one tolerance on.
+    /// The cost an hour. A margin is charged from its edge, and a limit counts as kept to its tolerance.
     pub cost: f64,
-    /// What they would cost more without that tolerance, as they do in the problem itself.
+    /// With best effort, what they would cost more without that tolerance, as they do in the problem itself.
     pub forgiven: f64,
     /// The most that the network goes beyond what is feasible at any price, in tolerances. Negative if all has room.
     pub worst_excess: f64,

@@ -129,7 +129,13 @@ impl<'a> Problem<'a> {
         self.devices().map(preferred).collect()
     }
 
-    /// How far `cost` lies above `optimum`, as the share that the cost tolerance applies to.
+    /// How far `cost` lies above `optimum`, as a share of it. One that a solver cannot tell from zero counts as a little more.
+    pub fn relative_gap(&self, cost: f64, optimum: f64) -> f64 {
+        let least = 1e-3 * tolerance::cost_scale(0.0, self.loads().iter().map(|load| load.p).sum());
+        (cost - optimum) / optimum.abs().max(least).max(1e-4)
+    }
+
+    /// The same as a share of the [cost scale](tolerance::cost_scale), which has a floor.
     pub fn cost_gap(&self, cost: f64, optimum: f64) -> f64 {
         (cost - optimum) / tolerance::cost_scale(optimum, self.loads().iter().map(|load| load.p).sum())
     }

@@ -28,7 +28,7 @@ pub use upstream::Upstream;
 use crate::Frozen;
 use crate::limit::{DeclaredLimit, Parabola};
 use crate::plane::impedance;
-use feederwide_model::{Limit, Line};
+use feederwide_model::{Estimate, Limit, Line};
 use taylor::{FlowModel, TaylorModel};
 
 /// A line's two equations, from its far end to its near end.
@@ -55,7 +55,9 @@ impl LineFlow {
 }
 
 fn declared(own: &Frozen, kind: Limit) -> Option<DeclaredLimit> {
-    DeclaredLimit::new(own.site, own.estimate.declared, kind)
+    let Estimate { v, inflow, declared, .. } = own.estimate;
+    let estimated = if kind == Limit::Current { (inflow.p.powi(2) + inflow.q.powi(2)) / v } else { v };
+    DeclaredLimit::new(own.site, declared, kind, estimated)
 }
 
 /// At least what the rating of the bus's line costs at the squared current `l`, if it gives way.

@@ -90,8 +90,8 @@ pub(super) fn assess(
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
         Err(obstacle) => Objection::from(obstacle),
     };
-    match (policy > Policy::Strict && request.towards.is_none()).then(|| own.bound_cost()) {
-        Some(Ok(safe)) => {
+    match request.towards.is_none().then(|| own.bound_cost()) {
+        Some(Ok(safe)) if policy > Policy::Strict || safe.is_within_floor() => {
             *certificate = Some(safe);
             Assessment::Unproved { setpoints: setpoints(), gap: CostGap::at_least(safe.gap_share), obstacle }
         }

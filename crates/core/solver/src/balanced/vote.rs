@@ -19,7 +19,7 @@ use super::subproblem::{Point, Subproblem};
 use super::{Iterate, Response, Triple, energy_price};
 use crate::line_end::LineMessage;
 use crate::session::Task;
-use feederwide_model::{Estimate, Limit, Port, Power, SubtreeVote};
+use feederwide_model::{Estimate, Limit, Port, Power, SubtreeVote, tolerance};
 
 impl Iterate {
     pub fn corrected(
@@ -36,11 +36,13 @@ impl Iterate {
         let mut frozen = load + self.point.demand.z * Triple::z();
         let own_end = |kind| Some(site.limit_cost(kind)?.bound(self.declared.of(kind), 1.0).powi(2));
         let mut v_range = [own_end(Limit::VoltageLow)?, own_end(Limit::VoltageHigh)?];
+        // A range that ends at a margin's edge has no tolerance in it, so a wall there would push on the optimum itself.
+        let set_back = if site.softness.voltage.margin > 0.0 { 2.0 * tolerance::VOLTAGE_PU } else { 0.0 };
         let mut bound = Response::constant(load);
         for port in site.child_ports() {
             let SubtreeVote { flow, v_range: [low, high], gradient } = vote(port, self.point.supply.z)?;
             frozen += Triple::new(flow.p, flow.q, 0.0);
-            v_range = [v_range[0].max(low), v_range[1].min(high)];
+            v_range = [v_range[0].max(low - set_back), v_range[1].min(high + set_back)];
             bound = bound
                 + gradient.map_or(self.ends[port].response(), |(offset, slope)| Response { offset, slope });
         }

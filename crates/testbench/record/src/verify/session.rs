@@ -94,6 +94,7 @@ impl SessionCheck<'_> {
             self.check_votes(decided_s);
             self.check_bound_votes();
             row.decided_s = Some(decided_s - start_s);
+            row.money = self.money();
             row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
             row.curve_error_pu = self.check_curves(start_s);
             row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
@@ -196,11 +197,21 @@ impl SessionCheck<'_> {
         } else if let Some(violation) = self.undeclared_excess(&powers(&setpoints)) {
             self.breach(Promise::Converged, format!("{violation}, which is more than was declared"));
         }
-        let gap = problem.cost_gap(assessment.cost, optimum?.cost);
+        let (cost, least) = (assessment.cost, optimum?.cost);
+        let gap = if self.own.is_unproved {
+            problem.cost_gap(cost, least)
+        } else {
+            problem.relative_gap(cost, least)
+        };
         if gap > self.allowed_gap() {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over the optimum", 100.0 * gap));
         }
         Some(gap)
+    }
+
+    fn money(&self) -> Option<f64> {
+        let setpoints = powers(&self.committed_setpoints().ok()?);
+        Some(self.problem.cost(&setpoints, &self.problem.power_flow(&setpoints)?))
     }
 
     /// With best effort: the worst limit that is exceeded by more than was declared, and its tolerance.

@@ -17,7 +17,7 @@ pub enum Promise {
     SafeFailure = 3,
     /// Nothing stale or reset is brought into a newer session.
     Recovery = 4,
-    /// The cost is within 1% of the central optimum, or within 0.1 per MWh of fixed load if that is more.
+    /// The cost is within 1% of the central optimum, unless the commit is marked as unproved.
     Cost = 5,
 }
 
@@ -60,7 +60,9 @@ pub struct SessionRow {
     pub seconds: Option<f64>,
     /// That time as a multiple of the floor: the diameter times the least delay of a link.
     pub floors: Option<f64>,
-    /// How far the committed setpoints cost more than the optimum.
+    /// What the committed setpoints cost an hour in money: without the prices of margins and of exceeded limits.
+    pub money: Option<f64>,
+    /// How far the committed setpoints cost more than the optimum. If it is unproved, that is a share of the cost scale.
     pub gap_percent: Option<f64>,
     /// Why the cost of a commit was not judged, if there is no optimum to compare it with.
     pub cost_skipped: Option<String>,

@@ -1,0 +1,82 @@
+//! The 1% is of the optimum itself, and of one and the same problem.
+
+use crate::{changed, passed, problem_of};
+use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate};
+use feederwide_model::Power;
+use feederwide_record::{Allowances, Promise, Record, verify};
+use feederwide_sim::{Options, Trial, Verdict};
+
+fn noon(buses: usize, sessions: usize, seed: u64) -> Case {
+    generate(&Recipe { buses, depth: buses / 5, sessions, start_hour: 12.0, seed, ..Recipe::default() })
+        .unwrap()
+}
+
+/// What a commit costs more than the optimum, as a share of that, with no floor and no tolerance.
+fn exact_gap(case: &Case, record: &Record, session: u32) -> f64 {
+    let problem = problem_of(case, session);
+    let rows = || record.setpoints.iter().filter(|row| row.session.0 == session);
+    let told = problem.devices().map(|(_, device, _)| rows().find(|row| row.device == device.id).unwrap());
+    let paid = problem.assess(&told.map(|row| row.setpoint.power()).collect::<Vec<Power>>());
+    let optimum = feederwide_central::optimum(&problem).unwrap().unwrap().cost;
+    (paid.cost + paid.forgiven - optimum) / optimum.abs()
+}
+
+fn assert_within_one_percent(case: &Case, seed: u64) {
+    let Trial { summary, record, .. } = passed(case, &Options { seed, ..Options::default() });
+    for one in summary.sessions {
+        assert!(one.outcome == Verdict::Applied && !one.unproved, "seed {seed}: {one:?}");
+        let gap = exact_gap(case, &record, one.session.0);
+        assert!(gap <= 0.01, "seed {seed}, session {}: {gap}", one.session);
+    }
+}
+
+#[test]
+fn a_margin_is_paid_for_from_its_edge() {
+    for case in [noon(40, 2, 1), noon(40, 2, 2), noon(40, 2, 1).unbalanced(1)] {
+        assert_within_one_percent(&case.with_sized_margins(), 1);
+    }
+}
+
+fn at_prices(case: Case, prices: &[f64]) -> Case {
+    (1..)
+        .zip(prices)
+        .fold(case, |case, (n, &price)| changed(case, [n], |session| session.energy_price = price))
+}
+
+#[test]
+fn low_prices_do_not_loosen_the_one_percent() {
+    for seed in 1..=4 {
+        assert_within_one_percent(&at_prices(noon(100, 4, seed), &[20.0, 10.0, 5.0, 0.0]), seed);
+    }
+}
+
+/// A session at the energy price that makes its optimum zero. No limit binds, so that no tolerance can pay for anything.
+fn breaking_even() -> Case {
+    let case = noon(40, 1, 1).with_each_bus(|spec| {
+        if let Some((_, line)) = &mut spec.feed {
+            (spec.v_min_pu, spec.v_max_pu, line.i_max_pu) = (0.7, 1.3, None);
+        }
+    });
+    let (mut low, mut high) = (-40.0, 60.0);
+    for _ in 0..20 {
+        let middle = f64::midpoint(low, high);
+        let tried = at_prices(case.clone(), &[middle]);
+        let cost = feederwide_central::optimum(&problem_of(&tried, 1)).unwrap().unwrap().cost;
+        *(if cost < 0.0 { &mut low } else { &mut high }) = middle;
+    }
+    at_prices(case, &[high])
+}
+
+#[test]
+fn the_floor_is_a_last_resort_and_is_marked() {
+    let case = breaking_even();
+    let Trial { summary, mut record, .. } = passed(&case, &Options::default());
+    let only = &summary.sessions[0];
+    assert!(only.outcome == Verdict::Applied && only.unproved && only.decided_s > Some(45.0), "{only:?}");
+    assert!(only.gap_percent <= Some(1.0));
+
+    record.events.iter_mut().for_each(|row| row.is_unproved = false);
+    let breaches = verify(&case, &record, &Allowances::default()).unwrap().breaches;
+    assert!(matches!(&breaches[..], [only] if only.promise == Promise::Cost), "{breaches:?}");
+}

@@ -1,0 +1,31 @@
+# A commit paid less for its margins than the optimum did
+
+C4.
+
+**How it showed.** With margins on 200 buses at noon, 12 of 12 commits were more than 1% over `solve`, by the formula in the manual, while `verify` passed them.
+
+**Cause.** The optimum and the lower bound were charged from a margin's edge, and the commit only from one tolerance past it. At the usual price
+that forgave each bus up to 1 an hour, where 1% of the whole tree was 0.15.
+
+**Fix.** All are charged from the edge. Moving the kink outwards for all would have been the same problem with a narrower margin.
+- A magnitude that is estimated inside the edge is proved to be so. Up to half a tolerance past it, it is proved to within a twentieth of a tolerance, and charged there.
+- The solver's corner lies two widths inside the edge, so that a margin which holds comes to rest inside.
+- A corrected vote's walls stand back from the ends of its children's ranges, which no longer have a tolerance in them.
+
+`verify` shows each commit's `money`, and the demo compares that with the optimum without margins.
+
+**What failed.** A parabola at the edge magnifies the error terms of the summaries: 46% was proved where the truth was 2.3%. Narrower corners
+failed more sessions. Proving on which side of the edge a magnitude lies, for a linear charge, gained nothing.
+
+**Cost,** together with [the fix of the floor](commits-were-far-over-the-optimum-at-low-prices.md), on `field` links:
+
+| case with margins | applied, before and after | median, before | after |
+| --- | --- | --- | --- |
+| 200 buses at noon, with curves | 32 and 32 of 32 | 3.6 s | 4.5 s |
+| 200 unbalanced buses | 12 and 12 of 12 | 5.9 s | 8.6 s |
+| 2,000 buses, 150 deep, with curves | 8 and 8 of 8 | 16.0 s | 19.0 s |
+| 12,000 buses, 300 deep, with curves | 4 and 4 of 4 | 38.0 s | 39.1 s |
+| 2,000 buses at 20:00, with a margin of 0.033 pu that takes in the source's voltage | 6 and 6 of 6 | 15.0 s | 15.5 s |
+| the same at noon | 6 and **3** of 6 | 15.5 s | 33.9 s |
+
+**Test.** `cost::a_margin_is_paid_for_from_its_edge`, in the simulator's tests.
