@@ -149,14 +149,14 @@ impl Devices {
         self.states.iter().map(|state| state.is_left_out).collect()
     }
 
-    pub fn begin_session(&mut self) {
+    pub fn begin_session(&mut self, unproved: u32) {
         for state in &mut self.states {
             state.is_left_out = state.condition == Some(DeviceCondition::OutOfReach);
             state.is_probing = state.condition.is_some();
             self.needs_probe |= state.is_probing;
         }
         for stepper in &mut self.steppers {
-            stepper.begin_session();
+            stepper.begin_session(unproved);
             self.needs_probe |= stepper.is_probing;
         }
     }

@@ -38,6 +38,8 @@ const STEP_SPACING_PER_PORT: Duration = Duration::from_micros(100);
 
 /// A session that is still open after this long is tried without the steppers' new positions, unless the last commit was as slow.
 const STEP_PATIENCE: Duration = Duration::from_secs(35);
+/// A tree for which this is ample time does so now, whatever the last commit took. Its second try is then made where they stand.
+const SHORT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What is saved, so that a restarted bus can resume.
 #[derive(Serialize, Deserialize)]
@@ -101,6 +103,8 @@ pub(crate) struct Iteration {
     is_slow: bool,
     /// Whether the one before was, and was committed.
     was_slow: bool,
+    /// How many sessions in a row have failed for want of a proof.
+    unproved: u32,
 }
 
 impl Iteration {
@@ -134,6 +138,7 @@ impl Iteration {
             has_tried_again: false,
             is_slow: false,
             was_slow: false,
+            unproved: 0,
         };
         if let Some(saved) = saved {
             if saved.method == method {
@@ -159,18 +164,21 @@ impl Iteration {
         })
     }
 
-    /// Starts on a new session, or on the real forecast of one that began on a provisional forecast.
+    /// Starts on a new session, or on the real forecast of one that began on a provisional forecast. It is told of the
+    /// last session that was `committed`, and of the last failure if that was `unproved`.
     pub fn set_forecast(
         &mut self,
         site: &Site,
         session: SessionId,
         forecast: Forecast,
         committed: SessionId,
+        unproved: Option<SessionId>,
         now: Instant,
     ) {
         assert!(session >= self.session, "a bus never goes back to an older forecast");
         if session > self.session {
-            self.devices.begin_session();
+            self.unproved = if unproved == Some(self.session) { self.unproved.saturating_add(1) } else { 0 };
+            self.devices.begin_session(self.unproved);
             self.was_slow = std::mem::take(&mut self.is_slow) && committed >= self.session;
             if committed < self.session {
                 self.drop_fruitless_iterate(site, now);
@@ -260,16 +268,17 @@ impl Iteration {
         now: Instant,
     ) -> (bool, Option<Instant>) {
         self.switch_if_due(urgency, now);
-        let second_try_at = self.try_again_if_due(site, urgency, now);
+        let second_try_at = self.try_again_if_due(urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(links, urgency, now);
         let session = self.session();
         let lacks_forecast = self.peers.iter().any(|peer| peer.is_ahead_of(session));
-        let retreat_at = Some(self.started_at + STEP_PATIENCE)
+        let is_small = self.is_ample(SHORT_PATIENCE);
+        let retreat_at = Some(self.started_at + if is_small { SHORT_PATIENCE } else { STEP_PATIENCE })
             .filter(|_| !site.steppers().is_empty() && urgency == Urgency::SessionOpen);
         self.is_slow |= retreat_at.is_some_and(|at| at <= now);
-        let is_late = self.is_slow && !self.was_slow;
+        let is_late = self.is_slow && (is_small || !self.was_slow);
         if stale == 0 && !lacks_forecast && (stepped || is_late || urgency == Urgency::BetweenSessions) {
             self.steer(site, urgency, is_late);
         }

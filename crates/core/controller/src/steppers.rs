@@ -10,6 +10,9 @@
 //!
 //! A derivative does not see a limit that is one step away. So once a session is found infeasible, or is very late, every
 //! stepper *retreats* to where it stands, and the session goes on there. If that is feasible, the aim is given up.
+//!
+//! Nor does it see whether a cost can be proved. So after some sessions in a row that failed for want of a proof, every
+//! stepper aims *back*: in turn at where it last came from, and at where the model has it.
 
 use crate::DeviceCondition;
 use feederwide_model::{Position, Site, Stepper, StepperKind};
@@ -23,6 +26,12 @@ const CAPACITOR_PATIENCE: f64 = 4.0;
 
 /// An aim that held up a feasible session is not tried for half an hour.
 const BARRED_SESSIONS: u8 = 6;
+
+/// This many unproved sessions in a row are blamed on the positions. One is usual after a sudden change.
+const UNPROVED_SESSIONS: u32 = 2;
+
+/// A stepper that has gone back then stays for two hours, unless a session is infeasible.
+const RESTING_SESSIONS: u8 = 24;
 
 /// The weight of one step of the solver in a stepper's leaning.
 const LEANING_SHARE: f64 = 0.1;
@@ -60,12 +69,15 @@ pub(crate) struct Steering {
     /// Whether it is feasible there.
     is_feasible: bool,
     barred: Option<Barred>,
+    /// Where it stood before its last move.
+    came_from: Position,
 }
 
 /// An aim that has been given up.
 #[derive(Clone, Copy, Debug)]
 struct Barred {
-    aim: Position,
+    /// Without one, every step is barred.
+    aim: Option<Position>,
     /// For how many more sessions it is not tried.
     sessions: u8,
 }
@@ -82,6 +94,7 @@ impl Steering {
             has_retreated: false,
             is_feasible: false,
             barred: None,
+            came_from: stepper.position,
         };
         site.steppers().iter().map(new).collect()
     }
@@ -116,7 +129,8 @@ impl Steering {
         self.has_retreated |= self.may_retreat();
     }
 
-    pub fn begin_session(&mut self) {
+    /// The last `unproved` sessions have all failed for want of a proof.
+    pub fn begin_session(&mut self, unproved: u32) {
         self.is_probing = self.condition.is_some();
         self.barred = match self.barred {
             Some(Barred { aim, sessions }) if self.is_feasible && sessions > 1 => {
@@ -125,24 +139,37 @@ impl Steering {
             _ => None,
         };
         let price = self.price.take().filter(|price| price.is_finite()).unwrap_or(0.0);
-        if std::mem::take(&mut self.has_retreated) && self.is_feasible {
-            self.barred = Some(Barred { aim: self.course.aim, sessions: BARRED_SESSIONS });
+        let has_retreated = std::mem::take(&mut self.has_retreated);
+        let is_free = matches!(self.condition, None | Some(DeviceCondition::Movable(_)));
+        if let Some(aim) = self.way_back(unproved).filter(|_| is_free) {
+            self.barred = Some(Barred { aim: None, sessions: RESTING_SESSIONS });
+            self.course = Course { aim, ..Course::at(self.course.found) };
+            return;
+        }
+        if has_retreated && self.is_feasible {
+            self.barred = Some(Barred { aim: Some(self.course.aim), sessions: BARRED_SESSIONS });
             self.course = Course::at(self.course.found);
             return;
         }
         let Course { found, aim, regret } = &mut self.course;
-        if self.condition.is_none() && self.is_feasible {
-            *found = *aim;
+        if self.condition.is_none() && self.is_feasible && found != aim {
+            self.came_from = std::mem::replace(found, *aim);
         }
         *regret += PERIOD_H * price;
         let patience = if self.stepper.kind == StepperKind::Capacitor { CAPACITOR_PATIENCE } else { 1.0 };
-        let is_free = matches!(self.condition, None | Some(DeviceCondition::Movable(_)));
         let cheaper = aim.saturating_add(if *regret > 0.0 { -1 } else { 1 });
-        if !is_free || !self.stepper.has(cheaper) || self.barred.is_some_and(|barred| barred.aim == cheaper) {
+        let is_barred = self.barred.is_some_and(|barred| barred.aim.is_none_or(|aim| aim == cheaper));
+        if !is_free || !self.stepper.has(cheaper) || is_barred {
             *regret = 0.0;
         } else if regret.abs() > patience * self.stepper.wear {
             (*aim, *regret) = (cheaper, 0.0);
         }
+    }
+
+    fn way_back(&self, unproved: u32) -> Option<Position> {
+        let turn = unproved.checked_sub(UNPROVED_SESSIONS)?;
+        let back = if turn % 2 == 0 { self.came_from } else { self.stepper.position };
+        Some(back).filter(|&back| self.stepper.has(back))
     }
 
     /// The aim stands only while the stepper can move, and is no farther from it than it was.
@@ -153,6 +180,9 @@ impl Steering {
         let Course { found, aim, .. } = self.course;
         if condition == DeviceCondition::Fixed(at) || !(found.min(aim)..=found.max(aim)).contains(&at) {
             self.course = Course::at(at);
+        }
+        if at != found {
+            self.came_from = found;
         }
         self.course.found = at;
     }

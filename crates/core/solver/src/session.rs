@@ -129,11 +129,11 @@ impl Solver {
         is_last_call && !was_last_call
     }
 
-    /// Lets an unbalanced bus's multipliers rise again from zero. That would only delay a session that is infeasible, or
+    /// Lets the bus's multipliers rise again from zero. That would only delay a session that is infeasible, or
     /// one with best effort.
     pub fn reset_multipliers(&mut self) {
         if !self.is_infeasible() && !self.is_best_effort {
-            of_any_kind!(&mut self.iterate, _iterate => (), else _iterate.limits = Default::default());
+            of_any_kind!(&mut self.iterate, iterate => iterate.limits = Default::default());
         }
     }
 

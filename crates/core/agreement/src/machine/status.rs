@@ -1,7 +1,7 @@
 //! What a bus shows its operator.
 
 use super::Agreement;
-use crate::{Commit, Payload, Phase, Status};
+use crate::{Commit, Failure, Payload, Phase, Status};
 use feederwide_model::{BusId, Instant, SessionId};
 
 impl<P: Payload> Agreement<P> {
@@ -26,6 +26,11 @@ impl<P: Payload> Agreement<P> {
             is_centre: self.is_centre(),
             lead: self.path_delay().lead(),
         }
+    }
+
+    /// The newest failure that this bus knows of, unless a commit has followed it.
+    pub fn failure(&self) -> Option<Failure<P::Obstacle>> {
+        self.outcomes.failure
     }
 
     /// The committed setpoints that this incarnation has told the devices to follow.

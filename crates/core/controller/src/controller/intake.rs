@@ -148,7 +148,14 @@ impl Controller {
     pub(super) fn solve(&mut self, forecast: Forecast, header: SessionHeader, now: Instant) {
         self.tree_wide.set_header(header, now);
         let committed = self.voting.agreement.committed();
-        self.iteration.set_forecast(&self.site, header.session, forecast, committed, now);
+        self.iteration.set_forecast(
+            &self.site,
+            header.session,
+            forecast,
+            committed,
+            self.voting.unproved(),
+            now,
+        );
         self.checkpoint_due = Some(now);
     }
 

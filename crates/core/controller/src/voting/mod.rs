@@ -14,11 +14,11 @@ use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
 use crate::tree_wide::Digest;
-use crate::{Action, Order, Slot};
+use crate::{Action, Cause, Order, Slot};
 use assessment::assess;
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
-    Agreement, Boot, MessageTiming, Outcomes, Output, Receipt, Request, Verdict, Versions, VoteRef,
+    Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Verdict, Versions, VoteRef,
 };
 use feederwide_certificate::{Certificate, LATE, Summary};
 use feederwide_link::{Lane, Link, SILENCE, Update};
@@ -314,6 +314,12 @@ impl Voting {
         } else {
             latency_budget
         }
+    }
+
+    /// The last session that failed, if all the buses were there and their setpoints could not be proved.
+    pub fn unproved(&self) -> Option<SessionId> {
+        let Failure { session, reason } = self.agreement.failure()?;
+        matches!(Cause::from(reason), Cause::Unproved | Cause::Inexact).then_some(session)
     }
 
     pub fn urgency(&self) -> Urgency {

@@ -62,3 +62,21 @@ fn the_central_solver_gets_past_a_first_factorisation_that_fails() {
     feederwide_central::solve_sessions(&case, None, feederwide_grid::progress::UNWATCHED).unwrap();
     assert!(crate::passed(&case, &options).skipped.is_empty());
 }
+
+#[test]
+fn a_second_try_follows_the_retreat_from_an_aim_that_cannot_be_proved() {
+    for seed in [20204710, 20204910, 20205544] {
+        let (case, options) = small_scenario(seed);
+        clean_sweep(seed..seed + 1, |_| (case.clone().unbalanced(seed).with_steppers(seed), options.clone()));
+    }
+}
+
+fn strained_with_curves(seed: u64) -> (Case, Options) {
+    let (case, options) = small_scenario(seed);
+    strained(case.with_curves(), options)
+}
+
+#[test]
+fn a_balanced_tree_has_a_second_try_too() {
+    clean_sweep(7109084..7109085, strained_with_curves);
+}

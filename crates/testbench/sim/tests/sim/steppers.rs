@@ -127,3 +127,13 @@ fn a_short_sweep_finds_nothing() {
         assert!(totals.steps > 30, "{totals:?}");
     }
 }
+
+/// Its second session moves a regulator to where the cost of the later forecasts cannot be proved.
+#[test]
+fn unproved_sessions_lead_back_from_the_positions_that_cause_them() {
+    let (case, _) = small_scenario(20204710);
+    let (network, mut conditions) = case.unbalanced(20204710).with_steppers(20204710).into_parts();
+    conditions.resize(16, conditions[4].clone());
+    let (_, verdicts) = steps(&Case::new(network, conditions), &Options::default());
+    assert!(verdicts[8..].iter().filter(|&&verdict| verdict == Applied).count() >= 6, "{verdicts:?}");
+}

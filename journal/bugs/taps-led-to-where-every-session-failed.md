@@ -1,0 +1,20 @@
+# Taps led to where every session failed
+
+C7, and most seeds of K11.
+
+**How it showed.** Without any fault, a tree of four buses committed three sessions and then failed 37. With its taps held it committed all 40.
+In sweeps, the calm last session failed because its cost was not proved.
+
+**Cause.** A committed step led to positions in which later costs could not be proved, and a stepper retreated only to where it stood. A retreat at 35 s
+also came after the second try at 25 s, so it kept the multipliers that had no lower bound. A balanced tree had no second try at all.
+
+**Fix.** After two sessions in a row that fail for want of a proof, each stepper aims in turn at where it came from and at where the model has it, and then rests
+for two hours. The reason of the failure tells that from an outage. A small tree retreats at 20 s, before its second try, which balanced ones now have too.
+That tree now commits 38 of 40.
+
+**Cost.** Taps that were not to blame go back and rest too. Only a commit moves them, and an infeasible session ends the rest.
+
+**What failed.** Barring only the step that had led there: the other steppers moved at once, and one session in four committed.
+
+**Tests.** `unproved_sessions_lead_back_from_the_positions_that_cause_them`, `a_second_try_follows_the_retreat_from_an_aim_that_cannot_be_proved`
+and `a_balanced_tree_has_a_second_try_too`.
