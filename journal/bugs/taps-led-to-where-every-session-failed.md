@@ -9,12 +9,13 @@ In sweeps, the calm last session failed because its cost was not proved.
 also came after the second try at 25 s, so it kept the multipliers that had no lower bound. A balanced tree had no second try at all.
 
 **Fix.** After two sessions in a row that fail for want of a proof, each stepper aims in turn at where it came from and at where the model has it, and then rests
-for two hours. The reason of the failure tells that from an outage. A small tree retreats at 20 s, before its second try, which balanced ones now have too.
+for two hours. The reason of the failure tells that from an outage. A small unbalanced tree has a third try just after the retreat, and a balanced one a second.
 That tree now commits 38 of 40.
 
 **Cost.** Taps that were not to blame go back and rest too. Only a commit moves them, and an infeasible session ends the rest.
 
-**What failed.** Barring only the step that had led there: the other steppers moved at once, and one session in four committed.
+**What failed.** Barring only the step that had led there: the other steppers moved at once, and one session in four committed. Retreating before the second try: an outage
+had not yet paused the tree, and cost the aim.
 
-**Tests.** `unproved_sessions_lead_back_from_the_positions_that_cause_them`, `a_second_try_follows_the_retreat_from_an_aim_that_cannot_be_proved`
+**Tests.** `unproved_sessions_lead_back_from_the_positions_that_cause_them`, `a_further_try_follows_the_retreat_from_an_aim_that_cannot_be_proved`
 and `a_balanced_tree_has_a_second_try_too`.

@@ -38,8 +38,6 @@ const STEP_SPACING_PER_PORT: Duration = Duration::from_micros(100);
 
 /// A session that is still open after this long is tried without the steppers' new positions, unless the last commit was as slow.
 const STEP_PATIENCE: Duration = Duration::from_secs(35);
-/// A tree for which this is ample time does so now, whatever the last commit took. Its second try is then made where they stand.
-const SHORT_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What is saved, so that a restarted bus can resume.
 #[derive(Serialize, Deserialize)]
@@ -97,8 +95,8 @@ pub(crate) struct Iteration {
     scenarios: Scenarios,
     /// Whether this session has switched to a sun scenario's iterate.
     has_switched: bool,
-    /// Whether this session's multipliers have been reset for a second try.
-    has_tried_again: bool,
+    /// How often this session's multipliers have been reset for a further try.
+    further_tries: usize,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
     /// Whether the one before was, and was committed.
@@ -135,7 +133,7 @@ impl Iteration {
             is_deep: false,
             scenarios: Scenarios::new(now),
             has_switched: false,
-            has_tried_again: false,
+            further_tries: 0,
             is_slow: false,
             was_slow: false,
             unproved: 0,
@@ -184,7 +182,7 @@ impl Iteration {
                 self.drop_fruitless_iterate(site, now);
             }
             self.choose_start(site, &forecast, now);
-            (self.started_at, self.has_tried_again) = (now, false);
+            (self.started_at, self.further_tries) = (now, 0);
         }
         self.session = session;
         self.start_on(site, forecast, now);
@@ -268,17 +266,16 @@ impl Iteration {
         now: Instant,
     ) -> (bool, Option<Instant>) {
         self.switch_if_due(urgency, now);
-        let second_try_at = self.try_again_if_due(urgency, now);
+        let second_try_at = self.try_again_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
         let stepped = is_due && self.step(links, urgency, now);
         let session = self.session();
         let lacks_forecast = self.peers.iter().any(|peer| peer.is_ahead_of(session));
-        let is_small = self.is_ample(SHORT_PATIENCE);
-        let retreat_at = Some(self.started_at + if is_small { SHORT_PATIENCE } else { STEP_PATIENCE })
+        let retreat_at = Some(self.started_at + STEP_PATIENCE)
             .filter(|_| !site.steppers().is_empty() && urgency == Urgency::SessionOpen);
         self.is_slow |= retreat_at.is_some_and(|at| at <= now);
-        let is_late = self.is_slow && (is_small || !self.was_slow);
+        let is_late = self.is_slow && !self.was_slow;
         if stale == 0 && !lacks_forecast && (stepped || is_late || urgency == Urgency::BetweenSessions) {
             self.steer(site, urgency, is_late);
         }

@@ -76,6 +76,10 @@ fn the_floor_is_a_last_resort_and_is_marked() {
     assert!(only.outcome == Verdict::Applied && only.unproved && only.decided_s > Some(45.0), "{only:?}");
     assert!(only.gap_percent <= Some(1.0));
 
+    // Without the mark, a loss that is far within the floor breaks the promise.
+    let sunniest =
+        record.setpoints.iter().max_by(|a, b| a.setpoint.p.total_cmp(&b.setpoint.p)).unwrap().device;
+    record.setpoints.iter_mut().filter(|row| row.device == sunniest).for_each(|row| row.setpoint.p -= 1e-4);
     record.events.iter_mut().for_each(|row| row.is_unproved = false);
     let breaches = verify(&case, &record, &Allowances::default()).unwrap().breaches;
     assert!(matches!(&breaches[..], [only] if only.promise == Promise::Cost), "{breaches:?}");

@@ -64,7 +64,7 @@ fn the_central_solver_gets_past_a_first_factorisation_that_fails() {
 }
 
 #[test]
-fn a_second_try_follows_the_retreat_from_an_aim_that_cannot_be_proved() {
+fn a_further_try_follows_the_retreat_from_an_aim_that_cannot_be_proved() {
     for seed in [20204710, 20204910, 20205544] {
         let (case, options) = small_scenario(seed);
         clean_sweep(seed..seed + 1, |_| (case.clone().unbalanced(seed).with_steppers(seed), options.clone()));
