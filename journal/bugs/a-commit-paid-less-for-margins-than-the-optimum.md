@@ -25,6 +25,8 @@ failed more sessions. Proving on which side of the edge a magnitude lies, for a 
 | 200 unbalanced buses | 12 and 12 of 12 | 5.9 s | 8.6 s |
 | 2,000 buses, 150 deep, with curves | 8 and 8 of 8 | 16.0 s | 19.0 s |
 | 12,000 buses, 300 deep, with curves | 4 and 4 of 4 | 38.0 s | 39.1 s |
+| the IEEE 123 with solar | 5 and 5 of 5 | 4.2 s | 4.4 s |
+| the IEEE 8500 with solar | 3 and 3 of 4 | 47.8 s | 48.7 s |
 | 2,000 buses at 20:00, with a margin of 0.033 pu that takes in the source's voltage | 6 and 6 of 6 | 15.0 s | 15.5 s |
 | the same at noon | 6 and **3** of 6 | 15.5 s | 33.9 s |
 
