@@ -194,6 +194,46 @@ def test_an_inverter_behind_a_tap_gets_no_curve_for_voltages_that_it_cannot_meas
         case.check()
 
 
+def with_capacitor(mvar):
+    """The evening peak, and a profile for noon, when the capacitor at bus 2 gives more. Bus 3 is at the end of another line."""
+    net = pp.create_empty_network()
+    pp.create_buses(net, 4, 20, min_vm_pu=0.9, max_vm_pu=1.05)
+    pp.create_ext_grid(net, 0, vm_pu=1.02)
+    for start, end, km in [(0, 1, 25), (1, 2, 0.1), (0, 3, 0.1)]:
+        pp.create_line_from_parameters(net, start, end, km, 0.4, 0.35, 0, 1)
+    pp.create_load(net, 2, 3, 1)
+    pp.create_shunt(net, 2, -mvar)
+    pp.create_sgen(net, 2, 0, sn_mva=6, controllable=True, max_p_mw=6, min_q_mvar=0, max_q_mvar=0)
+    noon = {("load", "p_mw"): 1.5, ("load", "q_mvar"): mvar - 0.2}
+    return net, {"profiles": {key: pd.DataFrame([mw, mw]) for key, mw in noon.items()}, "step_min": 60, "sessions": 1, "curves_and_margins": False}
+
+
+def highest_at_noon(case, net, options):
+    case.simulate(links="lan", policy="safe_but_unproved").to_pandapower(net)
+    net.load[["p_mw", "q_mvar"]] = [options["profiles"]["load", column].at[0, 0] for column in ["p_mw", "q_mvar"]]
+    pp.runpp(net, numba=False)
+    return net.res_bus["vm_pu"].max()
+
+
+@pytest.mark.parametrize("mvar, has_phases", [(0.6, False), (3, True)])
+def test_a_capacitor_is_allowed_for_at_other_voltages_than_the_networks_own(mvar, has_phases):
+    net, options = with_capacitor(mvar)
+    case = feederwide.from_pandapower(net, **options)
+    assert ("phases" in case.buses) == has_phases
+    assert 1.047 < highest_at_noon(case, net, options) < 1.051
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the room for shunts is sized for the switches as they were imported")
+def test_known_issue_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line(command, tmp_path):
+    net, options = with_capacitor(3)
+    pp.create_switch(net, 2, 1, "l", closed=False)
+    pp.create_switch(net, 2, pp.create_line_from_parameters(net, 3, 2, 0.1, 0.4, 0.35, 0, 1), "l")
+    feederwide.from_pandapower(net, **options).write(tmp_path)
+    command("change", tmp_path, "--open", "1", "--close", "0")
+    net.switch["closed"] = True, False
+    assert highest_at_noon(feederwide.Case.read(tmp_path), net, options) < 1.051
+
+
 def town():
     """One of everything."""
     net = pp.create_empty_network(sn_mva=10, f_hz=60)
