@@ -1,7 +1,7 @@
 # Forecasts
 
 Every vote carries a digest of the prices and settings, so a commit has the same throughout. A bus whose forecast does not come uses a provisional one after 3 s, and each forecast is one record that names its trees.
-A mistyped session number does no lasting harm, because a later forecast with a lower one begins a new era.
+A mistyped session number does no lasting harm, because sessions are ordered by their times of issue.
 
 *From outside the repository:* the second check's verdicts.
 
@@ -151,7 +151,9 @@ They have one root. A refusal needs a memory of the last number, and some bus al
 - *An era in front of the number.* Chosen. It was once set aside because it "changes every message". But as the high half of a varint it costs
   nothing until the first mistake, and about three bytes for each session named after that.
 
-**The rule** is in `agreement/src/machine/era.rs`. A forecast with a lower number and a later time of issue begins the next era. Every bus that knows of the
+Eras were removed after 0.2.0, for the second option: [they caused ten bugs](bugs/a-mistyped-number-broke-the-order-of-sessions.md). The rest of this section is history.
+
+**The rule.** A forecast with a lower number and a later time of issue begins the next era. Every bus that knows of the
 last session works that out alike. A bus that does not hears its own forecast's number in a higher era, and takes the forecast up again there.
 The agreement sees only sessions that rise, as before.
 

@@ -79,9 +79,7 @@ changes without the deadline, or in one session, are searched with forecasts in 
 | two pairs are joined | 4 buses | 10,083,142 |
 | a bus moves between two overlapping sessions | 3 buses | 665,079 |
 
-**Eras.** The rule that places a forecast in an era is part of the agreement, so the model runs it too. The first session has the number 900, and each bus is taken to know when
-its newest session was issued. With one lost disk and the deadline there are 29,287 states, with two 1,495,054, and with overlapping sessions and a restart 22,210, all on a pair.
-If the mistyped forecast overlaps the next, buses can put that one in different eras, and it fails. That search therefore demands a commit only of the session after.
+**Mistyped numbers.** The first session has the number 900. Sessions are ordered by their times of issue, so these searches demand all that the others do, also when the sessions overlap and a disk is lost.
 
 "Lost" means old or empty. Where two disks are lost they may be adjacent, or the same one twice.
 

@@ -81,7 +81,7 @@ pub fn settle(controller: &mut Controller, now: Instant) -> Vec<Action> {
                     controller.on_done(*ticket);
                 }
                 Action::Transmit { datagram, .. } => assert!(datagram.len() <= 1200),
-                Action::ProbeDevices | Action::Shed(_) | Action::Keep(_) | Action::Report(_) => {}
+                Action::ProbeDevices | Action::Shed(_) | Action::Report(_) => {}
             }
         }
     }

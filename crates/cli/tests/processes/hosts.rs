@@ -144,15 +144,12 @@ fn provisioning_never_overwrites_keys() {
 }
 
 #[test]
-fn a_session_number_that_is_too_high_is_refused_or_costs_no_later_session() {
+fn a_session_number_that_is_too_high_costs_no_later_session() {
     let bench = Bench::new(2);
     let hosts = bench.fleet(3, "--links lan");
     let post = |host: &Host, number| host.post("", "application/json", &host.renumbered_forecast(1, number));
-    // A new tree cannot know that this is a mistake.
     assert_eq!(post(&hosts[1], 3_000_000_000).0, 200);
     wait_until("it has spread", || hosts[0].buses()[0]["session"] == 3_000_000_000_u32);
 
     [1, 2].into_iter().for_each(|session| run_session(&hosts, session));
-    let (status, answer) = post(&hosts[1], 4_294_967_295);
-    assert!(status == 422 && answer.contains("implausibly high"), "{status}: {answer}");
 }

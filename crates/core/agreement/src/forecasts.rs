@@ -4,6 +4,9 @@ use crate::Intake;
 use feederwide_model::{Fingerprint, SessionId};
 use std::cmp::Ordering;
 
+/// How many sessions of each kind a bus remembers.
+const REMEMBERED: usize = 128;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Forecasts {
     pub real: Received,
@@ -18,7 +21,12 @@ pub(crate) struct Forecasts {
 impl Forecasts {
     /// The session that the controller is solving, on a real or a provisional forecast.
     pub fn solving(&self) -> SessionId {
-        self.real.newest.max(self.provisional.newest)
+        self.real.newest().max(self.provisional.newest())
+    }
+
+    /// Those that it remembers, of either kind.
+    pub fn sessions(&self) -> impl Iterator<Item = SessionId> {
+        self.real.iter().chain(self.provisional.iter())
     }
 
     /// Whether the bus has a forecast for `session` that is meant for `tree`.
@@ -28,8 +36,8 @@ impl Forecasts {
 
     /// What is to be done with a real forecast for `session`.
     pub fn intake(&self, session: SessionId) -> Intake {
-        match session.cmp(&self.real.newest) {
-            _ if session < self.provisional.newest => Intake::Outdated,
+        match session.cmp(&self.real.newest()) {
+            _ if session < self.provisional.newest() => Intake::Outdated,
             Ordering::Greater => Intake::Newest,
             Ordering::Equal => Intake::Repeated,
             Ordering::Less => Intake::Outdated,
@@ -37,36 +45,34 @@ impl Forecasts {
     }
 }
 
-/// The sessions for which a bus has had a forecast: the newest, and a window of those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+/// The newest sessions for which a bus has had a forecast.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Received {
-    pub newest: SessionId,
-    /// Bit `n` stands for session `newest - n`.
-    window: u128,
+    /// Oldest first.
+    sessions: Vec<SessionId>,
 }
 
 impl Received {
+    /// The newest, or 0.
+    pub fn newest(&self) -> SessionId {
+        self.sessions.last().copied().unwrap_or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.iter().copied()
+    }
+
     pub fn contains(&self, session: SessionId) -> bool {
-        self.bit(session).is_some_and(|bit| self.window & bit != 0)
+        self.sessions.binary_search(&session).is_ok()
     }
 
     /// Notes a forecast. Returns whether it is the first for its session, and not too old to tell.
     pub fn insert(&mut self, session: SessionId) -> bool {
-        if session > self.newest {
-            self.window = shifted(self.window, session.0 - self.newest.0).unwrap_or(0);
-            self.newest = session;
+        let Err(place) = self.sessions.binary_search(&session) else { return false };
+        if session > SessionId(0) {
+            self.sessions.insert(place, session);
+            self.sessions.drain(..self.sessions.len().saturating_sub(REMEMBERED));
         }
-        let bit = self.bit(session).filter(|_| session > SessionId(0)).unwrap_or(0);
-        let is_first = bit & !self.window != 0;
-        self.window |= bit;
-        is_first
+        self.contains(session)
     }
-
-    fn bit(&self, session: SessionId) -> Option<u128> {
-        shifted(1, self.newest.0.checked_sub(session.0)?)
-    }
-}
-
-fn shifted(bits: u128, by: u64) -> Option<u128> {
-    bits.checked_shl(by.try_into().ok()?)
 }

@@ -40,7 +40,7 @@ pub use calendar::{Clocks, LONGEST_LEAD};
 pub use interface::{
     Arrival, Assessment, Boot, Event, Intake, Order, Output, Payload, Phase, Receipt, Request, Status,
 };
-pub use machine::{Agreement, Place};
+pub use machine::Agreement;
 pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
 pub use recovery::RecoveryReply;

@@ -74,6 +74,8 @@ struct Entry<O> {
     failed: Option<Reason<O>>,
     /// Whether the centre has closed it without a commit.
     passed_over: bool,
+    /// Whether a namesake may be committed, so that `failed` would be untrue of its number.
+    has_namesake: bool,
 }
 
 impl<O: Copy> Entry<O> {
@@ -89,6 +91,7 @@ impl<O: Copy> Entry<O> {
             blocker: None,
             failed: None,
             passed_over: false,
+            has_namesake: false,
         }
     }
 
@@ -109,7 +112,7 @@ impl<O: Copy> Entry<O> {
     fn failure(&self, is_covered: bool) -> Option<Reason<O>> {
         let superseded = (self.passed_over && is_covered).then_some(Reason::Superseded);
         let vetoed = (self.part == Part::NoVote).then(|| self.blocker.unwrap_or(Reason::OutOfTime));
-        let reason = self.failed.or(superseded).or(vetoed)?;
+        let reason = self.failed.or(superseded).or(vetoed).filter(|_| !self.has_namesake)?;
         Some(reason.in_hindsight(self.blocker))
     }
 
@@ -120,7 +123,7 @@ impl<O: Copy> Entry<O> {
     /// When it is to be reported as in doubt, if ever. A bus that `may_have_copy` cannot speak for that one's votes.
     fn doubt_due(&self, may_have_copy: bool) -> Option<Instant> {
         match self.part {
-            _ if may_have_copy => Some(self.ends_at()),
+            _ if may_have_copy || self.has_namesake => Some(self.ends_at()),
             Part::Voted => Some(self.ends_at()),
             Part::Unknowable(until) => Some(until),
             Part::Unknown | Part::NoVote => None,
@@ -160,6 +163,8 @@ impl<O: Copy> Entry<O> {
         let (session, Known { past, calendar, committed, blocker }) = (self.session, *known);
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, *known, issued);
+        self.has_namesake |=
+            [committed, past.answers.voted].iter().any(|&other| session.is_namesake_of(other));
         if self.part == Part::Unknown && past.watermark.is_none() && past.sole.is_none() {
             return true;
         }
@@ -276,11 +281,6 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.retain(|entry| entry.session != session);
     }
 
-    /// Closes what was taken for `session` before its era was known. It must not be reported as failed under that number.
-    pub fn close_namesakes_of(&mut self, session: SessionId) {
-        self.entries.retain(|entry| entry.session.number() != session.number() || entry.part == Part::Voted);
-    }
-
     /// Notes failures while `outcomes` still shows them: a newer commit will hide them.
     ///
     /// They are those of `tree`, which is the bus's in the `current` session. Another tree may have committed an older one.
@@ -315,6 +315,11 @@ impl<O: Copy + Ord> OpenSessions<O> {
     /// Whether the bus holds a forecast that was issued before it `booted`.
     pub fn holds_one_from_before(&self, booted: UnixTime) -> bool {
         self.entries.iter().any(|entry| entry.forecast == Forecast::Received && entry.issued < Some(booted))
+    }
+
+    /// Whether `session` is open, and a namesake of it may be committed.
+    pub fn has_namesake(&self, session: SessionId) -> bool {
+        self.entries.iter().any(|entry| entry.session == session && entry.has_namesake)
     }
 
     /// Whether `session` has passed its deadline unanswered.

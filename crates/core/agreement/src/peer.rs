@@ -95,7 +95,7 @@ impl<P: Payload> Peer<P> {
     pub fn border_watermark(&self) -> SessionId {
         let watermark =
             |reply: RecoveryReply| if self.is_in_shard { Some(reply.border) } else { reply.watermark };
-        self.recovery_reply.and_then(watermark).unwrap_or(SessionId(u64::MAX))
+        self.recovery_reply.and_then(watermark).unwrap_or(SessionId::MAX)
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.

@@ -45,7 +45,7 @@ impl RecoveryReply {
         if self.searched.is_none_or(|searched| searched == tree) {
             return self;
         }
-        Self { watermark: None, border: SessionId(u64::MAX), ..self }
+        Self { watermark: None, border: SessionId::MAX, ..self }
     }
 
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
@@ -56,7 +56,7 @@ impl RecoveryReply {
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         let (voted, unknown_up_to) =
             from_survivor.map_or((on_disks, None), |reply| (reply.voted, reply.unknown_up_to));
-        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId(u64::MAX), searched: None }
+        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId::MAX, searched: None }
     }
 }
 

@@ -29,6 +29,10 @@ impl Switch {
         self.released
     }
 
+    pub fn ordered(&self) -> SessionId {
+        self.ordered
+    }
+
     /// The session that this incarnation has told the devices to follow, unless they have released it.
     pub fn applying(&self) -> Option<SessionId> {
         (self.ordered == self.released && self.ordered > SessionId(0)).then_some(self.ordered)

@@ -1,6 +1,6 @@
 //! What a controller asks of its host.
 
-use feederwide_model::{HostId, Overload, Port, Position, Session, Setpoint, Violation};
+use feederwide_model::{HostId, Overload, Port, Position, Session, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use strum::{IntoStaticStr, VariantArray};
@@ -52,8 +52,6 @@ pub enum Action {
     ProbeDevices,
     /// Have the bus's solar inverters shed, or give back, in proportion to this.
     Shed(Overload),
-    /// Keep a forecast that was refused as being from the future, and has been taken after all.
-    Keep(Box<crate::ForecastRecord>),
     /// Put this in the record.
     Report(Event),
 }
@@ -99,6 +97,9 @@ pub struct Event {
     pub kind: EventKind,
     /// The session it concerns.
     pub session: Session,
+    /// That session's place in the order of sessions. It is for the host, and not for the record.
+    #[serde(skip)]
+    pub id: SessionId,
     /// The committed candidate, with `Decide`, `Release` and `Apply`.
     pub candidate: Option<u64>,
     /// This bus's own vote: the one just recorded with `Converged`, and otherwise the one that was committed.
@@ -130,6 +131,10 @@ impl Event {
     /// An event with no more than every event has.
     pub fn new(kind: EventKind, session: Session) -> Self {
         Self { kind, session, ..Self::default() }
+    }
+
+    pub(crate) fn of(kind: EventKind, id: SessionId) -> Self {
+        Self { id, ..Self::new(kind, id.number()) }
     }
 }
 

@@ -2,7 +2,8 @@
 
 use crate::store::{ITERATE_SLOT, Records};
 use crate::{Event, EventKind, ForecastError, LONGEST_LEAD, Slot, forecast};
-use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Session, Site, UnixTime};
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Session, SessionId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -58,6 +59,26 @@ impl ForecastRecord {
         Self { kind, issued, trees, devices: site.devices.iter().map(|device| device.id).collect(), forecast }
     }
 
+    /// The session that it starts, if it is a real one.
+    pub fn session(&self) -> SessionId {
+        SessionId::new(self.issued, self.forecast.session)
+    }
+
+    /// Refuses a time of issue that is too far ahead of this `time`.
+    pub(crate) fn check_not_early(&self, time: UnixTime) -> Result<(), ForecastError> {
+        let lead = self.issued - time;
+        if lead > LONGEST_LEAD { Err(ForecastError::FromTheFuture(lead)) } else { Ok(()) }
+    }
+
+    fn is_early_at(&self, time: UnixTime) -> bool {
+        self.check_not_early(time).is_err()
+    }
+
+    /// Whether its session is under way at this `time`.
+    pub fn is_current_at(&self, time: UnixTime) -> bool {
+        !self.is_early_at(time) && time - self.issued < DEADLINE
+    }
+
     /// The same with a range for each device that `site` has now, in their order, if it is valid there.
     pub(crate) fn fitted_to(mut self, site: &Site) -> Result<Self, ForecastError> {
         let devices: Vec<_> = site.devices.iter().map(|device| device.id).collect();
@@ -91,7 +112,7 @@ pub struct Forecasts {
     records: Vec<ForecastRecord>,
     /// The sessions that a controller has taken and not yet put on record. One that is catching up, or is cut off by an
     /// old bundle, may have no true answer. Its successor may, so these are kept even when newer ones come.
-    unrecorded: Vec<Session>,
+    unrecorded: Vec<SessionId>,
 }
 
 impl Forecasts {
@@ -100,19 +121,22 @@ impl Forecasts {
 
     /// Keeps `record` unless later ones leave no room for it. Returns whether anything has changed.
     ///
-    /// One that claims to be from after the `wall` clock's time would keep out all others until then. But it may be the
-    /// clock that is wrong. So such records are kept beside the others, and a controller judges them by its tree's time.
-    pub fn keep(&mut self, record: ForecastRecord, wall: UnixTime) -> bool {
+    /// A real one that is current at this `time` disproves those from the future, which would keep it out. Provisional
+    /// ones from the future are kept beside the others: they start no session, and it may be the clock that is wrong.
+    pub fn keep(&mut self, record: ForecastRecord, time: UnixTime) -> bool {
         let (before, kind) = (self.clone(), record.kind);
+        let is_real = kind == ForecastKind::Real;
         let (mut rivals, others): (Vec<_>, Vec<_>) =
             self.records.drain(..).partition(|kept| kept.kind == kind);
+        rivals.retain(|kept| !(is_real && kept.is_early_at(time) && record.is_current_at(time)));
         rivals.insert(0, record);
-        let is_ahead = |kept: &ForecastRecord| kept.issued - wall > LONGEST_LEAD;
-        rivals.sort_by_key(|kept| (is_ahead(kept), Reverse((kept.issued, kept.forecast.session))));
+        let is_aside = |kept: &ForecastRecord| !is_real && kept.is_early_at(time);
+        let name = |kept: &ForecastRecord| (kept.forecast.session, is_real.then(|| kept.session()));
+        rivals.sort_by_key(|kept| (is_aside(kept), Reverse(kept.session())));
         for rival in rivals {
-            let is_repeated = self.iter().any(|kept| kept.forecast.session == rival.forecast.session);
-            let alike = self.iter().filter(|kept| is_ahead(kept) == is_ahead(&rival)).count();
-            let is_owed = kind == ForecastKind::Real && self.unrecorded.contains(&rival.forecast.session);
+            let is_repeated = self.iter().any(|kept| name(kept) == name(&rival));
+            let alike = self.iter().filter(|kept| is_aside(kept) == is_aside(&rival)).count();
+            let is_owed = is_real && self.unrecorded.contains(&rival.session());
             if !is_repeated && (alike < kind.kept_max() || is_owed) {
                 self.records.push(rival);
             }
@@ -122,8 +146,26 @@ impl Forecasts {
         *self != before
     }
 
+    /// Refuses what a controller with these records would, for a host that is not running one and has this `time`.
+    pub fn check(&self, record: &ForecastRecord, time: UnixTime) -> Result<(), ForecastError> {
+        if record.kind == ForecastKind::Provisional {
+            return Ok(());
+        }
+        record.check_not_early(time)?;
+        let is_disproved = |kept: &ForecastRecord| kept.is_early_at(time) && record.is_current_at(time);
+        let newest = self.iter().find(|kept| kept.kind == ForecastKind::Real && !is_disproved(kept));
+        let Some(newest) = newest.filter(|&newest| newest != record) else { return Ok(()) };
+        if record.session() == newest.session() || record.session().is_namesake_of(newest.session()) {
+            Err(ForecastError::Conflicting(record.forecast.session))
+        } else if record.session() < newest.session() {
+            Err(ForecastError::Stale { given: record.forecast.session, current: newest.forecast.session })
+        } else {
+            Ok(())
+        }
+    }
+
     /// Notes that a controller has taken the real forecast of `session`.
-    pub fn note_taken(&mut self, session: Session) {
+    pub fn note_taken(&mut self, session: SessionId) {
         if !self.unrecorded.contains(&session) {
             self.unrecorded.push(session);
             self.unrecorded.drain(..self.unrecorded.len().saturating_sub(UNRECORDED_MAX));
@@ -133,19 +175,12 @@ impl Forecasts {
     /// Notes what it has reported. A commit also ends all older sessions.
     pub fn note_report(&mut self, event: &Event) {
         self.unrecorded.retain(|&session| match event.kind {
-            EventKind::Release => session > event.session,
-            _ => session != event.session,
+            EventKind::Release => session > event.id,
+            _ => session != event.id,
         });
     }
 
-    /// The real ones that are yet to go on record.
-    pub fn unrecorded(&self) -> impl Iterator<Item = &ForecastRecord> {
-        self.iter().filter(|kept| {
-            kept.kind == ForecastKind::Real && self.unrecorded.contains(&kept.forecast.session)
-        })
-    }
-
-    /// The real ones, and then the provisional ones from the newest to the oldest.
+    /// The real ones and then the provisional ones, each from the newest to the oldest.
     pub fn iter(&self) -> impl Iterator<Item = &ForecastRecord> {
         self.records.iter()
     }
@@ -176,9 +211,9 @@ mod tests {
         for (index, &(session, issued_s)) in posts.iter().enumerate() {
             let forecast =
                 Forecast { session: Session(session), energy_price: index as f64, ..Forecast::default() };
-            let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros(issued_s * 1_000_000));
+            let (kind, issued) = (ForecastKind::Real, UnixTime::from_micros((1000 + issued_s) * 1_000_000));
             let record = ForecastRecord { kind, issued, trees: Vec::new(), devices: Vec::new(), forecast };
-            forecasts.keep(record, UnixTime::default());
+            forecasts.keep(record, UnixTime::from_secs_f64(1000.0));
         }
         forecasts.iter().map(|kept| kept.forecast.energy_price as usize).collect()
     }
@@ -189,13 +224,14 @@ mod tests {
     }
 
     #[test]
-    fn a_wall_clock_that_is_behind_loses_none() {
-        assert_eq!(kept_after(&[(6, -280), (7, 20)]), [0, 1]);
+    fn a_wall_clock_that_is_behind_does_not_lose_the_newest() {
+        assert_eq!(kept_after(&[(6, -280), (7, 20), (6, -280)]), [1]);
     }
 
     #[test]
     fn one_that_corrects_a_time_in_the_future_or_a_number_is_kept() {
         assert_eq!(kept_after(&[(7, 3600), (7, 0)]), [1]);
+        assert_eq!(kept_after(&[(14, 3600), (2, 0)]), [1]);
         assert_eq!(kept_after(&[(7000, -300), (8, 0)]), [1]);
     }
 }

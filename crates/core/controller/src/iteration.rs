@@ -238,6 +238,13 @@ impl Iteration {
         }
     }
 
+    /// Drops an iterate of a session beyond the `horizon`, which would hold up this bus and its restarted neighbour.
+    pub fn on_new_incarnation(&mut self, port: Port, horizon: SessionId) {
+        if self.peers[port].is_ahead_of(horizon.max(self.session)) {
+            self.peers[port].heard = Some(IterateMessage::Unknown);
+        }
+    }
+
     /// Takes a message that was said `age` ago.
     pub fn hear(&mut self, port: Port, iterate_message: IterateMessage, age: Duration, now: Instant) {
         let IteratePeer { heard, was_cold, paused_since, .. } = &mut self.peers[port];
@@ -359,8 +366,9 @@ impl Iteration {
 
     /// Whether this bus has nothing to go on for what lies beyond `peer`.
     fn awaits(&self, peer: &IteratePeer) -> bool {
-        let has_recent_values =
-            self.resumed.is_some_and(|saved| self.session().0.saturating_sub(saved.0) <= 1);
+        let has_recent_values = self.resumed.is_some_and(|saved| {
+            matches!(self.session.number().0.checked_sub(saved.number().0), Some(0 | 1))
+        });
         peer.heard.as_ref().is_none_or(|heard| *heard == IterateMessage::Unknown && !has_recent_values)
     }
 

@@ -49,5 +49,5 @@ pub use forecasts::{ForecastKind, ForecastRecord, Forecasts};
 pub use meter::MeterState;
 pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
-pub use store::{ITERATE_SLOT, RECORD_VERSION};
+pub use store::{ERASED_RECORD, ITERATE_SLOT, RECORD_VERSION};
 pub use tree_wide::ClockId;

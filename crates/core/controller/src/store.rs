@@ -13,7 +13,9 @@ use serde::de::DeserializeOwned;
 pub const ITERATE_SLOT: Slot = Slot(feederwide_agreement::SLOTS as u32);
 
 /// The version of the records that this build reads and writes.
-pub const RECORD_VERSION: u8 = 4;
+pub const RECORD_VERSION: u8 = 5;
+/// What a host writes over a record to erase it.
+pub const ERASED_RECORD: &[u8] = b"erased";
 const CHECKSUM_BYTES: usize = 8;
 /// Nearly all records are votes, and nearly all votes fit this.
 const TYPICAL_VOTE_BYTES: usize = 256;

@@ -11,6 +11,8 @@ use feederwide_model::{BusId, Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 
+const EARLY_MAX: usize = 4;
+
 pub(crate) struct Bus {
     pub config: BusConfig,
     /// The index of its shard among the host's.
@@ -20,6 +22,8 @@ pub(crate) struct Bus {
     pub records: Records,
     /// For a controller that starts later.
     pub held: Forecasts,
+    /// The last few that were undated or seemed to be from the future, each with when it came.
+    early: Vec<(ForecastRecord, Instant)>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
     pub running: Option<Running>,
@@ -49,6 +53,7 @@ impl Bus {
             config,
             records: Records::new(records),
             held: held.unwrap_or_default(),
+            early: Vec::new(),
             shard: 0,
             piece: 0,
             supervising: None,
@@ -113,31 +118,80 @@ impl Bus {
             supervisor.probe();
         }
         self.running = Some(Running { controller, epoch, is_caught_up: false, doubts: Doubts::default() });
-        // An overtaken one may find its place only once the controller has the newest.
-        let held = self.held.clone();
-        for record in held.iter().chain(held.unrecorded()) {
-            // The controller refuses one that is outdated, and nobody is waiting for that answer.
-            let _ = self.give(record.clone(), settings, now, tap);
+        for record in self.held.clone().iter() {
+            // Nobody is waiting for the answer.
+            let _ = self.give(record, Some(now.instant), settings, now, tap);
         }
     }
 
-    /// Gives a forecast to the controller, if that is running.
+    /// Gives a forecast to the controller, or judges it in its place if that is not running. One that is given again
+    /// `arrived` earlier.
     pub fn give(
         &mut self,
-        record: ForecastRecord,
+        record: &ForecastRecord,
+        arrived: Option<Instant>,
         settings: &Settings,
         now: Now,
         tap: &mut impl Tap,
     ) -> Result<(), ForecastError> {
-        let Some(Running { controller, .. }) = &mut self.running else { return Ok(()) };
+        let Some(Running { controller, .. }) = &mut self.running else { return self.check(record, now) };
         controller.set_wall_clock(now.instant, settings.clock, now.wall);
-        let (kind, session) = (record.kind, record.forecast.session);
-        let taken = controller.on_forecast(now.instant, record);
-        if kind == ForecastKind::Real && taken.is_ok() {
-            self.held.note_taken(session);
+        let taken = match arrived {
+            Some(arrived) => controller.on_held_forecast(now.instant, arrived, record.clone()),
+            None => controller.on_forecast(now.instant, record.clone()),
+        };
+        tap.given_forecast(&self.config.site, record.kind, record.forecast.session, taken.as_ref().err());
+        match taken.inspect_err(|why| self.note_refusal(record, arrived.unwrap_or(now.instant), why)) {
+            Ok(()) | Err(ForecastError::Undated) if record.kind == ForecastKind::Real => {
+                self.held.note_taken(record.session());
+                Ok(())
+            }
+            other => other,
         }
-        tap.given_forecast(&self.config.site, kind, session, taken.as_ref().err());
-        taken
+    }
+
+    /// Judges a forecast for a controller that may start later.
+    pub fn check(&mut self, record: &ForecastRecord, now: Now) -> Result<(), ForecastError> {
+        self.held.check(record, now.wall).inspect_err(|why| self.note_refusal(record, now.instant, why))
+    }
+
+    fn note_refusal(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
+        if let ForecastError::FromTheFuture(_) | ForecastError::Undated = why {
+            self.early.retain(|(other, _)| other.session() != record.session());
+            self.early.push((record.clone(), arrived));
+            self.early.drain(..self.early.len().saturating_sub(EARLY_MAX));
+        }
+    }
+
+    /// Gives the controller the forecasts that it now knows not to have been early, and keeps those that it takes.
+    pub fn give_early(
+        &mut self,
+        settings: &Settings,
+        now: Now,
+        tap: &mut impl Tap,
+        disk: &mut Disk,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(Running { controller, .. }) = &self.running else { return };
+        // To a clock that has gone ahead, one that was rightly refused looks old.
+        let was_in_time = |(record, arrived): &mut (ForecastRecord, Instant)| {
+            controller.check_not_early(record, *arrived).is_ok()
+                && (record.is_current_at(controller.time(*arrived))
+                    || self.held.iter().any(|held| held == record))
+        };
+        for (record, arrived) in Vec::from_iter(self.early.extract_if(.., was_in_time)) {
+            if self.give(&record, Some(arrived), settings, now, tap).is_ok() {
+                self.keep(record, now, disk, out);
+            }
+        }
+    }
+
+    /// Saves a forecast that has been taken.
+    pub fn keep(&mut self, record: ForecastRecord, now: Now, disk: &mut Disk, out: &mut Vec<Output>) {
+        let time = self.running.as_ref().map_or(now.wall, |running| running.controller.time(now.instant));
+        if self.held.keep(record, time) {
+            self.write_held(disk, now.instant, out);
+        }
     }
 }
 

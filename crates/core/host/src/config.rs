@@ -116,6 +116,7 @@ impl Bus {
         if let Some(running) = &mut self.running {
             config.keys.iter().enumerate().for_each(|(port, &keys)| running.controller.set_keys(port, keys));
         }
-        Self { config, ..self }
+        self.config = config;
+        self
     }
 }

@@ -8,14 +8,14 @@
 use crate::shard::Guard;
 use crate::{Host, Tap};
 use feederwide_controller::{Action, EventKind};
-use feederwide_model::{Instant, Port, Session};
+use feederwide_model::{Instant, Port, SessionId};
 
 #[derive(Clone, Copy)]
 enum Cause {
     /// The neighbour on this port has restarted.
     Restart(Port),
     /// The controller has heard of some session after this one.
-    SessionAfter(Session),
+    SessionAfter(SessionId),
 }
 
 /// One controller's doubts. They last no longer than a lease, which bounds what is withheld.
@@ -24,12 +24,12 @@ pub(crate) struct Doubts {
     causes: Vec<(Cause, Instant)>,
     withheld: Vec<Action>,
     /// Its newest session at the last poll.
-    session: Session,
+    session: SessionId,
 }
 
 impl Doubts {
     /// Notes the controller's newest session. The next heartbeat clears that doubt, long before an ordinary deadline.
-    pub fn note_session(&mut self, session: Session, now: Instant) {
+    pub fn note_session(&mut self, session: SessionId, now: Instant) {
         let before = std::mem::replace(&mut self.session, session);
         self.causes.extend((session > before).then_some((Cause::SessionAfter(before), now)));
     }
@@ -44,7 +44,7 @@ impl Doubts {
         let is_covered = |action: &Action, cause: Cause| match (action, cause) {
             (Action::Transmit { port, .. }, Cause::Restart(restarted)) => *port == restarted,
             (Action::Report(event), Cause::SessionAfter(known)) => {
-                event.kind == EventKind::Failed && event.session > known
+                event.kind == EventKind::Failed && event.id > known
             }
             _ => false,
         };

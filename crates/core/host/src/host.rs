@@ -147,18 +147,18 @@ impl<T: Tap> Host<T> {
         self.schedule.mark(Task::Controller(place));
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
-        if shard.may_act(now.instant) {
-            bus.give(record.clone(), &self.settings, now, &mut self.tap)?;
-        }
         if record.kind == ForecastKind::Real {
             shard.forecast_at = Some(now.instant);
-        }
-        if bus.held.keep(record, now.wall) {
-            bus.write_held(&mut self.disk, now.instant, out);
         }
         if shard.is_displaced() {
             self.review_due = now.instant;
         }
+        if shard.may_act(now.instant) {
+            bus.give(&record, None, &self.settings, now, &mut self.tap)?;
+        } else {
+            bus.check(&record, now)?;
+        }
+        bus.keep(record, now, &mut self.disk, out);
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Asker, Host, Now, Output, Record, Tap};
-use feederwide_controller::{Action, Address, Slot, Ticket};
+use feederwide_controller::{Action, Address, ERASED_RECORD, Slot, Ticket};
 use feederwide_failover::Forward;
 use feederwide_model::{Instant, Train};
 use feederwide_supervisor::{Output as Supervised, Supervisor};
@@ -20,8 +20,15 @@ impl<T: Tap> Host<T> {
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
-        let Running { controller, is_caught_up, doubts, .. } =
-            bus.running.as_mut().filter(|_| shard.may_act(now.instant))?;
+        let controller = &mut bus.running.as_mut().filter(|_| shard.may_act(now.instant))?.controller;
+        controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
+        controller.set_second_opinion(now.instant, self.failover.second_opinion());
+        bus.give_early(&self.settings, now, &mut self.tap, &mut self.disk, out);
+        let Running { controller, is_caught_up, doubts, .. } = bus.running.as_mut()?;
+        if let Some(since) = controller.misled_since() {
+            self.start_afresh(place, since, now.instant, out);
+            return None;
+        }
         if let Some(rival) = controller.rival() {
             let had_caught_up = *is_caught_up;
             self.give_way(place, rival, had_caught_up, now.instant, out);
@@ -34,8 +41,6 @@ impl<T: Tap> Host<T> {
         let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
         controller.set_lacks_lease(lacks_lease);
         let mut actions = std::mem::take(&mut self.actions);
-        controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
-        controller.set_second_opinion(now.instant, self.failover.second_opinion());
         let timer = controller.poll(now.instant, &mut actions);
         self.tap.polled(&bus.config.site, controller, &mut actions);
         if shard.guard == Guard::Standbys {
@@ -51,6 +56,19 @@ impl<T: Tap> Host<T> {
         actions.drain(..).for_each(|action| self.carry_out(place, action, now.instant, out));
         self.actions = actions;
         timer
+    }
+
+    /// Erases the records of a controller that has been in a session from the future `since` this time, and replaces it.
+    fn start_afresh(&mut self, place: usize, since: Instant, now: Instant, out: &mut Vec<Output>) {
+        for slot in self.buses[place].records.slots() {
+            self.copy(place, slot, ERASED_RECORD, now);
+            self.write(place, slot, ERASED_RECORD.into(), None, now, out);
+        }
+        let bus = &mut self.buses[place];
+        bus.stop();
+        bus.since = Some(since);
+        self.shards[bus.shard].raise_epoch();
+        (self.review_due, self.has_boots_pending) = (now, true);
     }
 
     fn carry_out(&mut self, place: usize, action: Action, now: Instant, out: &mut Vec<Output>) {
@@ -77,11 +95,6 @@ impl<T: Tap> Host<T> {
                     self.tell_controller(place, |controller| controller.on_done(ticket));
                 }
                 out.push(Output::Ordered(from, order));
-            }
-            Action::Keep(record) => {
-                let issued = record.issued;
-                bus.held.keep(*record, issued);
-                bus.write_held(&mut self.disk, now, out);
             }
             Action::ProbeDevices => self.tell_supervisor(place, Supervisor::probe),
             Action::Shed(overload) => self.tell_supervisor(place, |supervisor| supervisor.shed(overload)),

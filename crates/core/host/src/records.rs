@@ -2,7 +2,7 @@
 
 use crate::Record;
 use feederwide_controller::{ITERATE_SLOT, Slot, Ticket};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Beyond this many pending writes, one that nobody waits for is forgotten as soon as a newer one replaces it.
 const PENDING_MAX: usize = 512;
@@ -29,6 +29,11 @@ impl Records {
 
     pub fn durable(&self) -> &BTreeMap<Slot, Record> {
         &self.durable
+    }
+
+    /// Those that have been written to.
+    pub fn slots(&self) -> BTreeSet<Slot> {
+        self.durable.keys().copied().chain(self.pending.iter().map(|write| write.slot)).collect()
     }
 
     pub fn has_pending(&self) -> bool {

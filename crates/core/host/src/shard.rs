@@ -71,10 +71,9 @@ impl Shard {
             Some(_) => Guard::Witnesses,
             None => Guard::Nobody,
         };
+        self.raise_epoch();
         let state = match self.state {
-            State::Stopped => State::Stopped,
-            // Neighbours accept the controllers that the reload restarts only with a higher epoch.
-            State::Running(Epoch(epoch)) => State::Running(Epoch(epoch.saturating_add(1))),
+            State::Stopped | State::Running(_) => self.state,
             State::Displaced { piece, rival, had_caught_up } => {
                 let same = pieces.iter().position(|adjacent| *adjacent == self.pieces[piece].adjacent);
                 State::Displaced { piece: same.unwrap_or(0), rival, had_caught_up }
@@ -87,6 +86,13 @@ impl Shard {
         let pieces = pieces.into_iter().map(kept).collect();
         let witnesses = group.map(|group| group.witnesses.clone()).unwrap_or_default();
         Self { places, awaiting_lease: BTreeSet::new(), guard, state, pieces, witnesses, ..self }
+    }
+
+    /// Neighbours accept a controller that is restarted while the shard runs only with a higher epoch.
+    pub fn raise_epoch(&mut self) {
+        if let State::Running(epoch) = &mut self.state {
+            epoch.0 = epoch.0.saturating_add(1);
+        }
     }
 
     /// The epoch for its controllers, if it is running.

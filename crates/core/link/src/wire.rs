@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_VALUE_BYTES: usize = 1024;
 
 /// The version of the format that this build speaks.
-pub const WIRE_VERSION: u8 = 4;
+pub const WIRE_VERSION: u8 = 5;
 
 /// The first byte holds the format's version in its high half and the kind of datagram in its low half.
 const HELLO: u8 = WIRE_VERSION << 4;
@@ -250,7 +250,7 @@ mod tests {
         let Envelope { address, kind, header, sealed } = Envelope::read(&datagram).unwrap();
         assert_eq!((address, kind), (ADDRESS, Kind::Data { sequence: 5 }));
         let body = KEY.open(header, sealed).unwrap();
-        assert_eq!([header, &body].map(hex::encode), ["41ac020705", "01020304282a0901c801036869"]);
+        assert_eq!([header, &body].map(hex::encode), ["51ac020705", "01020304282a0901c801036869"]);
         assert_eq!(hex::encode(sealed), "849418db7ef2f196afcff5d35d9a75b3364a8b3d8583a780fd4715baa8");
         assert_eq!(Data::decode(5, &body), Some(data(b"hi")));
     }

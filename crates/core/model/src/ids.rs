@@ -1,5 +1,7 @@
 //! Identifiers, each a type of its own so that they cannot be mixed up.
 
+use crate::UnixTime;
+use crate::tolerance::DEADLINE;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -31,12 +33,6 @@ identifier! {
     Session(u32)
 }
 identifier! {
-    /// A session as the controllers order it: by its *era*, in the high half, and then by its number.
-    ///
-    /// These only ever rise. A new era begins whenever the client's numbers go down.
-    SessionId(u64)
-}
-identifier! {
     /// The rank of an incarnation, that is of one run of a bus's controller. Of two that are alive at once, the
     /// neighbours accept the one with the higher epoch.
     Epoch(u64)
@@ -46,20 +42,51 @@ identifier! {
     HostId(u32)
 }
 
+/// A session as the controllers order it: by its time of issue in milliseconds, and then by its number.
+///
+/// It follows from the forecast alone, so every bus gives a forecast the same one. They are not consecutive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "(u64, Session)", into = "(u64, Session)")]
+pub struct SessionId(pub u128);
+
 impl SessionId {
+    /// Later than any other.
+    pub const MAX: Self = Self(u128::MAX >> 32);
+
+    /// The session of a forecast with this `number` that was `issued` at this time.
+    pub fn new(issued: UnixTime, number: Session) -> Self {
+        Self::from((issued.as_micros().max(0).cast_unsigned() / 1000, number))
+    }
+
     /// The client's number for it.
     pub fn number(self) -> Session {
         Session(self.0 as u32)
     }
 
-    /// The session with that `number` in the same era.
-    pub fn with_number(self, number: Session) -> Self {
-        Self(self.0 >> 32 << 32 | u64::from(number.0))
+    /// Its time of issue, rounded down to a millisecond.
+    pub fn issued(self) -> UnixTime {
+        UnixTime::from_micros((self.0 >> 32).saturating_mul(1000).try_into().unwrap_or(i64::MAX))
     }
 
-    /// The session with that `number` in the next era.
-    pub fn in_next_era(self, number: Session) -> Self {
-        Self(self.0.saturating_add(1 << 32)).with_number(number)
+    /// Whether the two have one number, and times of issue that differ by less than the deadline. The client then
+    /// means one session by both.
+    pub fn is_namesake_of(self, other: Self) -> bool {
+        self != other
+            && self.number() == other.number()
+            && self.min(other) > Self(0)
+            && self.max(other).issued() - self.min(other).issued() < DEADLINE
+    }
+}
+
+impl From<(u64, Session)> for SessionId {
+    fn from((issued_ms, number): (u64, Session)) -> Self {
+        Self(u128::from(issued_ms) << 32 | u128::from(number.0))
+    }
+}
+
+impl From<SessionId> for (u64, Session) {
+    fn from(session: SessionId) -> Self {
+        ((session.0 >> 32) as u64, session.number())
     }
 }
 

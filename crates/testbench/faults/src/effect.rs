@@ -56,8 +56,13 @@ pub enum Effect {
     /// The line to the bus's last neighbour is switched out, and in again at the end. Every machine that can run the bus
     /// reloads each time. Forecasts are for the whole network.
     Switch {},
-    /// The forecast of the fault's session bears a number that is a million too high.
+    /// The forecasts of the fault's session, real and provisional, bear a number that is a million too high.
     MistypedNumber {},
+    /// The forecast of the fault's session bears a wrong time of issue.
+    WrongIssueTime {
+        /// By how much it is too late, or too early if this is negative.
+        ahead_s: f64,
+    },
     /// Nothing crosses the bus's links.
     Cut {
         /// Only the link to this neighbour, if given.

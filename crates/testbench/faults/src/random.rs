@@ -26,6 +26,12 @@ const LEAST_WALL_ERROR_S: f64 = 5.0;
 /// The share in which hosts get old bundles too, for each kind of change.
 const OLD_BUNDLE_SHARE: f64 = 0.3;
 
+/// The share in which the client mistypes a number, and likewise gives a wrong time of issue.
+const CLIENT_MISTAKE_SHARE: f64 = 0.3;
+
+/// The share in which lines are switched out and in again.
+const SWITCHING_SHARE: f64 = 0.2;
+
 /// With standbys, the share of sessions in which a path between two machines is cut.
 const CUT_PATH_SHARE: f64 = 0.2;
 
@@ -47,12 +53,22 @@ impl Script {
         for change in [Change::Limit, Change::Device, Change::Switch] {
             if draw.random.random_bool(OLD_BUNDLE_SHARE) {
                 draw.in_each_session(faulty, 0..=2, |draw, session, left_s| {
-                    draw.old_bundle(change, session, left_s)
+                    draw.reload(Effect::OldBundle { change, is_forced: true }, session, left_s)
                 });
             }
         }
         if layout.has_standbys {
             (1..=faulty).for_each(|session| draw.cut_path(Session(session), faulty));
+        }
+        for mistake in [Draw::mistype_number, Draw::misdate_forecast] {
+            if draw.random.random_bool(CLIENT_MISTAKE_SHARE) {
+                draw.in_each_session(faulty, 0..=1, |draw, session, _| mistake(draw, session));
+            }
+        }
+        if draw.random.random_bool(SWITCHING_SHARE) {
+            draw.in_each_session(faulty, 0..=2, |draw, session, left_s| {
+                draw.reload(Effect::Switch {}, session, left_s)
+            });
         }
         Self { faults: draw.faults }
     }
@@ -176,13 +192,35 @@ impl Draw<'_> {
     }
 
     /// Has some hosts reload twice: at any time, or just as their bus votes or releases.
-    fn old_bundle(&mut self, change: Change, session: Session, left_s: f64) {
+    fn reload(&mut self, effect: Effect, session: Session, left_s: f64) {
         let (on, left_s) = self.trigger(&[Start, Start, Converged, Release], left_s);
         let left_s = 0.99 * left_s;
         let after_s = if on == Start { self.log_uniform(0.05, 90.0).min(left_s / 3.0) } else { 0.0 };
         let for_s = self.log_uniform(0.01, 500.0).min(left_s - after_s);
-        let (who, effect) = (self.who(), Effect::OldBundle { change, is_forced: true });
+        let who = self.who();
         self.faults.push(Fault { on, ..once(session, who, effect, after_s, for_s) });
+    }
+
+    fn mistype_number(&mut self, session: Session) {
+        let who = self.misinformed();
+        self.faults.push(once(session, who, Effect::MistypedNumber {}, 0.0, 1.0));
+    }
+
+    /// The client reads its clock anew for some buses, or its clock is so far ahead that the time never comes.
+    fn misdate_forecast(&mut self, session: Session) {
+        let run_s = self.layout.period.as_secs_f64() * f64::from(self.layout.sessions);
+        let ahead_s = if self.random.random_bool(0.5) {
+            self.log_uniform(1e-4, 1.0)
+        } else {
+            run_s + self.log_uniform(1000.0, 1e5)
+        };
+        let who = self.misinformed();
+        self.faults.push(once(session, who, Effect::WrongIssueTime { ahead_s }, 0.0, 1.0));
+    }
+
+    /// The buses that a client's mistake reaches, which are most often all.
+    fn misinformed(&mut self) -> Who {
+        if self.random.random_bool(0.6) { Who::All } else { self.who() }
     }
 
     /// In some sessions, cuts the path between two machines for anything up to the rest of the `faulty` ones.

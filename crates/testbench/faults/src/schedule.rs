@@ -75,6 +75,7 @@ impl ScheduledFault {
     /// Whether it delays or withholds the bus's forecast.
     pub fn holds_up_forecast(&self) -> bool {
         matches!(self.effect, Effect::Forecast { delivery: Delivery::Late | Delivery::Never })
+            || matches!(self.effect, Effect::WrongIssueTime { .. })
     }
 
     /// Whether it hits all that runs on the bus's home machine, in a run with standbys. Otherwise it hits that
@@ -88,7 +89,7 @@ impl ScheduledFault {
                 self.is_aimed_at_machine && neighbour.is_none()
             }
             Loss { .. } | Duplicate {} | Replay {} => self.is_aimed_at_machine,
-            Unreachable {} | Forecast { .. } | Switch {} | MistypedNumber {} => false,
+            Unreachable {} | Forecast { .. } | Switch {} | MistypedNumber {} | WrongIssueTime { .. } => false,
         }
     }
 }

@@ -26,7 +26,8 @@ pub struct Allowances {
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
     /// The sessions in which a wall clock was wrong, while takeovers had left too few hosts to outvote it, or in which a
-    /// bundle lacked a line. Their forecasts may look older than every bus of a tree.
+    /// bundle lacked a line. Their forecasts may look older than every bus of a tree. Also those that had two times of issue,
+    /// if a bus restarted.
     pub undatable: Vec<Session>,
     /// When clocks stood still. [`due_s`](Self::due_s) and [`has_refused`](Self::has_refused) are all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,

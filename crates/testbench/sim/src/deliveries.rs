@@ -1,7 +1,7 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
 use crate::log::{Entry, HostEvent};
-use feederwide_controller::{EventKind, ForecastError};
+use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
@@ -69,9 +69,6 @@ impl Deliveries {
             .filter(|fault| self.overlaps(fault, at..at + Duration::from_micros(1)));
         match why {
             ForecastError::FromTheFuture(_) => in_force.any(is_of_a_clock),
-            ForecastError::Implausible { .. } => {
-                in_force.any(|fault| fault.effect == Effect::MistypedNumber {})
-            }
             ForecastError::Invalid(_) => {
                 in_force.any(|fault| matches!(fault.effect, Effect::OldBundle { change: Change::Device, .. }))
             }
@@ -86,7 +83,21 @@ impl Deliveries {
 
     /// Whether some bundle lacked a line then. All of the smaller tree that it describes may have restarted.
     pub fn has_open_switch(&self, issued: Instant) -> bool {
-        self.is_hit(issued, |effect| matches!(effect, Effect::OldBundle { change: Change::Switch, .. }))
+        self.is_hit(issued, |effect| {
+            matches!(effect, Effect::OldBundle { change: Change::Switch, .. } | Effect::Switch {})
+        })
+    }
+
+    /// Whether some buses were given another time of issue for `session`, and one has restarted since. That one cannot
+    /// rule out a commit of the other version.
+    pub fn may_hide_namesake(&self, session: Session) -> bool {
+        let is_namesake = |fault: &ScheduledFault| {
+            fault.session == session
+                && matches!(fault.effect, Effect::WrongIssueTime { ahead_s } if ahead_s <= LONGEST_LEAD.as_secs_f64())
+        };
+        let mut outages = self.buses.iter().flat_map(|bus| &bus.outages);
+        self.scheduled_faults.iter().flatten().any(is_namesake)
+            && outages.any(|outage| outage.end >= self.issued(session))
     }
 
     fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
@@ -118,6 +129,7 @@ impl Deliveries {
             match scheduled.effect {
                 Effect::Forecast { delivery: Delivery::Late } => wait = scheduled.lasts,
                 Effect::Forecast { delivery: Delivery::Never } => wait = None,
+                Effect::WrongIssueTime { ahead_s } if ahead_s > LONGEST_LEAD.as_secs_f64() => return true,
                 _ => {}
             }
         }

@@ -83,6 +83,7 @@ impl<'a, S: Sink> Observer<'a, S> {
         let is_undatable = |&session: &Session| {
             let issued = self.deliveries.issued(session);
             self.deliveries.has_open_switch(issued)
+                || self.deliveries.may_hide_namesake(session)
                 || (self.deliveries.has_wrong_wall_clock(issued) && self.takeovers.leaves_few_hosts(issued))
         };
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();

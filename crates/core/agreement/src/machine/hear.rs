@@ -102,12 +102,14 @@ impl<P: Payload> Agreement<P> {
         sent_at: Instant,
     ) {
         self.dirty = true;
-        // A bus that has voted does not start on the same forecast again, in another era.
-        if message.session.number() != self.session.number() || self.votes.session() != self.session {
+        let outcomes = if self.is_in_namesake(&message) {
+            message.outcomes.only_commit()
+        } else {
             self.hear_of(message.session, sent_at);
-        }
+            message.outcomes
+        };
         self.hear_shape(port, message.subtree, message.versions);
-        self.hear_outcomes(port, message.outcomes, message.chosen);
+        self.hear_outcomes(port, outcomes, message.chosen);
         // That a bus of another tree has not voted proves nothing about this one's sessions.
         let unproved = if self.shares_past_with(message.versions) { SessionId(0) } else { self.session };
         let reply =
@@ -185,7 +187,6 @@ impl<P: Payload> Agreement<P> {
         if session <= self.session {
             return;
         }
-        self.open_sessions.close_namesakes_of(session);
         (self.session, self.heard_at) = (session, Start::at(now));
         (self.own_start, self.start, self.obstacle) = (None, None, None);
         self.peers.iter_mut().for_each(Peer::begin_session);

@@ -1,15 +1,13 @@
 //! The state machine that joins the parts: inputs in `hear`, progress in `advance`, messages in `tell`.
 
 mod advance;
-mod era;
 mod hear;
 mod invariants;
+mod namesakes;
 mod status;
 mod tell;
 mod timekeeper;
 mod version;
-
-pub use era::Place;
 
 use crate::calendar::{Calendar, Clocks};
 use crate::forecasts::Forecasts;
@@ -191,14 +189,27 @@ impl<P: Payload> Agreement<P> {
         self.session
     }
 
+    /// The session that this incarnation last told the devices to follow, or 0.
+    pub fn ordered(&self) -> SessionId {
+        self.switch.ordered()
+    }
+
     /// The newest session that this bus knows to be committed.
     pub fn committed(&self) -> SessionId {
         self.outcomes.committed()
     }
 
-    /// Whether the newest session is under way, and held up for want of a forecast at this bus.
+    /// When this incarnation first heard of that session. It has voted in no other since.
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at.after(Duration::ZERO)
+    }
+
+    /// Whether the newest session is under way, and this bus has had no forecast with its number.
     pub fn awaits_forecast(&self, now: Instant) -> bool {
-        self.forecasts.solving() < self.session && self.is_caught_up() && self.is_open(now)
+        self.forecasts.solving() < self.session
+            && self.is_caught_up()
+            && self.is_open(now)
+            && self.forecasts.real.iter().all(|other| other.number() != self.session.number())
     }
 
     /// When that session reaches this `age`, if the bus knows when it began.

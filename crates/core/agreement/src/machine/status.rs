@@ -56,7 +56,8 @@ impl<P: Payload> Agreement<P> {
 
     fn phase(&self) -> Phase {
         let session = self.session;
-        let is_withheld = self.sole.is_some() && self.open_sessions.contains(session);
+        let is_withheld = (self.sole.is_some() && self.open_sessions.contains(session))
+            || self.open_sessions.has_namesake(session);
         if !self.is_caught_up() {
             Phase::Joining
         } else if session == SessionId(0) {

@@ -142,7 +142,7 @@ impl<P: Payload> Agreement<P> {
             let searches = replies.clone().filter_map(|reply| reply.searched);
             let searched = searches.clone().min();
             // Sides that searched different trees cannot all be right.
-            let border = if searched == searches.max() { border } else { SessionId(u64::MAX) };
+            let border = if searched == searches.max() { border } else { SessionId::MAX };
             return RecoveryReply {
                 border,
                 searched,

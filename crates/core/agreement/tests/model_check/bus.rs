@@ -1,10 +1,10 @@
 //! One bus as the checker sees it: the shipped protocol, with a disk, devices and a toy solver around it.
 
 use crate::history::{History, Promise};
-use crate::scenario::{Bug, Disk, MISTYPED, Network, Scenario, buses_in, meant};
+use crate::scenario::{Bug, Disk, Network, Scenario, buses_in, meant};
 use feederwide_agreement::{
-    Agreement, Arrival, Assessment, Boot, Clocks, Event, Intake, Order, Output, Payload, Place, Receipt,
-    Record, Request, VoteRate,
+    Agreement, Arrival, Assessment, Boot, Clocks, Event, Intake, Order, Output, Payload, Receipt, Record,
+    Request, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, SessionId, UnixTime};
 use std::collections::{BTreeMap, VecDeque};
@@ -57,7 +57,7 @@ impl Store {
 
 /// Clocks stand still between ticks, yet stamps must tell the order of issues and boots. So each session has its own microsecond.
 fn issue_stamp(at: Instant, session: SessionId) -> UnixTime {
-    UnixTime::from_micros((at.as_micros() + session.0) as i64 - 100)
+    UnixTime::from_micros((at.as_micros() + meant(session).0 as u64) as i64 - 100)
 }
 
 fn reading(now: Instant) -> UnixTime {
@@ -78,8 +78,6 @@ pub struct Bus {
     missed: Vec<SessionId>,
     /// The stamp of its boot, until the agreement has been told the tree's time.
     untold_boot: Option<UnixTime>,
-    /// With a mistyped number: its newest forecast, which may yet turn out to be in another era.
-    held: Option<(SessionId, UnixTime)>,
     store: Store,
     /// Every earlier state of the store, oldest first, if the scenario may restore one.
     backups: Vec<Store>,
@@ -104,7 +102,6 @@ impl Bus {
             forecasts: Vec::new(),
             missed: Vec::new(),
             untold_boot: Some(UnixTime::default()),
-            held: None,
             store: Store::default(),
             backups: Vec::new(),
             writing: None,
@@ -168,7 +165,7 @@ impl Bus {
     }
 
     pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<SessionId>) {
-        self.untold_boot = Some(issue_stamp(now, SessionId(missed.len() as u64 + 1)));
+        self.untold_boot = Some(issue_stamp(now, SessionId(missed.len() as u128 + 1)));
         (self.missed, self.lost) = (missed, Duration::ZERO);
         match disk {
             Disk::Current => {}
@@ -194,11 +191,6 @@ impl Bus {
         self.agreement =
             boot(scenario, self.network(scenario), self.index, &self.store, self.incarnation, now);
         self.forecasts = self.store.forecast.iter().map(|&(session, _)| meant(session)).collect();
-        self.held = self
-            .store
-            .forecast
-            .filter(|_| scenario.mistyped)
-            .map(|(session, issued)| (meant(session), issued));
         self.writing = None;
         self.orders.clear();
     }
@@ -214,25 +206,7 @@ impl Bus {
         // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A timekeeper needs them to be right.
         let issued = issue_stamp(if scenario.pause { issued.min(self.clock(now)) } else { now }, session);
         let now = self.clock(now);
-        if !scenario.mistyped {
-            return self.take_up(scenario, session, issued, now);
-        }
-        self.held = self.held.max(Some((session, issued)));
-        match self.place(session, issued, now) {
-            Place::In(session) => self.take_up(scenario, session, issued, now),
-            Place::Unknown => {}
-            // The client is told, so the bus owes no answer.
-            Place::Overtaken => self.missed.push(session),
-        }
-    }
-
-    /// A bus is taken to know when its newest session was issued, which is in the same tick.
-    fn place(&self, session: SessionId, issued: UnixTime, now: Instant) -> Place {
-        let newest = self.agreement.session();
-        let last_issued =
-            UnixTime::from_micros(issued.as_micros() + meant(newest).0 as i64 - session.0 as i64);
-        let number = if session == SessionId(1) { MISTYPED } else { session.number() };
-        self.agreement.place(number, issued, (newest > SessionId(0)).then_some((newest, last_issued)), now)
+        self.take_up(scenario, scenario.id_of(session), issued, now);
     }
 
     fn take_up(&mut self, scenario: &Scenario, session: SessionId, issued: UnixTime, now: Instant) {
@@ -291,12 +265,6 @@ impl Bus {
         }
         let mut ports = Vec::new();
         loop {
-            if let Some((held, issued)) = self.held
-                && let Place::In(session) = self.place(held, issued, now)
-                && session >= self.agreement.session()
-            {
-                self.take_up(scenario, session, issued, now);
-            }
             let (index, setpoints, forecast) = (self.index, self.setpoints, self.store.solving());
             let certify = |request: Request<'_, Plan>| {
                 history.check_request(scenario, index, &request, forecast, now);

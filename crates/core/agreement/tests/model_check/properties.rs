@@ -126,13 +126,7 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     let commits_if_it_can = world.history.stories().last().is_none_or(|(session, story)| {
         let is_complete = world.buses.iter().all(|bus| bus.forecasts.contains(&session));
         let has_an_age = restarted < world.buses.len();
-        // Buses that get a mistyped forecast and the next in different orders can put the next in different eras.
-        let may_be_split = scenario.mistyped && scenario.sessions > 1;
-        story.committed.is_some()
-            || !is_complete
-            || may_be_split
-            || !has_an_age
-            || story.began != Some(world.now())
+        story.committed.is_some() || !is_complete || !has_an_age || story.began != Some(world.now())
     });
     statuses.iter().all(|status| status.phase != Phase::Joining)
         && (statuses.iter().any(|status| is_forgotten(status.reason))

@@ -8,12 +8,12 @@ pub struct Scenario {
     /// The network at first, and what it is changed to, if anything. Each bus whose site differs then restarts with its new one at any time.
     pub networks: &'static [Network],
     /// The first session whose forecast names the changed network.
-    pub changed_in: u64,
+    pub changed_in: u128,
     /// The sessions that are applied everywhere before the search begins.
-    pub history: u64,
+    pub history: u128,
     /// The sessions whose forecasts then reach each bus in any order, or never.
-    pub sessions: u64,
-    /// Whether the first session has a number that is far too high, so that the second begins an era.
+    pub sessions: u128,
+    /// Whether the first session has a number that is far too high, so that the numbers go down after it.
     pub mistyped: bool,
     /// Whether a forecast reaches all the buses that lack it at once, which saves most of the orders.
     pub broadcast: bool,
@@ -112,11 +112,10 @@ impl Network {
     }
 }
 
-pub const MISTYPED: Session = Session(900);
-
-/// The place in the client's order of a session as some bus knows it, in whatever era.
+/// The place in the client's order of a session, whatever its number.
 pub fn meant(session: SessionId) -> SessionId {
-    SessionId(if session.number() == MISTYPED { 1 } else { session.number().0.into() })
+    let (issued_ms, number) = session.into();
+    SessionId(if issued_ms == 0 { number.0.into() } else { issued_ms.into() })
 }
 
 /// The buses in a bit mask.
@@ -127,7 +126,7 @@ pub fn buses_in(mask: u8) -> impl Iterator<Item = usize> {
 impl Scenario {
     /// One session on this network, with no faults but those of the links.
     pub fn on(networks: &'static [Network]) -> Self {
-        Self { networks, changed_in: u64::MAX, sessions: 1, in_flight: 1, ..Self::default() }
+        Self { networks, changed_in: u128::MAX, sessions: 1, in_flight: 1, ..Self::default() }
     }
 
     pub fn buses(&self) -> usize {
@@ -143,6 +142,12 @@ impl Scenario {
     /// The sessions that the search is about.
     pub fn open_sessions(&self) -> impl Iterator<Item = SessionId> {
         (1..=self.sessions).map(|count| SessionId(self.history + count))
+    }
+
+    /// What the buses call the session with this place in the client's order.
+    pub fn id_of(&self, SessionId(place): SessionId) -> SessionId {
+        let number = Session(if place == 1 { 900 } else { place as u32 });
+        if self.mistyped { SessionId::from((place as u64, number)) } else { SessionId(place) }
     }
 
     pub fn is_on_machine(&self, bus: usize) -> bool {

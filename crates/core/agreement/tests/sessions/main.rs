@@ -15,13 +15,13 @@ fn times(tree: &Tree, is_wanted: impl Fn(&Report) -> bool) -> Vec<Option<f64>> {
 }
 
 /// When the last bus applied `session`, if all did.
-fn applied_at(tree: &Tree, session: u64) -> Option<f64> {
+fn applied_at(tree: &Tree, session: u128) -> Option<f64> {
     let applies =
         |event: &Report| matches!(event, Event::Applied { commit, .. } if commit.session.0 == session);
     times(tree, applies).into_iter().try_fold(0.0, |last: f64, at| Some(last.max(at?)))
 }
 
-fn failed_at(tree: &Tree, session: u64, reason: Reason<&'static str>) -> Vec<Option<f64>> {
+fn failed_at(tree: &Tree, session: u128, reason: Reason<&'static str>) -> Vec<Option<f64>> {
     times(tree, |event| *event == Event::Failed(Failure { session: SessionId(session), reason }))
 }
 
@@ -306,7 +306,7 @@ fn a_centre_that_restarts_with_a_neighbour_decides_only_if_it_cannot_have_decide
 }
 
 /// What each bus has put on record of `session`, in order.
-fn recorded(tree: &Tree, session: u64) -> Vec<Vec<&'static str>> {
+fn recorded(tree: &Tree, session: u128) -> Vec<Vec<&'static str>> {
     let name = |(_, event): &(f64, Report)| match *event {
         Event::Forecast(SessionId(number)) => (number == session).then_some("forecast"),
         Event::Failed(failure) => (failure.session.0 == session).then_some("failed"),

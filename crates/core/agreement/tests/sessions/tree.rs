@@ -64,7 +64,7 @@ impl Tree {
     }
 
     /// Gives every bus the forecast of `session`, and runs until this time.
-    pub fn run_session(&mut self, session: u64, until_s: f64) {
+    pub fn run_session(&mut self, session: u128, until_s: f64) {
         self.forecast_all(session);
         self.run_until(until_s);
     }
@@ -103,11 +103,11 @@ impl Tree {
         self.buses[bus].neighbours.iter().position(|&other| other == towards).expect("they are adjacent")
     }
 
-    pub fn forecast(&mut self, bus: usize, session: u64) -> Intake {
+    pub fn forecast(&mut self, bus: usize, session: u128) -> Intake {
         self.aged_forecast(bus, session, Duration::ZERO)
     }
 
-    pub fn aged_forecast(&mut self, bus: usize, session: u64, age: Duration) -> Intake {
+    pub fn aged_forecast(&mut self, bus: usize, session: u128, age: Duration) -> Intake {
         let now = self.now;
         let trees = [Fingerprint(self.buses.len() as u64)];
         let agreement = self.buses[bus].incarnation.as_mut().expect("the bus is up");
@@ -121,16 +121,16 @@ impl Tree {
     }
 
     /// The forecast reaches the disk just before a crash.
-    pub fn save_forecast(&mut self, bus: usize, session: u64) {
+    pub fn save_forecast(&mut self, bus: usize, session: u128) {
         self.buses[bus].forecast =
             Some((SessionId(session), UnixTime::from_micros(self.now.as_micros() as i64)));
     }
 
-    pub fn forecast_all(&mut self, session: u64) {
+    pub fn forecast_all(&mut self, session: u128) {
         self.forecast_all_but(usize::MAX, session);
     }
 
-    pub fn forecast_all_but(&mut self, skipped: usize, session: u64) {
+    pub fn forecast_all_but(&mut self, skipped: usize, session: u128) {
         (0..self.buses.len()).filter(|&bus| bus != skipped).for_each(|bus| _ = self.forecast(bus, session));
     }
 

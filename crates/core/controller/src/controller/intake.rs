@@ -1,15 +1,19 @@
 //! How a controller takes in forecasts.
+//!
+//! Sessions are ordered by their times of issue, so one from the future would shut out all others until then.
+//!
+//! 1. A forecast is refused if it was early *when it came*. The passing of time never mends that, but better clocks may.
+//! 2. A neighbour's word of a session waits for as long as that lies beyond the [horizon](Controller::horizon).
+//! 3. A controller whose own session lies beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
+//!    starts it anew without its records, which to the agreement is only a lost disk.
 
 use super::Controller;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
-use feederwide_agreement::{Arrival, Clocks, Intake, Place};
+use feederwide_agreement::{Arrival, Clocks, Intake};
 use feederwide_model::{Forecast, Instant, Session, SessionId, UnixTime};
 use std::time::Duration;
-
-/// A number may skip this many, and one more for each second since the last forecast.
-const SKIP_MAX: u32 = 100;
 
 /// A running controller is polled for every heartbeat, so a wall clock that is set back cannot feign a longer leap of
 /// the monotonic one. A shorter leap brings a report of failure forward only to when the centre has stopped deciding.
@@ -33,97 +37,88 @@ impl Controller {
         self.tree_wide.set_second_opinion(ahead, now);
     }
 
-    /// Takes this bus's share of a forecast. A real one that is stale is not solved, but is still answered for.
+    /// Takes this bus's share of a forecast. A real one that is stale is not solved, but may still be answered for.
     ///
     /// The controller does not save it. Its host keeps the [`Forecasts`](crate::Forecasts) that were not refused, and
-    /// gives them again after each boot.
+    /// [gives them again](Self::on_held_forecast) after each boot.
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
-        let record = record.fitted_to(&self.site)?;
-        if record.kind == ForecastKind::Real {
-            self.take_real(&record, now).inspect_err(|why| {
-                if matches!(why, ForecastError::FromTheFuture(_) | ForecastError::Implausible { .. }) {
-                    self.doubted = Some(Box::new(record.clone()));
-                }
-            })?;
+        let (given, newest) = (record.session(), self.session());
+        // The client may yet publish that number with the right time, so it must not be reported as failed.
+        let is_misdated =
+            given < newest && given.number() > newest.number() && !self.is_disproved_by(&record, now);
+        if record.kind == ForecastKind::Real && is_misdated {
+            return Err(ForecastError::Stale { given: given.number(), current: newest.number() });
         }
-        self.forecasts.keep(record, self.tree_wide.clock().best_guess(now));
-        Ok(())
+        self.on_held_forecast(now, now, record)
     }
 
-    fn take_real(&mut self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {
-        let given = record.forecast.session;
-        self.check_plausible(given, now)?;
-        match self.place(record, now) {
-            Place::In(session) => self.take_up(session, record.clone(), now),
-            Place::Unknown => Ok(()),
-            Place::Overtaken => Err(ForecastError::Stale { given, current: self.session() }),
-        }
-    }
-
-    /// Takes a refused forecast after all once the neighbours announce it, and returns it for the host to keep.
-    ///
-    /// A machine whose clocks have stood still takes every forecast to be from the future, until its neighbours tell it
-    /// the time. And a controller that has just started cannot know that the client has insisted on a number.
-    pub(super) fn take_up_if_announced(&mut self, now: Instant) -> Option<ForecastRecord> {
-        let ForecastRecord { issued, forecast, .. } = self.doubted.as_deref()?;
-        let header = self.tree_wide.newest_header(self.voting.agreement.session())?;
-        let is_announced = (header.session.number(), header.issued) == (forecast.session, *issued);
-        let is_due = is_announced && self.check_not_early(*issued, now).is_ok();
-        let record = *self.doubted.take_if(|_| is_due)?;
-        self.on_forecast(now, record.clone()).is_ok().then_some(record)
-    }
-
-    /// Takes up the newest real forecast, if what the bus has learnt since it came shows that it is for a newer session.
-    pub(super) fn take_up_if_renumbered(&mut self, now: Instant) {
-        let Some(record) = self.forecasts.iter().find(|record| record.kind == ForecastKind::Real) else {
-            return;
-        };
-        let is_current = self.newest_real == self.voting.agreement.session()
-            && self.newest_real.number() == record.forecast.session;
-        if !is_current
-            && let Place::In(session) = self.place(record, now)
-            && session > self.newest_real
-            && session >= self.voting.agreement.session()
-        {
-            // It has been answered for, so nobody is waiting for a refusal.
-            let _ = self.take_up(session, record.clone(), now);
-        }
-    }
-
-    fn place(&self, record: &ForecastRecord, now: Instant) -> Place {
-        let agreement = &self.voting.agreement;
-        let last = self.tree_wide.newest_header(agreement.session());
-        agreement.place(
-            record.forecast.session,
-            record.issued,
-            last.map(|last| (last.session, last.issued)),
-            now,
-        )
-    }
-
-    /// Refuses a number that skips so far that it is probably mistyped, unless the client has insisted on it. This only
-    /// keeps the numbers in the records meaningful, and no promise rests on it.
-    fn check_plausible(&mut self, given: Session, now: Instant) -> Result<(), ForecastError> {
-        let newest = self.voting.agreement.session();
-        let highest = self.highest_number.max(newest.number());
-        self.highest_number = highest.max(given);
-        let Some(last) = self.tree_wide.newest_header(newest) else { return Ok(()) };
-        let since_s = (self.tree_wide.clock().best_guess(now) - last.issued).as_secs();
-        let limit = Session(
-            highest.0.saturating_add(SKIP_MAX).saturating_add(since_s.try_into().unwrap_or(u32::MAX)),
-        );
-        if given <= limit { Ok(()) } else { Err(ForecastError::Implausible { given, limit }) }
-    }
-
-    fn take_up(
+    /// Takes a forecast that `arrived` at the host earlier. One that was undated is to be given again, and so is one that
+    /// seemed to be from the future: it may have been the clocks that were wrong.
+    pub fn on_held_forecast(
         &mut self,
-        session: SessionId,
-        record: ForecastRecord,
         now: Instant,
+        arrived: Instant,
+        record: ForecastRecord,
     ) -> Result<(), ForecastError> {
+        let record = record.fitted_to(&self.site)?;
+        if record.kind == ForecastKind::Provisional {
+            self.forecasts.keep(record, self.time(now));
+            return Ok(());
+        }
+        self.check_not_early(&record, arrived)?;
+        if self.is_disproved_by(&record, now) {
+            self.is_misled = true;
+            return Ok(());
+        }
+        self.take_up(record, now)
+    }
+
+    /// Whether a real forecast had been issued when it `arrived`, by what is known of the time now.
+    ///
+    /// The host's own clock may be ahead by any amount, so it vouches only for a forecast that it finds current.
+    pub fn check_not_early(&self, record: &ForecastRecord, arrived: Instant) -> Result<(), ForecastError> {
+        let clock = self.tree_wide.clock();
+        let Clocks { own, agreed, .. } = clock.read(arrived);
+        if agreed.is_none() && record.session() <= self.session() {
+            return Ok(());
+        }
+        record.check_not_early(self.time(arrived))?;
+        let is_past =
+            agreed.or(clock.former(arrived)).is_some_and(|time| record.check_not_early(time).is_ok());
+        if is_past || record.is_current_at(own) { Ok(()) } else { Err(ForecastError::Undated) }
+    }
+
+    /// The tree's time, or the best guess while that is not known.
+    pub fn time(&self, now: Instant) -> UnixTime {
+        self.tree_wide.clock().best_guess(now)
+    }
+
+    /// The newest session that can have been issued, with room for a neighbour whose idea of the time differs a little.
+    pub(super) fn horizon(&self, now: Instant) -> SessionId {
+        SessionId::new(self.time(now + 2 * LONGEST_LEAD), Session(0))
+    }
+
+    /// Whether the client's clock agrees with the tree's that the bus's session lies in the future. The tree's alone
+    /// would not do: all of them can be behind after a power cut.
+    fn is_disproved_by(&self, record: &ForecastRecord, now: Instant) -> bool {
+        self.session() > self.horizon(now)
+            && self.tree_wide.clock().read(now).agreed.is_some_and(|time| record.is_current_at(time))
+    }
+
+    /// If a forecast has shown that its session lies in the future: since when it has voted in no other.
+    ///
+    /// It then does nothing more. Its host must erase its records, and boot a successor as of that time.
+    pub fn misled_since(&self) -> Option<Instant> {
+        self.is_misled.then(|| self.voting.agreement.heard_at())
+    }
+
+    fn take_up(&mut self, record: ForecastRecord, now: Instant) -> Result<(), ForecastError> {
+        let session = record.session();
         let ForecastRecord { forecast, issued, trees, .. } = record;
         let header = SessionHeader::of(session, &forecast, issued);
-        self.check_not_early(issued, now)?;
+        if self.voting.agreement.is_number_taken(session) {
+            return Err(ForecastError::Conflicting(forecast.session));
+        }
         match self.voting.agreement.on_forecast(now, session, &trees, Arrival::Real(issued)) {
             Intake::Newest => {
                 self.newest_real = session;
@@ -157,15 +152,6 @@ impl Controller {
             now,
         );
         self.checkpoint_due = Some(now);
-    }
-
-    /// Refuses a forecast only if the tree's time and the host's own clock both put it in the future.
-    fn check_not_early(&self, issued: UnixTime, now: Instant) -> Result<(), ForecastError> {
-        let Clocks { own, agreed, .. } = self.tree_wide.clock().read(now);
-        match agreed.map(|agreed| issued - agreed.max(own)) {
-            Some(lead) if lead > LONGEST_LEAD => Err(ForecastError::FromTheFuture(lead)),
-            _ => Ok(()),
-        }
     }
 
     /// Exchanges what the whole tree has in common, and tells the agreement what has changed.

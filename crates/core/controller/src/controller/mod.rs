@@ -13,8 +13,7 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
-    Action, DeviceCondition, ForecastKind, ForecastRecord, Forecasts, LinkKeys, Measured, Method, Phase,
-    Slot, Status, Ticket,
+    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Measured, Method, Phase, Slot, Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
@@ -65,15 +64,14 @@ pub struct Controller {
     voting: Voting,
     tree_wide: TreeWide,
     overloads: Overloads,
-    /// The highest session number that this incarnation has come across, even if it was refused.
-    highest_number: Session,
     /// The session of the newest forecast that is not a provisional one.
     newest_real: SessionId,
+    /// The provisional ones.
     forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
     waiting_since: Option<(SessionId, Instant)>,
-    /// The last forecast that was refused for its number or its time, in case the rest of the tree takes it.
-    doubted: Option<Box<ForecastRecord>>,
+    /// See [`misled_since`](Self::misled_since).
+    is_misled: bool,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
@@ -135,11 +133,10 @@ impl Controller {
             voting: Voting::boot(boot, now),
             tree_wide,
             overloads: Overloads::default(),
-            highest_number: Session(0),
             newest_real,
             forecasts: Forecasts::default(),
             waiting_since: None,
-            doubted: None,
+            is_misled: false,
             pending_io: PendingIo::default(),
             records,
             checkpoint_due: None,
@@ -163,6 +160,7 @@ impl Controller {
                 return false;
             }
             Some(Received::NewIncarnation) => {
+                self.iteration.on_new_incarnation(port, self.horizon(now));
                 self.voting.on_new_incarnation(port);
                 self.tree_wide.on_new_incarnation(port, now);
                 return true;
@@ -181,10 +179,14 @@ impl Controller {
             Some(Received::Update(update)) if update.lane == OVERLOAD_LANE => {
                 self.site.parent_port() == Some(port) && self.overloads.hear(update, now)
             }
-            Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
+            Some(Received::Update(update)) => {
+                let is_readable = self.voting.hear(port, link, update, now);
+                self.voting.pass_on(port, self.horizon(now));
+                is_readable
+            }
         };
         if !is_readable {
-            link.count_malformed();
+            self.links[port].count_malformed();
         }
         false
     }
@@ -208,8 +210,8 @@ impl Controller {
     }
 
     /// The newest session that it has heard of.
-    pub fn session(&self) -> Session {
-        self.voting.agreement.session().number()
+    pub fn session(&self) -> SessionId {
+        self.voting.agreement.session()
     }
 
     /// Whether every neighbour has accepted this incarnation and answered it.
@@ -277,12 +279,12 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        if self.rival().is_some() {
+        if self.rival().is_some() || self.is_misled {
             return None;
         }
-        // First, so that no iterate of the former session is sent in the same poll.
-        out.extend(self.take_up_if_announced(now).map(|record| Action::Keep(Box::new(record))));
-        self.take_up_if_renumbered(now);
+        for port in self.voting.ports_with_early_messages() {
+            self.voting.pass_on(port, self.horizon(now));
+        }
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         out.extend(self.overloads.tell(&self.site, &mut self.links, now).map(Action::Shed));

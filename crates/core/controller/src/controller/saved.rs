@@ -1,7 +1,7 @@
 //! What a controller finds on its disk.
 
 use crate::iteration::Checkpoint;
-use crate::store::{ITERATE_SLOT, Records};
+use crate::store::{ERASED_RECORD, ITERATE_SLOT, Records};
 use crate::tree_wide::SessionHeader;
 use crate::{Slot, voting};
 use feederwide_model::{Fingerprint, SessionId, Site};
@@ -35,7 +35,7 @@ pub(super) struct Saved {
 impl Saved {
     pub fn read(slots: Vec<(Slot, Vec<u8>)>, site: &Site, records: &Records) -> Self {
         let mut saved = Self::default();
-        for (slot, bytes) in slots {
+        for (slot, bytes) in slots.into_iter().filter(|(_, bytes)| bytes != ERASED_RECORD) {
             if slot == ITERATE_SLOT {
                 match records.open::<SavedIterate>(slot, &bytes) {
                     Some(checkpoint) if checkpoint.iterate.is_from_before_a_change_of(site) => {}
@@ -77,6 +77,6 @@ mod tests {
             let meaning = meaning.unwrap_or_else(|| panic!("{slot:?} of bus {bus} can no longer be read"));
             digest.update(meaning.unwrap().to_string().as_bytes());
         }
-        assert_eq!(&digest.finalize().to_hex()[..16], "e832b523e89a35ce");
+        assert_eq!(&digest.finalize().to_hex()[..16], "279d76639c624775");
     }
 }

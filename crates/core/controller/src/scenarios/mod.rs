@@ -150,7 +150,7 @@ impl Scenarios {
             Some(rows) => Forecast { load: rows.load, ranges: rows.ranges.clone(), ..present.clone() },
             None => present.clone(),
         };
-        if base.session > self.session().unwrap_or(Session(0)) {
+        if base.session != self.session().unwrap_or(Session(0)) {
             self.usual_price = usual_price(self.usual_price, base.energy_price);
         }
         let has_predecessors = self.session() > Some(Session(0));

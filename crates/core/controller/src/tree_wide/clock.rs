@@ -124,6 +124,8 @@ pub(crate) struct TreeClock {
     booted_at: Instant,
     /// The boot's stamp, and how many clocks it rests on.
     booted: Option<(UnixTime, usize)>,
+    /// The tree's time before the reports were last voided.
+    former: Option<Offset>,
     /// By port. A neighbour's last report stands while it restarts.
     heard: Vec<Option<Heard>>,
     unheard: usize,
@@ -154,6 +156,7 @@ impl TreeClock {
             second_opinion: Some(Duration::ZERO),
             booted_at: now,
             booted: None,
+            former: None,
             heard: vec![None; ports],
             unheard: ports,
             candidates: Vec::new(),
@@ -182,6 +185,7 @@ impl TreeClock {
     }
 
     pub(super) fn void_reports(&mut self) {
+        self.former = self.agreed().or(self.former);
         self.heard.fill(None);
         self.unheard = self.heard.len();
     }
@@ -270,17 +274,27 @@ impl TreeClock {
         self.median(self.sample(None)?)
     }
 
+    fn agreed(&self) -> Option<Offset> {
+        Some(self.own?.latest.plus(self.correction()?))
+    }
+
     pub fn read(&self, now: Instant) -> Clocks {
         let own = self.own.map_or(Offset(0), |own| own.latest);
-        let agreed = self.correction().map(|correction| own.plus(correction).reading(now));
+        let agreed = self.agreed().map(|agreed| agreed.reading(now));
         let has_majority = self.sample(None).is_some_and(|sample| sample.len() >= 3);
         Clocks { own: own.reading(now), agreed, has_majority, booted: self.booted.map(|(stamp, _)| stamp) }
     }
 
-    /// The tree's time, and while that is not known, the host's own. No promise may rest on it.
+    /// The tree's time as it was last known. It is behind if the monotonic clock has stood still since.
+    pub fn former(&self, now: Instant) -> Option<UnixTime> {
+        Some(self.former?.reading(now))
+    }
+
+    /// The tree's time, and while that is not known, the later of the host's own and what the tree's was. No promise
+    /// may rest on it.
     pub fn best_guess(&self, now: Instant) -> UnixTime {
-        let Clocks { own, agreed, .. } = self.read(now);
-        agreed.unwrap_or(own)
+        let own = self.own.map(|own| own.latest);
+        self.agreed().or(own.max(self.former)).unwrap_or_default().reading(now)
     }
 
     /// By how many seconds the host's own clock is ahead of the tree's time.

@@ -45,7 +45,7 @@ impl SessionHeader {
     }
 
     pub fn difference(&self, other: &Self) -> Option<Parameter> {
-        if self.session != other.session {
+        if self.session != other.session && !self.session.is_namesake_of(other.session) {
             None
         } else if (self.energy_price, self.loss_price) != (other.energy_price, other.loss_price) {
             Some(Parameter::Prices)

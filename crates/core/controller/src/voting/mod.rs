@@ -21,7 +21,7 @@ use feederwide_agreement::{
     Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Verdict, Versions, VoteRef,
 };
 use feederwide_certificate::{Certificate, LATE, Summary};
-use feederwide_link::{Lane, Link, SILENCE, Update};
+use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
 use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -90,6 +90,8 @@ struct VotePeer {
     silent: bool,
     /// The last that it has sent. It leaves them out of its messages once they have arrived.
     versions: Versions,
+    /// Its last message and when that came, until the agreement has been given it.
+    early: Option<Box<(Message, MessageTiming, Instant)>>,
     /// Whether this bus's present ones have arrived there.
     has_versions: bool,
     /// Whether the link must be given the message afresh.
@@ -143,7 +145,7 @@ impl Voting {
         }
     }
 
-    /// Takes the lane's newest value. Returns whether it could be read.
+    /// Takes the lane's newest value, to be [passed on](Self::pass_on). Returns whether it could be read.
     pub fn hear(&mut self, port: Port, link: &Link, update: Update, now: Instant) -> bool {
         let Some((timing, message)) = decode(update.bytes, self.peers[port].versions) else { return false };
         self.peers[port].versions = message.versions;
@@ -152,12 +154,26 @@ impl Voting {
         }
         self.measure(port, link);
         // A message may be older than this incarnation's clock, so its age goes into the timing.
-        self.agreement.hear(port, message, timing.aged(update.age), now);
+        self.peers[port].early = Some(Box::new((message, timing.aged(update.age), now)));
         true
+    }
+
+    /// Gives the agreement a neighbour's last message, unless that would take it into a session beyond the `horizon`.
+    pub fn pass_on(&mut self, port: Port, horizon: SessionId) {
+        let newest = horizon.max(self.agreement.session());
+        if let Some(heard) = self.peers[port].early.take_if(|heard| heard.0.session <= newest) {
+            let (message, timing, at) = *heard;
+            self.agreement.hear(port, message, timing, at);
+        }
+    }
+
+    pub fn ports_with_early_messages(&self) -> Vec<Port> {
+        (0..self.peers.len()).filter(|&port| self.peers[port].early.is_some()).collect()
     }
 
     pub fn on_new_incarnation(&mut self, port: Port) {
         self.agreement.on_peer_restarted(port);
+        self.peers[port].early = None;
         (self.peers[port].needs_telling, self.peers[port].urgent_part) = (true, None);
     }
 
@@ -248,13 +264,11 @@ impl Voting {
     ///
     /// After a boot, a driver must assume that every device has just been given a setpoint, and so would wait out the
     /// revert timer of each one that is out of reach. But a device that was left out of session `n` had been released
-    /// before `n` was applied, and got no setpoint in it. So it holds none that is older than `n + 1`, however old the
-    /// disk is. That says nothing about `n + 2`.
+    /// before `n` was applied, and got no setpoint in it. If this incarnation has ordered `n` again, it knows that no
+    /// former one went further, however old the disk is.
     fn already_released(&self, receipt: Receipt) -> Vec<usize> {
         match (receipt, &self.applied_before_boot) {
-            (Receipt::Released(commit), Some((applied, plan)))
-                if applied.0.checked_add(1) == Some(commit.session.0) =>
-            {
+            (Receipt::Released(_), Some((applied, plan))) if *applied == self.agreement.ordered() => {
                 (0..plan.setpoints.len()).filter(|&device| plan.setpoints[device].is_none()).collect()
             }
             _ => Vec::new(),
@@ -279,14 +293,10 @@ impl Voting {
         for (port, link) in links.iter_mut().enumerate() {
             let (message, peer) = (self.agreement.message(port), &mut self.peers[port]);
             if std::mem::take(&mut peer.needs_telling) {
-                let mut bytes =
-                    store::encode(&(self.agreement.timing(port, now), message), Vec::with_capacity(256));
                 let were_sent = peer.urgent_part.is_some_and(|told| told.versions == message.versions);
                 peer.has_versions =
                     were_sent && (peer.has_versions || link.unanswered_since(AGREEMENT_LANE).is_none());
-                if !peer.has_versions {
-                    bytes = store::encode(&message.versions, bytes);
-                }
+                let bytes = encode(self.agreement.timing(port, now), message, !peer.has_versions);
                 let latency_budget = self.latency_budget(port, link);
                 link.offer(AGREEMENT_LANE, &bytes, latency_budget, now);
             }
@@ -325,6 +335,16 @@ impl Voting {
     pub fn urgency(&self) -> Urgency {
         if self.agreement.is_session_over() { Urgency::BetweenSessions } else { Urgency::SessionOpen }
     }
+}
+
+/// The largest vote may not fit beside a recovery reply. It then waits for the next message.
+fn encode(timing: MessageTiming, message: &Message, with_versions: bool) -> Vec<u8> {
+    let bytes = store::encode(&(timing, message), Vec::with_capacity(256));
+    let bytes = if with_versions { store::encode(&message.versions, bytes) } else { bytes };
+    if bytes.len() > MAX_VALUE_BYTES && message.offered_vote.is_some() {
+        return encode(timing, &Message { offered_vote: None, ..message.clone() }, with_versions);
+    }
+    bytes
 }
 
 /// Reads the lane's value, which ends with the message's versions unless they are the same as `before`.

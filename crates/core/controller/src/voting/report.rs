@@ -20,7 +20,7 @@ pub(super) fn event(
     use agreement::Event::*;
     let gap_share = certificate.map(|certificate| certificate.gap_share).filter(|share| share.is_finite());
     match event {
-        Forecast(session) => Event::new(EventKind::Forecast, session.number()),
+        Forecast(session) => Event::of(EventKind::Forecast, session),
         Converged {
             session,
             vote,
@@ -38,7 +38,7 @@ pub(super) fn event(
                 is_provisional,
                 exceeded,
                 merged,
-                ..Event::new(EventKind::Converged, session.number())
+                ..Event::of(EventKind::Converged, session)
             }
         }
         Decided(commit) => {
@@ -50,11 +50,11 @@ pub(super) fn event(
         }
         Failed(failure) => Event {
             reason: Some(failure.reason.to_string()),
-            ..Event::new(EventKind::Failed, failure.session.number())
+            ..Event::of(EventKind::Failed, failure.session)
         },
         InDoubt { session, reason } => Event {
             reason: reason.map(|reason| reason.to_string()),
-            ..Event::new(EventKind::InDoubt, session.number())
+            ..Event::of(EventKind::InDoubt, session)
         },
     }
 }
@@ -65,7 +65,7 @@ fn committed(kind: EventKind, commit: Commit, vote: Option<VoteId>) -> Event {
         vote: vote.map(number),
         gap_share: commit.unproved.and_then(CostGap::share),
         is_unproved: commit.unproved.is_some(),
-        ..Event::new(kind, commit.session.number())
+        ..Event::of(kind, commit.session)
     }
 }
 

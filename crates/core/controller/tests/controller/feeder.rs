@@ -26,6 +26,8 @@ pub struct Bus {
     pub config: Config,
     /// The name of its host, and by how much that host's wall clock is ahead.
     pub clock: (String, f64),
+    /// The forecast that it last refused as being from the future, and when that came.
+    early: Option<(ForecastRecord, Instant)>,
 }
 
 pub struct Feeder {
@@ -114,6 +116,37 @@ impl Bus {
             .unwrap_or_default()
     }
 
+    /// Gives a forecast as a host does. One that is given again `arrived` earlier.
+    fn give(
+        &mut self,
+        record: ForecastRecord,
+        arrived: Option<Instant>,
+        now: Instant,
+    ) -> Result<(), ForecastError> {
+        let controller = self.read_wall_clock(now);
+        let taken = match arrived {
+            Some(arrived) => controller.on_held_forecast(now, arrived, record.clone()),
+            None => controller.on_forecast(now, record.clone()),
+        };
+        if matches!(taken, Err(ForecastError::FromTheFuture(_) | ForecastError::Undated)) {
+            self.early = Some((record.clone(), arrived.unwrap_or(now)));
+        }
+        if matches!(taken, Ok(()) | Err(ForecastError::Undated)) {
+            let mut kept = self.forecasts();
+            kept.keep(record, wall_clock(now, 0.0));
+            self.disk.insert(Forecasts::SLOT, kept.seal(self.config.site.bus));
+            return Ok(());
+        }
+        taken
+    }
+
+    fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        if let Some((record, arrived)) = self.early.take() {
+            let _ = self.give(record, Some(arrived), now);
+        }
+        self.read_wall_clock(now).poll(now, out)
+    }
+
     fn read_wall_clock(&mut self, now: Instant) -> &mut Controller {
         let (host, ahead_s) = &self.clock;
         self.controller.set_wall_clock(now, ClockId::of_host(host), wall_clock(now, *ahead_s));
@@ -133,6 +166,7 @@ impl Feeder {
             stalled: None,
             config: config(bus),
             clock: (bus.to_string(), 0.0),
+            early: None,
         };
         let mut feeder = Self {
             now,
@@ -152,7 +186,12 @@ impl Feeder {
 
     pub fn offer(&mut self, session: u32, buses: impl IntoIterator<Item = usize>) {
         for bus in buses {
-            self.give(bus, forecast(session)).unwrap();
+            match self.give(bus, forecast(session)) {
+                // Until it has heard other clocks, it cannot tell that its own is behind.
+                Err(ForecastError::FromTheFuture(_))
+                    if self.buses[bus].clock.1 < 0.0 && self.status(bus).clock_error_s.is_none() => {}
+                taken => taken.unwrap(),
+            }
         }
     }
 
@@ -182,11 +221,7 @@ impl Feeder {
         let (trees, bus) =
             (self.named_trees.clone().unwrap_or(self.provisioned_trees()), &mut self.buses[bus]);
         let record = ForecastRecord::new(&bus.config.site, kind, issued, trees, forecast);
-        bus.read_wall_clock(self.now).on_forecast(self.now, record.clone())?;
-        let mut kept = bus.forecasts();
-        kept.keep(record, wall_clock(self.now, 0.0));
-        bus.disk.insert(Forecasts::SLOT, kept.seal(bus.config.site.bus));
-        Ok(())
+        bus.give(record, None, self.now)
     }
 
     fn provisioned_trees(&self) -> Vec<Fingerprint> {
@@ -224,7 +259,7 @@ impl Feeder {
         self.buses[bus].controller =
             boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, self.now);
         for record in self.buses[bus].forecasts().iter() {
-            let _ = self.buses[bus].read_wall_clock(self.now).on_forecast(self.now, record.clone());
+            let _ = self.buses[bus].give(record.clone(), Some(self.now), self.now);
         }
     }
 
@@ -256,9 +291,7 @@ impl Feeder {
         while self.now < stop {
             let mut actions = vec![Vec::new(); BUSES];
             let polled = self.buses.iter_mut().zip(&mut actions);
-            let wake = polled
-                .filter_map(|(bus, out)| bus.read_wall_clock(self.now).poll(self.now, out))
-                .fold(stop, Instant::min);
+            let wake = polled.filter_map(|(bus, out)| bus.poll(self.now, out)).fold(stop, Instant::min);
             check(self);
             self.now = if actions.iter().all(Vec::is_empty) { wake } else { self.now + self.tick };
             for (bus, actions) in actions.into_iter().enumerate() {
@@ -285,7 +318,7 @@ impl Feeder {
                 }
             },
             Action::Command { ticket, .. } => bus.controller.on_done(ticket),
-            Action::Shed(_) | Action::ProbeDevices | Action::Keep(_) => {}
+            Action::Shed(_) | Action::ProbeDevices => {}
             Action::Report(event) => bus.events.push(event),
         }
     }

@@ -1,8 +1,9 @@
 //! Session numbers that jump, up or down.
 
-use crate::feeder::{BUSES, Feeder, forecast};
-use feederwide_controller::{EventKind, ForecastError, Forecasts};
+use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
+use feederwide_controller::{EventKind, ForecastError, ForecastKind, Forecasts, Phase};
 use feederwide_model::{Forecast, Session};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 const HUGE: u32 = 3_000_000_000;
@@ -11,25 +12,125 @@ fn numbered(session: u32) -> Forecast {
     Forecast { session: Session(session), ..forecast(2) }
 }
 
-fn is_refused(feeder: &mut Feeder, bus: usize, session: u32) -> bool {
-    matches!(feeder.give(bus, numbered(session)), Err(ForecastError::Implausible { .. }))
-}
-
 fn commits(feeder: &mut Feeder, session: u32) -> bool {
     (0..BUSES).for_each(|bus| feeder.give(bus, numbered(session)).unwrap());
     feeder.run(5.0);
     feeder.is_applying(session)
 }
 
+/// Offers every bus the rows of another session under this `number`, with the time of day. Says how many take it.
+fn takers(feeder: &mut Feeder, number: u32, rows: u32) -> usize {
+    let (other, issued) =
+        (Forecast { session: Session(number), ..forecast(rows) }, wall_clock(feeder.now, 0.0));
+    (0..BUSES)
+        .filter(|&bus| feeder.give_issued(bus, ForecastKind::Real, other.clone(), issued).is_ok())
+        .count()
+}
+
+fn applies(feeder: &Feeder, number: u32) -> usize {
+    let events = feeder.buses.iter().flat_map(|bus| &bus.events);
+    events.filter(|event| (event.kind, event.session) == (EventKind::Apply, Session(number))).count()
+}
+
 #[test]
-fn a_large_jump_is_refused_even_by_a_bus_that_has_lost_its_disk_unless_the_client_insists() {
+fn any_number_is_taken_at_once() {
     let mut feeder = Feeder::after(1);
-    feeder.restart_with_empty_disk(4);
+    assert!([1001, 2, u32::MAX].into_iter().all(|number| commits(&mut feeder, number)));
+    (0..BUSES).for_each(|bus| feeder.restart(bus));
     feeder.run(1.0);
-    assert!((0..BUSES).all(|bus| is_refused(&mut feeder, bus, 1000)));
-    assert!(commits(&mut feeder, 1000));
-    assert!(is_refused(&mut feeder, 2, u32::MAX));
-    assert!(commits(&mut feeder, 1001));
+    assert!(commits(&mut feeder, 1003));
+}
+
+#[test]
+fn a_number_that_was_one_too_high_does_not_cost_the_next_session() {
+    for wait_s in [0.0, 300.0] {
+        let mut feeder = Feeder::after(1);
+        assert!(feeder.commits(3));
+        feeder.run(wait_s);
+        assert_eq!(takers(&mut feeder, 3, 4), BUSES);
+        feeder.run(70.0);
+        assert_eq!(applies(&feeder, 3), 2 * BUSES);
+        assert!(feeder.reporters(EventKind::Failed, 3).is_empty());
+    }
+}
+
+#[test]
+fn a_number_with_a_fresh_time_is_refused_until_its_deadline() {
+    let mut feeder = Feeder::after(1);
+    assert!(feeder.commits(2));
+    assert_eq!(takers(&mut feeder, 2, 2), 0);
+    feeder.run(56.0);
+    assert_eq!(takers(&mut feeder, 2, 2), BUSES);
+}
+
+#[test]
+fn a_bus_with_an_empty_disk_that_takes_a_fresh_time_neither_disowns_the_commit_nor_repeats_it() {
+    for bus in 0..BUSES {
+        let mut feeder = Feeder::after(1);
+        assert!(feeder.commits(2));
+        feeder.restart_with_empty_disk(bus);
+        assert_eq!(takers(&mut feeder, 2, 2), 1);
+        feeder
+            .watch(130.0, |feeder| assert!((0..BUSES).all(|bus| feeder.status(bus).phase != Phase::Failed)));
+        assert!(
+            feeder.reporters(EventKind::Failed, 2).is_empty() && applies(&feeder, 2) == BUSES,
+            "bus {bus}"
+        );
+        assert_eq!(feeder.reporters(EventKind::InDoubt, 2), [bus]);
+        assert!(feeder.commits(3));
+    }
+}
+
+#[test]
+fn a_forecast_with_too_old_a_time_is_not_reported_as_failed_under_a_number_that_is_applied() {
+    let mut feeder = Feeder::after(2);
+    for number in [2, 3] {
+        let refusal =
+            feeder.give_issued(4, ForecastKind::Real, forecast(number), wall_clock(feeder.now, -100.0));
+        assert!(refusal.is_err());
+    }
+    assert!(feeder.commits(3));
+    feeder.run(70.0);
+    assert!([2, 3].iter().all(|&number| feeder.reporters(EventKind::Failed, number).is_empty()));
+}
+
+#[test]
+fn a_repeat_from_before_a_mistyped_number_changes_nothing() {
+    let mut feeder = Feeder::after(0);
+    assert!([5, 60, 7].into_iter().all(|number| feeder.commits(number)));
+    assert!(matches!(feeder.give(2, forecast(5)), Err(ForecastError::Stale { .. })));
+    feeder.run(70.0);
+    assert!(feeder.is_applying(7) && feeder.reporters(EventKind::Failed, 5).is_empty());
+}
+
+#[test]
+fn an_old_disk_from_after_a_mistyped_number_never_outranks_later_sessions() {
+    let mut feeder = Feeder::after(1);
+    assert!(commits(&mut feeder, 50) && feeder.commits(3));
+    let old_disk = feeder.buses[2].disk.clone();
+    (0..BUSES).for_each(|bus| feeder.restart_with_empty_disk(bus));
+    feeder.run(1.0);
+    assert!(feeder.commits(4) && feeder.commits(5));
+    feeder.buses[2].disk = old_disk;
+    feeder.restart(2);
+    feeder.run(20.0);
+    assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(5)));
+    assert_eq!(applies(&feeder, 3), BUSES);
+}
+
+#[test]
+fn a_forecast_that_comes_after_the_news_of_the_next_session_is_taken_and_recorded() {
+    for ticks in 0..12 {
+        let mut feeder = Feeder::after(1);
+        feeder.issue(Session(2));
+        feeder.run(1.0);
+        feeder.offer(3, [0]);
+        feeder.run(f64::from(ticks) / 1000.0);
+        feeder.offer(2, 1..BUSES);
+        feeder.run(1.0);
+        assert!((1..BUSES).all(|bus| feeder.status(bus).forecast == Session(2)));
+        assert_eq!(feeder.reporters(EventKind::Forecast, 2).len(), BUSES - 1);
+    }
 }
 
 #[test]
@@ -108,6 +209,8 @@ fn a_mistake_that_comes_back_on_an_old_disk_does_not_have_a_session_committed_tw
     feeder.run(1.0);
     (0..BUSES).for_each(|bus| _ = feeder.give(bus, forecast(2)));
     feeder.run(5.0);
-    assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(90)));
+    assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(2)));
+    let commits = feeder.buses.iter().flat_map(|bus| &bus.events).filter(|event| event.session == Session(2));
+    assert_eq!(BTreeSet::from_iter(commits.filter_map(|event| event.candidate)).len(), 1);
     assert!(feeder.commits(3));
 }

@@ -66,17 +66,52 @@ fn a_tree_that_has_lost_every_disk_neither_commits_an_old_session_again_nor_diso
 }
 
 #[test]
-fn a_forecast_from_the_future_is_refused_or_else_starts_no_session() {
-    let mut feeder = Feeder::after(0);
-    let tomorrow = wall_clock(feeder.now, 86_400.0);
-    let refusal = feeder.give_issued(0, ForecastKind::Real, forecast(1), tomorrow);
-    assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_))));
-
-    // Just after a boot, a bus cannot tell whose clock is wrong.
-    for bus in 0..BUSES {
-        feeder.restart(bus);
-        feeder.give_issued(bus, ForecastKind::Real, forecast(1), tomorrow).unwrap();
+fn a_forecast_from_the_future_is_refused_even_just_after_a_boot_and_is_not_taken_when_its_time_comes() {
+    for (number, restarted) in [(2, 0..0), (2, 5..6), (14, 0..BUSES)] {
+        let mut feeder = Feeder::after(1);
+        restarted.for_each(|bus| feeder.restart(bus));
+        let soon = wall_clock(feeder.now, 40.0);
+        for bus in 0..BUSES {
+            let refusal = feeder.give_issued(bus, ForecastKind::Real, forecast(number), soon);
+            assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_))));
+        }
+        feeder.run(5.0);
+        assert!(feeder.commits(3));
+        feeder.run(25.0);
+        assert!(feeder.commits(4));
+        feeder.run(70.0);
+        assert!(feeder.is_applying(4) && feeder.reporters(EventKind::Forecast, number).is_empty());
     }
+}
+
+#[test]
+fn a_clock_that_is_far_ahead_vouches_for_no_forecast_from_the_future() {
+    let mut feeder = with_wrong_clock(1, 86_400.0);
+    feeder.give_issued(2, ForecastKind::Real, forecast(14), wall_clock(feeder.now, 3600.0)).unwrap();
+    feeder.run(5.0);
+    assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(1)));
+    assert!(feeder.commits(2));
+}
+
+#[test]
+fn a_bus_that_its_own_clock_has_misled_takes_no_neighbour_along_and_finds_out() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[5].clock.1 = 3600.0;
+    feeder.restart(5);
+    feeder.give_issued(5, ForecastKind::Real, forecast(14), wall_clock(feeder.now, 3600.0)).unwrap();
+    feeder.restart(4);
     feeder.run(70.0);
-    assert!(feeder.reporters(EventKind::Converged, 1).is_empty());
+    assert!((0..5).all(|bus| feeder.status(bus).session == Session(1)));
+    assert_eq!(feeder.buses[5].controller.misled_since(), None);
+    feeder.offer(2, 0..BUSES);
+    assert!(feeder.buses[5].controller.misled_since().is_some());
+}
+
+#[test]
+fn clocks_that_are_all_behind_make_no_bus_give_up_its_session() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = -3e7);
+    feeder.run(100.0);
+    assert!(matches!(feeder.give(2, forecast(2)), Err(ForecastError::FromTheFuture(_))));
+    assert!(feeder.buses.iter().all(|bus| bus.controller.misled_since().is_none()));
 }

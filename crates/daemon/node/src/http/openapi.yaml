@@ -35,7 +35,7 @@ paths:
         "409": { $ref: "#/components/responses/Problem", description: "A bus has a newer session, or another forecast for this one." }
         "413": { $ref: "#/components/responses/Problem", description: The body is over the limit. }
         "415": { $ref: "#/components/responses/Problem", description: The content type is neither of the two. }
-        "422": { $ref: "#/components/responses/Problem", description: "A row or a field is wrong or missing, or the session is implausibly high." }
+        "422": { $ref: "#/components/responses/Problem", description: "A row or a field is wrong or missing, or the time of issue is in the future." }
   /v1/provisional-forecasts:
     post:
       operationId: postProvisionalForecast

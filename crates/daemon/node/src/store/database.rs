@@ -17,8 +17,8 @@ use std::path::Path;
 use std::{fs, io};
 
 /// The version of the store's format that this build reads and writes.
-pub const STORE_VERSION: u32 = 4;
-const _: () = assert!(RECORD_VERSION == 4, "raise both, or records of another version would pass for damage");
+pub const STORE_VERSION: u32 = 5;
+const _: () = assert!(RECORD_VERSION == 5, "raise both, or records of another version would pass for damage");
 /// SQLite's header has no checksum, so the version is written a second time, inverted. Otherwise a flipped bit would
 /// pass for another version, and keep the node and with it its whole tree down.
 const VERSION_ECHO: i32 = !STORE_VERSION.cast_signed();

@@ -96,6 +96,15 @@ impl Faults {
         if is_mistyped { Session(session.0 + TYPO) } else { session }
     }
 
+    /// By how many seconds its time of issue is too late.
+    pub fn issue_error_s(&self, bus: usize, session: Session) -> f64 {
+        let error_s = |fault: &ScheduledFault| match fault.effect {
+            Effect::WrongIssueTime { ahead_s } => Some(ahead_s),
+            _ => None,
+        };
+        self.at(bus, session).find_map(error_s).unwrap_or(0.0)
+    }
+
     fn at(&self, bus: usize, session: Session) -> impl Iterator<Item = &ScheduledFault> {
         let all = self.all.iter().map(|(scheduled, _)| scheduled);
         all.filter(move |scheduled| (scheduled.bus, scheduled.session) == (bus, session))
@@ -177,6 +186,7 @@ impl Faults {
                 | Effect::OldBundle { .. }
                 | Effect::Switch {}
                 | Effect::MistypedNumber {}
+                | Effect::WrongIssueTime { .. }
                 | Effect::Cut { .. }
                 | Effect::Loss { .. }
                 | Effect::Delay { .. }
@@ -221,7 +231,10 @@ impl Machine {
         match scheduled.effect {
             Effect::Kill { disk } => {
                 (self.process, self.incarnation) = (None, self.incarnation + 1);
-                self.buses.iter_mut().for_each(|bus| bus.disk.crash(disk, &mut self.random));
+                for bus in &mut self.buses {
+                    bus.disk.crash(disk, &mut self.random);
+                    bus.client.on_crash(disk);
+                }
             }
             Effect::ClockStep { by_s } => {
                 self.clock.step(by_s, queue.now);

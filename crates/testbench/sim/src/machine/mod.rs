@@ -1,5 +1,6 @@
 //! A simulated machine around the shipped [`Host`]: its clocks, disk, links and devices.
 
+mod client;
 mod clock;
 mod devices;
 mod directory;
@@ -19,16 +20,17 @@ pub(crate) use wire::{End, Wire};
 use crate::Bug;
 use crate::engine::{EventQueue, Input};
 use crate::log::Outage;
+use client::Client;
 use clock::{Clock, unix_time};
 use directory::Directory;
 use disk::Disk;
 use faults::Faults;
 use feederwide_channel::Profile;
-use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts};
+use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_host::{Config, Host, Now};
-use feederwide_model::{Epoch, Instant, Session};
+use feederwide_model::{Epoch, Forecast, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -98,8 +100,7 @@ pub(crate) struct Bus {
     /// Only runs with faults are inspected, since that costs time.
     saved_iterates: Option<SavedIterates>,
     disk: Disk,
-    /// The newest forecasts, which the client offers again after a restart.
-    forecasts: Forecasts,
+    client: Client,
     /// Why its controller is not running here, as far as this machine has put that on record.
     outage: Option<Outage>,
 }
@@ -178,7 +179,7 @@ impl Machine {
         let offset = if self.world.has_standbys { self.random.random_range(0..100_000) } else { 0 };
         self.set_alarm(now + Duration::from_micros(offset), queue);
         for (place, bus) in self.buses.iter().enumerate() {
-            for record in bus.forecasts.iter().cloned().map(Box::new) {
+            for record in bus.client.unconfirmed().cloned().map(Box::new) {
                 queue.schedule(now, Input::Forecast(place, record));
             }
         }
@@ -201,6 +202,7 @@ impl Machine {
             };
             let mut real = record(ForecastKind::Real, forecast);
             real.forecast.session = self.faults.number_of(bus.index, session);
+            real.issued = unix_time(now, self.faults.issue_error_s(bus.index, session));
             self.faults
                 .forecast_waits(bus.index, session)
                 .into_iter()
@@ -208,7 +210,8 @@ impl Machine {
             // The first session has no period before it, so its provisional forecast comes at the last moment.
             let ahead = if session == Session(1) { 1 } else { session.0 + 1 }..=session.0 + 1;
             for forecast in ahead.filter_map(|number| case.provisional_at(Session(number), bus.index)) {
-                send(now, &record(ForecastKind::Provisional, forecast));
+                let session = self.faults.number_of(bus.index, forecast.session);
+                send(now, &record(ForecastKind::Provisional, Forecast { session, ..forecast }));
             }
         }
     }
@@ -228,7 +231,7 @@ impl Machine {
                 self.offer(input, queue);
             }
             Input::Forecast(place, ref record) => {
-                self.buses[place].forecasts.keep(ForecastRecord::clone(record), unix_time(queue.now, 0.0));
+                self.buses[place].client.on_sent(record, unix_time(queue.now, 0.0));
                 self.offer(input, queue);
             }
             // A machine that is paused or busy asks its meters nothing.
@@ -296,8 +299,14 @@ impl Machine {
                     tamper(&mut record.forecast);
                 }
                 // Refusing a forecast that comes out of order is the host's job, and no error of the run.
-                let _ = process.host.on_forecast(reading, bus(place), *record, &mut queue.outputs);
+                let taken =
+                    process.host.on_forecast(reading, bus(place), *record.clone(), &mut queue.outputs);
                 self.carry_out_all(queue);
+                if let Some(process) = self.process.as_ref().filter(|_| taken.is_ok()) {
+                    let client = &mut self.buses[place].client;
+                    client.on_taken(*record, process.synced + process.unsynced.len() as u64);
+                    client.on_synced(process.synced);
+                }
             }
             Input::Measurement(place, read) => {
                 process.host.on_measurement(reading.instant, bus(place), *read)
@@ -312,6 +321,7 @@ impl Machine {
                     process.host.tap.look_at_disk(place, disk);
                 }
                 process.host.on_synced(reading.instant, process.synced);
+                self.buses.iter_mut().for_each(|bus| bus.client.on_synced(process.synced));
             }
             Input::Reload => {
                 let bundle = bundle.expect("it has just been read");

@@ -84,9 +84,10 @@ impl Tap for Probe {
         refusal: Option<&ForecastError>,
     ) {
         // One that is refused as being from the future waits, as a provisional one does.
-        let is_early = matches!(refusal, Some(ForecastError::FromTheFuture(_)));
-        let (is_mistyped, session) = (meant(session) != session, meant(session));
-        let must_take = kind == ForecastKind::Real && !is_mistyped && !is_early;
+        let is_early = matches!(refusal, Some(ForecastError::FromTheFuture(_) | ForecastError::Undated));
+        // So does one whose number the bus has had with another time of issue.
+        let is_namesake = matches!(refusal, Some(ForecastError::Conflicting(_)));
+        let (must_take, session) = (kind == ForecastKind::Real && !is_early && !is_namesake, meant(session));
         let place = self.inspect(site, |inspector| {
             if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
         });

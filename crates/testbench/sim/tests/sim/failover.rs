@@ -7,7 +7,7 @@ use crate::{
 use feederwide_controller::Action;
 use feederwide_grid::progress::UNWATCHED;
 use feederwide_record::Kind;
-use feederwide_sim::Verdict::{Applied, Failed, Withheld};
+use feederwide_sim::Verdict::{Applied, Failed};
 use feederwide_sim::{
     Bug, Faults, MachineStatus, Options, Summary, Trial, Verdict, record_in_view, small_failover_scenario,
     trial,
@@ -221,7 +221,7 @@ fn a_mistyped_number_or_switching_costs_at_most_its_own_session() {
     };
     let takeover = fault(7, "session = 2\nafter_s = 250", "'kill'");
     let scripts = [
-        (typo.to_owned() + &takeover, Withheld),
+        (typo.to_owned() + &takeover, Applied),
         (typo.to_owned() + again + &takeover, Applied),
         (typo.to_owned() + again + &fault(7, "session = 2\nafter_s = 0.5", "'kill'"), Applied),
         (switch(1), Failed),

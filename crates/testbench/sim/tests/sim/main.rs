@@ -4,6 +4,7 @@ mod awkward;
 mod batteries;
 mod blame;
 mod calm;
+mod client_mistakes;
 mod cost;
 mod curves;
 mod devices;

@@ -1,0 +1,42 @@
+//! What the client knows of one bus at one machine.
+
+use feederwide_controller::{ForecastRecord, Forecasts};
+use feederwide_faults::DiskDamage;
+use feederwide_model::UnixTime;
+
+/// After a restart it offers a forecast again only if that was never confirmed, or the disk is damaged.
+#[derive(Default)]
+pub(super) struct Client {
+    newest: Forecasts,
+    /// Those that the host has taken, each with how many of its writes must be durable before it answers.
+    taken: Vec<(ForecastRecord, u64)>,
+    confirmed: Vec<ForecastRecord>,
+}
+
+impl Client {
+    pub fn on_sent(&mut self, record: &ForecastRecord, time: UnixTime) {
+        self.newest.keep(record.clone(), time);
+        self.confirmed.retain(|confirmed| self.newest.iter().any(|kept| kept == confirmed));
+    }
+
+    pub fn on_taken(&mut self, record: ForecastRecord, writes: u64) {
+        self.taken.push((record, writes));
+    }
+
+    /// This many of the host's writes are durable.
+    pub fn on_synced(&mut self, synced: u64) {
+        self.confirmed
+            .extend(self.taken.extract_if(.., |(_, writes)| *writes <= synced).map(|(record, _)| record));
+    }
+
+    pub fn on_crash(&mut self, disk: DiskDamage) {
+        self.taken.clear();
+        if !matches!(disk, DiskDamage::Intact | DiskDamage::PowerLoss) {
+            self.confirmed.clear();
+        }
+    }
+
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &ForecastRecord> {
+        self.newest.iter().filter(|record| !self.confirmed.contains(record))
+    }
+}

@@ -1,0 +1,95 @@
+//! Forecasts with a wrong number, or a wrong time of issue.
+
+use crate::{at_bus, endings, events, on_machines, passed, script, sunny, unchecked, verdicts, with_script};
+use feederwide_model::Session;
+use feederwide_record::Kind;
+use feederwide_sim::Options;
+use feederwide_sim::Verdict::{Applied, Failed, Withheld};
+use std::time::Duration;
+
+fn every(period_s: u64, options: Options) -> Options {
+    Options { period: Duration::from_secs(period_s), ..options }
+}
+
+fn typo() -> String {
+    script("session = 2; who = 'all'", "'mistyped_number'")
+}
+
+fn misdated(keys: &str, ahead_s: i32) -> String {
+    script(keys, &format!("'wrong_issue_time', ahead_s = {ahead_s}"))
+}
+
+#[test]
+fn buses_that_restart_as_the_numbers_go_down_send_nothing_stale() {
+    let restart = script("session = 2; after_s = 299; for_s = 2; who = { buses = [2, 3, 4, 5] }", "'kill'");
+    assert_eq!(endings(&sunny(6, 5, 4), &with_script(&(typo() + &restart))), [Applied; 4]);
+}
+
+#[test]
+fn a_bus_that_gets_a_mistyped_forecast_and_the_next_as_it_restarts_disowns_no_commit() {
+    let wipe = at_bus(8, "session = 2; after_s = 5; for_s = 10.2", "'kill', disk = 'empty'");
+    let late = at_bus(8, "session = 3; for_s = 3", "'forecast', delivery = 'late'");
+    assert_eq!(endings(&sunny(12, 4, 3), &every(15, with_script(&(typo() + &wipe + &late))))[2], Applied);
+}
+
+#[test]
+fn a_reload_with_a_clock_that_is_behind_does_not_bring_back_a_mistyped_forecast() {
+    let behind = at_bus(8, "session = 2; after_s = 100; for_s = 450", "'wall_clock', ahead_s = -23");
+    let reload = at_bus(8, "session = 3; after_s = 100; for_s = 20", "'old_bundle'");
+    assert_eq!(endings(&sunny(12, 4, 4), &with_script(&(typo() + &behind + &reload))), [Applied; 4]);
+}
+
+#[test]
+fn a_number_that_only_a_bus_that_is_cut_off_has_costs_no_later_session() {
+    let faults =
+        at_bus(0, "session = 2", "'mistyped_number'") + &at_bus(0, "session = 2; for_s = 13", "'cut'");
+    assert_eq!(endings(&sunny(12, 4, 3), &every(10, with_script(&faults)))[2], Applied);
+}
+
+#[test]
+fn a_forecast_from_the_future_comes_back_with_no_restart_or_takeover() {
+    // Its time comes 5 s after session 4 is issued, and its number is too high as well.
+    let future = typo() + &misdated("session = 2; who = 'all'", 605);
+    let kill = |keys| script(&format!("who = {{ machine = 1 }}; {keys}"), "'kill'");
+    let case = sunny(12, 4, 5);
+    for options in [
+        with_script(&(future.clone() + &kill("session = 1; after_s = 299; for_s = 2"))),
+        on_machines(5, &(future.clone() + &kill("session = 2; after_s = 100"))),
+        on_machines(5, &(future.clone() + &kill("session = 3; after_s = 100"))),
+    ] {
+        assert_eq!(endings(&case, &options), [Applied, Withheld, Applied, Applied, Applied]);
+    }
+}
+
+#[test]
+fn a_tree_loses_no_session_when_all_clocks_have_been_ahead_for_a_while() {
+    // The false times of issue come round during the run.
+    let clocks =
+        script("session = 1; after_s = 100; for_s = 600; who = 'all'", "'wall_clock', ahead_s = 1000");
+    let client = misdated("session = 2; who = 'all'", 1000) + &misdated("session = 3; who = 'all'", 1000);
+    let restart = script("session = 6; after_s = 250; for_s = 20; who = { machine = 1 }", "'kill'");
+    let faults = clocks + &client + &restart;
+    for options in [with_script(&faults), on_machines(5, &faults)] {
+        assert_eq!(endings(&sunny(12, 4, 8), &options), [Applied; 8]);
+    }
+}
+
+#[test]
+fn a_host_that_starts_with_the_clients_wrong_clock_costs_no_later_session() {
+    let faults = at_bus(3, "session = 1; after_s = 100; for_s = 300", "'wall_clock', ahead_s = 3600")
+        + &at_bus(3, "session = 1; after_s = 299; for_s = 2", "'kill'")
+        + &misdated("session = 2; who = 'all'", 3600);
+    let (record, summary) = unchecked(&sunny(12, 4, 4), &with_script(&faults));
+    assert_eq!(verdicts(&summary.sessions)[2..], [Applied; 2]);
+    assert!(events(&record, Kind::Forecast).filter(|row| row.session == Some(Session(2))).count() <= 1);
+}
+
+#[test]
+fn two_times_of_issue_commit_nothing_even_with_provisional_forecasts() {
+    let case = sunny(12, 4, 3).with_persistence_forecasts();
+    for (bus, ahead_s) in [(0, 5), (3, -5), (8, -100)] {
+        let faults = misdated(&format!("session = 2; who = {{ buses = [{bus}] }}"), ahead_s);
+        let trial = passed(&case, &with_script(&faults));
+        assert_eq!(verdicts(&trial.summary.sessions), [Applied, Failed, Applied], "{faults}");
+    }
+}
