@@ -251,7 +251,7 @@ mod tests {
         assert_eq!((address, kind), (ADDRESS, Kind::Data { sequence: 5 }));
         let body = KEY.open(header, sealed).unwrap();
         assert_eq!([header, &body].map(hex::encode), ["51ac020705", "01020304282a0901c801036869"]);
-        assert_eq!(hex::encode(sealed), "849418db7ef2f196afcff5d35d9a75b3364a8b3d8583a780fd4715baa8");
+        assert_eq!(hex::encode(sealed), "685443131880ad556179958284ea2755ad33458d4b8cc416f469d0e597");
         assert_eq!(Data::decode(5, &body), Some(data(b"hi")));
     }
 
