@@ -16,7 +16,8 @@ use feederwide_controller::DeviceCondition;
 use feederwide_model::{DeviceId, DeviceTiming, Instant, Position, Session};
 use std::time::Duration;
 
-/// A step that has failed voids a session's proof. So no other is proposed for this long.
+/// A step that has failed voids a session's proof. So no other is proposed for this long. After two in a row, none is
+/// until it has been seen to move: if it is the indicator that is stuck, each would move it further unseen.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30 * 60);
 
 /// The time between readings while a step is under way.
@@ -32,6 +33,8 @@ pub(crate) struct StepperVisits {
     /// The last reading, if no step of any incarnation can have followed it.
     resting_at: Option<Position>,
     stuck_until: Instant,
+    /// Where it stood when the last step did not show, unless it has been found elsewhere since.
+    stuck_at: Option<Position>,
     permit: Permit,
     /// The request that the driver has, and since when.
     asked: Option<(Request, Instant)>,
@@ -53,6 +56,7 @@ impl StepperVisits {
             step: None,
             resting_at: None,
             stuck_until: now,
+            stuck_at: None,
             permit: Permit::default(),
             asked: None,
             answer: None,
@@ -148,10 +152,16 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
+        if self.stuck_at.take_if(|stuck_at| *stuck_at != at).is_some() {
+            self.stuck_until = self.stuck_until.min(now + REST_AFTER_FAILURE);
+        }
         if let Some((from, _)) = self.step.take_if(|(from, due)| *from != at || *due <= asked) {
             let is_nearer = |(_, goal): (_, Position)| goal.abs_diff(at) < goal.abs_diff(from);
             if at == from || !self.goal.is_none_or(is_nearer) {
                 (self.goal, self.stuck_until) = (None, now + REST_AFTER_FAILURE);
+            }
+            if at == from && self.stuck_at.replace(at).is_some() {
+                self.stuck_until = Instant::NEVER;
             }
         }
         self.resting_at = (is_alone && self.step.is_none()).then_some(at);

@@ -39,6 +39,21 @@ fn supervisor(now: Instant) -> Supervisor {
 }
 
 impl World {
+    fn new() -> Self {
+        let now = Instant::default();
+        Self {
+            now,
+            supervisor: supervisor(now),
+            booted: now,
+            request: None,
+            position: 0,
+            under_way: Vec::new(),
+            stage: 0,
+            licence: None,
+            faults: FAULTS,
+        }
+    }
+
     fn order(&mut self) {
         let apply = |goal| Order::Apply {
             session: Session(self.stage as u32),
@@ -115,18 +130,7 @@ impl World {
 
 #[test]
 fn every_step_is_towards_the_position_in_force() {
-    let now = Instant::default();
-    let start = World {
-        now,
-        supervisor: supervisor(now),
-        booted: now,
-        request: None,
-        position: 0,
-        under_way: Vec::new(),
-        stage: 0,
-        licence: None,
-        faults: FAULTS,
-    };
+    let start = World::new();
     let (mut pending, mut seen, hasher, mut has_come_back) =
         (vec![start], HashSet::new(), RandomState::new(), false);
     while let Some(world) = pending.pop() {
@@ -155,4 +159,45 @@ fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
         assert_eq!(told, Some(&Output::Condition(0, DeviceCondition::OutOfReach)));
         assert_eq!(supervisor.statuses(now)[0].position, None);
     }
+}
+
+#[test]
+fn a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move() {
+    let mut world = World::new();
+    let (mut steps, mut is_movable) = (0, false);
+    for second in 0..20_000 {
+        let (now, mut outputs) = (Instant::default() + second * TICK, Vec::new());
+        if second % 300 == 0 && is_movable {
+            let order = Order::Apply {
+                session: Session(second),
+                setpoints: Vec::new(),
+                positions: vec![world.position + 1],
+            };
+            world.supervisor.command(Ticket(0), &order, &[]);
+        }
+        if second == 15_000 {
+            assert_eq!((steps, is_movable), (2, false));
+            world.position = 5;
+        }
+        let (change_until, confirmed_at, former_until) = (Instant::NEVER, Instant::NEVER, Some(world.booted));
+        world.supervisor.poll(
+            now,
+            Terms { change_until, confirmed_at, former_until, ..Terms::RENEW_ONLY },
+            &mut outputs,
+        );
+        for output in outputs {
+            match output {
+                Output::Request(_, request) => {
+                    steps += u32::from(request != Request::Read);
+                    world.request = Some(request);
+                    world.answer(false);
+                }
+                Output::Condition(_, condition) => {
+                    is_movable = matches!(condition, DeviceCondition::Movable(_))
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(steps > 2);
 }

@@ -175,7 +175,7 @@ fn default_write_delay_s() -> u16 {
 }
 
 /// Where one device answers.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SunSpecUnit {
     /// The device, as the case numbers it.
@@ -184,6 +184,9 @@ pub struct SunSpecUnit {
     pub address: SocketAddr,
     /// Its Modbus unit identifier.
     pub unit: u8,
+    /// The serial number that it must give, so that no other device is driven in its place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serial: Option<String>,
 }
 
 /// Where the control of one regulator or capacitor answers, and its registers.
@@ -233,8 +236,8 @@ pub enum PointTable {
 }
 
 impl SunSpecConfig {
-    pub(crate) fn unit_of(&self, device: DeviceId) -> Option<SunSpecUnit> {
-        self.units.iter().find(|unit| unit.device == device).copied()
+    pub(crate) fn unit_of(&self, device: DeviceId) -> Option<&SunSpecUnit> {
+        self.units.iter().find(|unit| unit.device == device)
     }
 
     pub(crate) fn stepper_of(&self, device: DeviceId) -> Option<StepperUnit> {
@@ -256,7 +259,7 @@ impl SunSpecConfig {
             ensure!(is_sound, "devices.meters: bus {bus} must have one meter, with a base_v above 0");
         }
         let (mut listed, mut at) = (BTreeSet::new(), BTreeSet::new());
-        for SunSpecUnit { device, address, unit } in &self.units {
+        for SunSpecUnit { device, address, unit, .. } in &self.units {
             ensure!(listed.insert(device), "devices.units: device {device} is repeated");
             ensure!(at.insert((address, unit)), "devices.units: two devices are unit {unit} at {address}");
         }

@@ -15,6 +15,7 @@ use super::volt_var::VoltVar;
 use super::{Fault, Target};
 use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
 use sunspec::client::{AsyncClient, AsyncDevice, Config};
+use sunspec::models::model1::Model1;
 use sunspec::models::model123::{Model123, VArPctMod};
 use sunspec::models::model704::{Model704, VarSetMod, WSetMod};
 use sunspec::models::{model121::Model121, model702::Model702, model705::Model705};
@@ -24,6 +25,22 @@ pub(super) async fn list_models(connection: &Connection) -> Result<AsyncDevice<C
     let client = AsyncClient::new(connection.clone(), Config { read_timeout: None, ..Config::default() });
     // The connection knows its unit.
     client.device(0).await.map_err(|error| Fault::Discovery(error.to_string()))
+}
+
+/// The device's serial number, unless it gives none. Nothing else tells two of one make apart.
+pub(super) async fn identify(
+    found: &AsyncDevice<Connection>,
+    expected: Option<&str>,
+) -> Result<Option<String>, Fault> {
+    let has_serial = Model1::SN.offset + Model1::SN.length <= found.models.m1.len;
+    let serial = match if has_serial { found.read_point(Model1::SN).await } else { Ok(String::new()) } {
+        Err(error) if expected.is_some() => return Err(Fault::Discovery(format!("model 1: {error}"))),
+        serial => serial.unwrap_or_default().trim().to_owned(),
+    };
+    match expected {
+        Some(expected) if expected != serial => Err(Fault::Stranger { serial, expected: expected.into() }),
+        _ => Ok(Some(serial).filter(|serial| !serial.is_empty())),
+    }
 }
 
 pub(super) async fn discover(found: &AsyncDevice<Connection>, target: &Target) -> Result<Controls, Fault> {

@@ -72,6 +72,7 @@ impl Driver for SunSpec {
                 let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
                 let target = Target { device, fallback_curve: Curve::fallback(site, &device) };
                 let visits = Visits::new(target, gateways.route(unit.address, unit.unit));
+                let visits = Visits { serial: unit.serial.clone(), ..visits };
                 tasks.spawn(visits.serve(queue_of(device.id), answers.clone()));
             }
             for stepper in site.steppers() {
@@ -107,6 +108,8 @@ struct Target {
 struct Visits {
     target: Target,
     route: Route,
+    /// The one in the bundle, or else the first that it gave.
+    serial: Option<String>,
     open: Option<Opened>,
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
@@ -124,7 +127,15 @@ struct Opened {
 
 impl Visits {
     fn new(target: Target, route: Route) -> Self {
-        Self { target, route, open: None, began: clock::read(), expected: Snapshot::new(), takes_spans: None }
+        Self {
+            target,
+            route,
+            serial: None,
+            open: None,
+            began: clock::read(),
+            expected: Snapshot::new(),
+            takes_spans: None,
+        }
     }
 
     async fn serve(mut self, mut requests: mpsc::Receiver<(Request, Extension)>, answers: Answers) {
@@ -160,14 +171,16 @@ impl Visits {
     }
 
     async fn connect(&mut self) -> Result<Opened, Fault> {
-        let target = &self.target;
+        let (target, expected) = (&self.target, self.serial.as_deref());
         let discover = |connection: Connection| async move {
             let found = discovery::list_models(&connection).await?;
+            let serial = discovery::identify(&found, expected).await?;
             let controls = discovery::discover(&found, target).await?;
             let (sensors, reading_time) = (Sensors::of(&found.models), connection.busy().await);
-            Ok(Opened { connection, controls, sensors, reading_time })
+            Ok((Opened { connection, controls, sensors, reading_time }, serial))
         };
-        let opened = self.route.open(discover).await?;
+        let (opened, serial) = self.route.open(discover).await?;
+        self.serial = serial;
         Ok(Opened { reading_time: opened.reading_time.mul_f64(self.route.crowd()), ..opened })
     }
 
@@ -221,6 +234,10 @@ enum Fault {
     Outdated,
     #[error("cannot read its SunSpec models: {0}")]
     Discovery(String),
+    #[error(
+        "another device answers at its address, with the serial {serial:?} and not {expected:?}. If that has replaced it, correct any `serial` in node.toml, and restart the node"
+    )]
+    Stranger { serial: String, expected: String },
     #[error("cannot be driven safely: it lacks {0}")]
     Lacks(&'static str),
     #[error("cannot {verb} {point}: {error}")]

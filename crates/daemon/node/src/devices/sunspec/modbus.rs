@@ -89,6 +89,8 @@ struct Line {
     /// The time that its requests have taken.
     busy: Duration,
     is_cut: bool,
+    /// A request that is known to be answered, and that changes nothing.
+    last_read: Option<Request<'static>>,
 }
 
 /// Makes the writes of one request.
@@ -126,6 +128,7 @@ impl Connection {
             asked: None,
             busy: Duration::ZERO,
             is_cut: false,
+            last_read: None,
         };
         Ok(Self(Arc::new(Mutex::new(line))))
     }
@@ -140,9 +143,12 @@ impl Connection {
         Ok(Fuse::light(self.0.lock().await.socket, ANSWER_TIME)?)
     }
 
-    /// Whether the other end has closed it. Any answer shows that it has not, even a refusal.
+    /// Whether the other end has closed it.
     pub async fn has_been_closed(&self) -> bool {
-        drop(self.read_words(40_000, 2).await);
+        let last_read = self.0.lock().await.last_read.clone();
+        if let Some(request) = last_read {
+            drop(self.call(request).await);
+        }
         self.is_cut().await
     }
 
@@ -241,12 +247,15 @@ impl Connection {
 
     async fn call(&self, request: Request<'_>) -> Result<Result<Response, ExceptionCode>, ModbusError> {
         let (line, asked) = (&mut *self.0.lock().await, clock::now());
+        let is_read = matches!(request.function_code().value(), 1..=4);
+        let read = is_read.then(|| request.clone().into_owned());
         let answer = timeout(ANSWER_TIME, line.context.call(request)).await;
         let took = clock::now() - asked;
         line.busy += took.min(ANSWER_TIME);
         match answer.map_err(|_| ModbusError::Timeout)? {
             Ok(answer) => {
                 line.place.note_answer();
+                line.last_read = read.filter(|_| answer.is_ok()).or(line.last_read.take());
                 Ok(answer)
             }
             Err(tokio_modbus::Error::Transport(error)) if error.kind() != io::ErrorKind::InvalidData => {

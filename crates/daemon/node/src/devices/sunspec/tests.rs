@@ -439,3 +439,17 @@ async fn no_setpoint_is_put_in_force_on_a_lease_from_before_the_connection() {
         assert!(tokio::join!(unit.answer(request, &extension), confirm).0.unwrap().contents.is_whole);
     }
 }
+
+#[tokio::test]
+async fn another_device_at_the_same_address_is_not_driven() {
+    let mut rig = Rig::new().await;
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [1, 66].into_iter().chain([0; 66]));
+    let serial = end + 2 + usize::from(sunspec::models::model1::Model1::SN.offset);
+    let (mut named, mut unnamed) =
+        (Visits { serial: Some("A2".into()), ..rig.unit(DEVICE, 1) }, rig.unit(DEVICE, 1));
+    for (given, expected) in [(b"A1", [false, true]), (b"A2", [true, false]), (b"A1", [false, true])] {
+        rig.served().words[serial] = u16::from_be_bytes(*given);
+        assert_eq!([named.read().await.is_ok(), unnamed.read().await.is_ok()], expected);
+    }
+}

@@ -1,0 +1,15 @@
+# Swapped devices took each other's setpoints
+
+No id: found by trying it on real daemons.
+
+**How it showed.** Two like batteries exchanged their addresses. The one that was to charge at 40 kW discharged at 40 kW, and both were shown as `following`.
+
+**Cause.** The driver never asked who answers.
+
+**Fix.** Each reading includes the serial number of model 1. It must be the unit's `serial` in `node.toml`, or else the first that the node read there. Otherwise the device is left out, and nothing is written to it.
+
+**Cost.** One more request in each reading, and a restart of the node after a device is replaced.
+
+**Left over.** Without a `serial`, addresses that are already swapped when the node starts. Regulators and capacitors have no serial number to read.
+
+**Test.** `another_device_at_the_same_address_is_not_driven`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
