@@ -161,13 +161,14 @@ fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
     }
 }
 
-#[test]
-fn a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move() {
+/// Orders a step up whenever that is offered, of a stepper whose indicator stands still. After 15,000 s it shows another
+/// position. Returns the steps that were sent, and the condition, just before that and at the end.
+fn with_frozen_indicator() -> [(u32, DeviceCondition); 2] {
     let mut world = World::new();
-    let (mut steps, mut is_movable) = (0, false);
+    let (mut steps, mut told, mut before) = (0, DeviceCondition::Unknown, None);
     for second in 0..20_000 {
         let (now, mut outputs) = (Instant::default() + second * TICK, Vec::new());
-        if second % 300 == 0 && is_movable {
+        if second % 300 == 0 && matches!(told, DeviceCondition::Movable(_)) {
             let order = Order::Apply {
                 session: Session(second),
                 setpoints: Vec::new(),
@@ -176,7 +177,7 @@ fn a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move() {
             world.supervisor.command(Ticket(0), &order, &[]);
         }
         if second == 15_000 {
-            assert_eq!((steps, is_movable), (2, false));
+            before = Some((steps, told));
             world.position = 5;
         }
         let (change_until, confirmed_at, former_until) = (Instant::NEVER, Instant::NEVER, Some(world.booted));
@@ -192,12 +193,23 @@ fn a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move() {
                     world.request = Some(request);
                     world.answer(false);
                 }
-                Output::Condition(_, condition) => {
-                    is_movable = matches!(condition, DeviceCondition::Movable(_))
-                }
+                Output::Condition(_, condition) => told = condition,
                 _ => {}
             }
         }
     }
-    assert!(steps > 2);
+    [before.unwrap(), (steps, told)]
+}
+
+#[test]
+fn a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move() {
+    let [before, (steps, _)] = with_frozen_indicator();
+    assert!(before.0 == 2 && steps > 2, "{before:?}, {steps}");
+}
+
+#[test]
+#[should_panic(expected = "is proved at")]
+fn known_issue_a_frozen_indicator_is_believed() {
+    let [(steps, told), _] = with_frozen_indicator();
+    assert!(steps == 0 || told != DeviceCondition::Fixed(0), "after {steps} steps it is proved at 0");
 }

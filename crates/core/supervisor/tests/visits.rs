@@ -469,3 +469,19 @@ fn a_cap_that_sheds_rises_without_the_lease_unless_there_is_a_successor() {
         assert!(has_successor || (bench.device.shed_mw(), &bench.modes[..]) == (None, &[]));
     }
 }
+
+/// It was held up in a gateway for longer than the write delay, or in a machine whose clocks stood still.
+#[test]
+#[should_panic(expected = "went back a session")]
+fn known_issue_a_write_lands_later_than_any_clock_allows_for() {
+    let (mut bench, mut own) = Bench::following();
+    bench.release(&mut own);
+    own.apply(2);
+    bench.serve_one(&mut own);
+    let late = poll(&mut own).unwrap();
+    own.unanswered = Some((late, own.now + DeviceTiming::ANSWER_TIME));
+    bench.change_over(&mut own, 3);
+    bench.device.serve(bench.now, late);
+    bench.run(&mut own, 2.0);
+    assert!(!bench.modes.contains(&holding(2)), "the device went back a session");
+}

@@ -61,3 +61,10 @@ fn verify_objects_to_charging_a_full_battery() {
     let breaches = breaches(&case, &record);
     assert!(breaches[0].promise == Promise::Converged && breaches[0].detail.contains("outside its range"));
 }
+
+#[test]
+#[should_panic(expected = "had to stop themselves")]
+fn known_issue_a_setpoint_outlasts_a_battery_s_energy() {
+    let total = batteries(&with_capacities(sunny(40, 8, 18), 0.25), &bus_down_from_session_2(16));
+    assert_eq!(total.cut_off, 0, "batteries had to stop themselves");
+}

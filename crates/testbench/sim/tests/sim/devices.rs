@@ -174,3 +174,11 @@ fn a_short_sweep_with_faults_between_registers_finds_nothing() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "never got its setpoint")]
+fn known_issue_a_device_is_lost_after_the_vote() {
+    let case = capped(2);
+    let Trial { record, .. } = passed(&case, &with_script(&losing_it(&case, "session = 2\non = 'release'")));
+    assert!(record.setpoints.iter().all(|row| row.time_s.is_some()), "a device never got its setpoint");
+}

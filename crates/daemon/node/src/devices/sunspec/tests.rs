@@ -453,3 +453,14 @@ async fn another_device_at_the_same_address_is_not_driven() {
         assert_eq!([named.read().await.is_ok(), unnamed.read().await.is_ok()], expected);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "half a setpoint")]
+async fn known_issue_a_device_that_takes_one_switch_at_a_time_can_be_left_with_reactive_power_alone() {
+    let mut rig = Rig::new().await;
+    rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_SET_RVRT_REM)));
+    rig.unit(DEVICE, 1).visit(hold()).await;
+    let [real, reactive] = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::VAR_SET_ENA)];
+    let is_whole = rig.served().history.iter().all(|words| words[real] == words[reactive]);
+    assert!(is_whole, "a kill could leave half a setpoint");
+}
