@@ -115,7 +115,7 @@ async def watch_status(bench, node, every_s):
     """Asks for every bus's status, at once in each new life, and notes the buses whose answers have changed."""
     while True:
         asked, life = time.time(), node.life
-        status, buses = await request(node, "GET /v1/buses", life=life)
+        status, buses = await request(node, "GET /v1/buses", [f"Authorization: Bearer {node.token}"], life=life)
         if status == 200:
             fields = ("session", "forecast", "phase", "reason", "is_centre")
             now = {bus["bus"]: {name: bus[name] for name in fields} | _applied(bus["applied"]) for bus in buses}

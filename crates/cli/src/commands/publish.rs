@@ -2,11 +2,13 @@
 
 use crate::exit::{Exit, bad_input};
 use anyhow::{Context, Result};
+use feederwide_client::{Client, Transport};
 use feederwide_grid::planning::HighSun;
 use feederwide_model::{DeviceRange, Session};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Row, Submission};
-use feederwide_publish::{Batch, Fleet, Outcome, histories, over_http, through_broker};
+use feederwide_publish::{Batch, Fleet, Outcome, clients_of, histories, over_http, through_broker};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -16,7 +18,7 @@ const NAMED_HOSTS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder with the `roster.json` that `provision` wrote beside the bundles, and without a broker its `tokens.json`.
+    /// A folder with the `roster.json` that `provision` wrote beside the bundles, and its `tokens.json` unless only a broker is used.
     roster: PathBuf,
     /// The session's rows for the whole network, with the columns of `forecast.csv`.
     table: PathBuf,
@@ -41,9 +43,12 @@ pub struct Args {
     /// Publish through the MQTT broker whose files `provision` wrote into this folder, and not over HTTP.
     #[arg(long, value_name = "DIR")]
     broker: Option<PathBuf>,
-    /// Over HTTP: speak HTTPS, and trust the certificates in this PEM file.
-    #[arg(long, value_name = "FILE", conflicts_with = "broker")]
+    /// Speak HTTPS to the hosts, and trust the certificates in this PEM file.
+    #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
+    /// Speak HTTP without TLS to other machines. Anybody on the way can then forge forecasts.
+    #[arg(long, conflicts_with = "trust")]
+    plain_http: bool,
     /// To publish a session again: the time of issue that was printed the first time. The default is now.
     #[arg(long, value_name = "SECONDS")]
     issued_unix_s: Option<f64>,
@@ -54,13 +59,14 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let fleet = Fleet::read(&args.roster).map_err(bad_input)?;
-    let batches = args.batches(&fleet).map_err(bad_input)?;
+    let clients = args.clients(&fleet).map_err(bad_input)?;
+    let batches = args.batches(&fleet, &clients).map_err(bad_input)?;
     let issued = batches[0].id.issued_unix_s.unwrap_or_default();
     say!("Session {} is issued at {issued}.", args.session)?;
     let wait = Duration::from_secs(args.wait_s.into());
     let outcomes = match &args.broker {
         Some(dir) => through_broker(dir, &fleet, &batches, wait)?,
-        None => over_http(&args.roster, args.trust.as_deref(), &fleet, &batches, wait).map_err(bad_input)?,
+        None => over_http(&clients, &fleet, &batches, wait)?,
     };
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
@@ -74,8 +80,17 @@ pub fn run(args: &Args) -> Result<Exit> {
 }
 
 impl Args {
+    /// None if no host is spoken to directly.
+    fn clients(&self, fleet: &Fleet) -> Result<Vec<Client>> {
+        if self.broker.is_some() && !self.history {
+            return Ok(Vec::new());
+        }
+        let transport = Transport::trusting(self.trust.as_deref())?.allowing_plain_http(self.plain_http);
+        clients_of(fleet, &self.roster, &transport)
+    }
+
     /// The real forecast comes first. Its 60 seconds begin only after both tables have been checked.
-    fn batches(&self, fleet: &Fleet) -> Result<Vec<Batch>> {
+    fn batches(&self, fleet: &Fleet, clients: &[Client]) -> Result<Vec<Batch>> {
         let heading = Heading {
             session: Session(self.session),
             energy_price: Some(self.energy_price),
@@ -91,14 +106,14 @@ impl Args {
             tables.push(Self::read(fleet, path, &next)?);
         }
         if self.history || !self.readings.is_empty() {
-            self.plan_for_high_sun(fleet, &mut tables[0].rows)?;
+            self.plan_for_high_sun(fleet, clients, &mut tables[0].rows)?;
         }
         let issued_unix_s = self.issued_unix_s.or(Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3));
         Ok(tables.into_iter().map(|whole| fleet.cut(&Submission { issued_unix_s, ..whole })).collect())
     }
 
     /// A host that gives no history costs no session: its plants are planned for a clear sky.
-    fn plan_for_high_sun(&self, fleet: &Fleet, rows: &mut [Row]) -> Result<()> {
+    fn plan_for_high_sun(&self, fleet: &Fleet, clients: &[Client], rows: &mut [Row]) -> Result<()> {
         let range =
             |row: &Row| Some(DeviceRange { p_ref: row.p_kw, p_min: row.p_min_kw?, p_max: row.p_max_kw? });
         let clear = rows.iter().filter_map(|row| row.device.zip(range(row))).collect();
@@ -107,9 +122,11 @@ impl Args {
             sun.read(path, fs::File::open(path).with_context(|| path.display().to_string())?)?;
         }
         if self.history {
-            let answers = fleet.names().zip(histories(self.trust.as_deref(), fleet, sun.since_unix_s())?);
-            let read = |(name, csv): (&str, Result<String>)| {
-                let outcome = csv.and_then(|csv| Ok(sun.read(Path::new("history.csv"), csv.as_bytes())?));
+            let answers = fleet.names().zip(fleet.devices()).zip(histories(clients, sun.since_unix_s())?);
+            let read = |((name, own), csv): ((&str, BTreeSet<_>), Result<String>)| {
+                let is_own = |device| own.contains(&device);
+                let outcome = csv
+                    .and_then(|csv| Ok(sun.read_only(Path::new("history.csv"), csv.as_bytes(), is_own)?));
                 outcome.err().map(|error| format!("{name}: {}", error.root_cause()))
             };
             if let problems @ [first, ..] = &Vec::from_iter(answers.filter_map(read))[..] {

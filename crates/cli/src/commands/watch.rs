@@ -7,6 +7,8 @@ use feederwide_client::Transport;
 use feederwide_grid::Case;
 use feederwide_provision::{Division, hosts_in};
 use feederwide_watch::{Options, Watch};
+use feederwided::access::{Access, WITHHELD};
+use std::iter::zip;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -24,7 +26,7 @@ pub struct Args {
     #[command(flatten)]
     hosts: HostList,
     /// Take the hosts and their buses from the roster in this folder of bundles, and not from a list. Use this once `change` has
-    /// changed the network. No key or token is read.
+    /// changed the network. Of its secrets, only `read-tokens.json` is read.
     #[arg(long, value_name = "DIR", conflicts_with_all = ["hosts", "nodes"])]
     bundles: Option<PathBuf>,
     /// Where to serve the page. It has no login, so anybody who can reach this address can see the network.
@@ -33,20 +35,24 @@ pub struct Args {
     /// The seconds between questions to each host. By default 1, or 1 for each thousand hosts if that is more.
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3600))]
     every_s: Option<u64>,
-    /// Speak HTTPS to the nodes, and trust the certificates in this PEM file.
-    #[arg(long, value_name = "FILE")]
-    trust: Option<PathBuf>,
+    #[command(flatten)]
+    access: Access,
 }
 
 pub fn run(args: &Args) -> Result<Exit> {
     let case = Case::read_without_sessions(&args.case)?;
     let hosts = args.bundles.as_deref().map_or_else(|| args.hosts.read(), hosts_in).map_err(bad_input)?;
     let division = Division::new(&case, hosts).map_err(bad_input)?;
+    let addresses = Vec::from_iter(division.hosts().iter().map(|host| host.address.clone()));
+    let clients = args.access.clients(args.bundles.as_deref(), &addresses)?;
+    if zip(division.hosts(), &clients).any(|(host, client)| !host.is_retired() && !client.has_token()) {
+        eprintln!("{WITHHELD}");
+    }
     let options = Options {
         title: super::report::title_of(&args.case)?,
         listen: args.listen,
         every: args.every_s.map(Duration::from_secs),
-        transport: Transport::trusting(args.trust.as_deref()).map_err(bad_input)?,
+        clients,
     };
     let _watch = announce(Watch::start(&division, options)?)?;
     loop {
@@ -57,7 +63,9 @@ pub fn run(args: &Args) -> Result<Exit> {
 /// Serves the live view of a fleet that this process runs, until the result is dropped.
 pub fn offer(division: &Division, title: &str) -> Result<Watch> {
     let (title, transport) = (title.to_owned(), Transport::trusting(None)?);
-    announce(Watch::start(division, Options { title, listen: ANY_PORT, every: None, transport })?)
+    let hosts = zip(division.hosts(), division.new_tokens());
+    let clients = hosts.map(|(host, token)| transport.client(&host.address, Some(token))).collect();
+    announce(Watch::start(division, Options { title, listen: ANY_PORT, every: None, clients })?)
 }
 
 pub fn announce(watch: Watch) -> Result<Watch> {

@@ -116,6 +116,13 @@ impl Host {
         self.node.lock().unwrap().as_ref().unwrap().signal(signal);
     }
 
+    pub fn resident_mb(&self) -> usize {
+        let pid = self.node.lock().unwrap().as_ref().unwrap().0.id();
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        status.split_once("VmRSS:").unwrap().1.split_whitespace().next().unwrap().parse::<usize>().unwrap()
+            >> 10
+    }
+
     /// Lets it write no more than this far into any file.
     pub fn limit_file_size(&self, bytes: Option<u64>) {
         let pid = Pid::from_child(&self.node.lock().unwrap().as_ref().unwrap().0);
@@ -134,14 +141,20 @@ impl Host {
     }
 
     pub fn get(&self, path: &str) -> Value {
-        let (status, body) = curl(&[&self.url(path)]);
+        let (status, body) = self.get_with(&self.token, path);
         assert_eq!(status, 200, "{body}");
         serde_json::from_str(&body).unwrap()
     }
 
     /// Nothing, if the node does not answer at the moment.
     pub fn text(&self, path: &str) -> String {
-        curl(&[&self.url(path)]).1
+        self.get_with(&self.token, path).1
+    }
+
+    /// An empty token is none.
+    pub fn get_with(&self, token: &str, path: &str) -> (u16, String) {
+        let header = if token.is_empty() { String::new() } else { format!(" Bearer {token}") };
+        curl(&[&self.url(path), "--header", &format!("Authorization:{header}")])
     }
 
     pub fn status(&self) -> Value {

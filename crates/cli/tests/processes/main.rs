@@ -1,5 +1,6 @@
 //! The real binary on real sockets and disks, all on loopback.
 
+mod access;
 mod api;
 mod broker;
 mod cases;

@@ -177,9 +177,10 @@ fn at_the_broker_a_host_reads_only_its_own_rows_and_writes_no_forecast() {
 #[test]
 fn a_new_token_works_once_the_broker_has_the_new_access_list() {
     let bench = Bench::new(1);
-    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (broker, mut hosts) = Broker::provision(&bench, 1, "--links lan");
     let broker = broker.start();
-    hosts[0].write("token", "a new and long enough token");
+    hosts[0].token = "a new and long enough token".to_owned();
+    hosts[0].write("token", &hosts[0].token);
     hosts[0].start();
     let problem = || hosts[0].status()["broker_problem"].to_string();
     wait_until("it is refused", || problem().contains("NotAuthorized"));

@@ -72,11 +72,13 @@ ahead = json.dumps({key: value for key, value in json.loads(forecast).items() if
 provisional = "/v1/provisional-forecasts"
 check_json(ahead, spec["paths"][provisional]["post"]["requestBody"]["content"]["application/json"])
 post("200", ahead, path=provisional)
+reader = {"Authorization": f"Bearer {token}"}
+expect("200", "get", "/v1/buses")
 for status, bus in [("200", 1), ("400", "one"), ("404", 999)]:
-    expect(status, "get", "/v1/buses/{bus}", f"/v1/buses/{bus}")
+    expect(status, "get", "/v1/buses/{bus}", f"/v1/buses/{bus}", headers=reader)
 for path in ["/v1/status", "/v1/buses", "/v1/history.csv", "/v1/openapi.yaml"]:
-    expect("200", "get", path)
-samples = [sample for family in text_string_to_metric_families(expect("200", "get", "/metrics")) for sample in family.samples]
+    expect("200", "get", path, headers=reader)
+samples = [sample for family in text_string_to_metric_families(expect("200", "get", "/metrics", headers=reader)) for sample in family.samples]
 assert not untried, f"described, but never seen: {untried}"
 
 # The metrics have a series for every variant, which shows whether the description has them all.

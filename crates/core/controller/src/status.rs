@@ -54,6 +54,7 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub measured: Option<Measured>,
     /// Its links, by port.
+    #[serde(default)]
     pub links: Vec<LinkStatus>,
 }
 
@@ -120,6 +121,7 @@ pub struct Applied {
     #[serde(default)]
     pub exceeded: Vec<Exceeded>,
     /// One for each device that takes part.
+    #[serde(default)]
     pub setpoints: Vec<DeviceSetpoint>,
     /// The other devices. The session was solved and proved with each of them at its fallback.
     pub left_out: Vec<DeviceId>,

@@ -1,11 +1,10 @@
 //! A client of the nodes' HTTP API, as plain as curl.
 
 use crate::Snapshot;
-use anyhow::{Context, Result, bail};
-use feederwide_node::{Bundle, ForecastKind, NodeStatus, Submission, files, tls_client};
+use anyhow::{Context, Result, bail, ensure};
+use feederwide_node::{Bundle, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
-use rustls::RootCertStore;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -18,12 +17,15 @@ const SEATS: usize = 512;
 const BENCH_SEATS: usize = 8192;
 
 const ANSWER_TIME: Duration = Duration::from_secs(5);
+/// One host must not be able to fill the memory of a client of all. This is more than the longest history.
+const ANSWER_BYTES_MAX: usize = 64 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
 #[derive(Clone)]
 pub struct Transport {
     scheme: &'static str,
+    allows_plain_http: bool,
     http: reqwest::Client,
     seats: Arc<Semaphore>,
 }
@@ -36,33 +38,49 @@ impl Transport {
 
     /// A token must reach the node alone, so there is no proxy and no redirect. No connection is kept, because a
     /// test bench talks to thousands of nodes.
-    fn new(trusted: Option<RootCertStore>, seats: usize) -> Result<Self> {
+    fn new(trusted: Option<Trust>, seats: usize) -> Result<Self> {
         let scheme = if trusted.is_some() { "https" } else { "http" };
         let http = reqwest::Client::builder()
-            .tls_backend_preconfigured(tls_client(trusted.unwrap_or_else(RootCertStore::empty)))
+            .tls_backend_preconfigured(trusted.unwrap_or_default().into_client())
             .no_proxy()
             .redirect(redirect::Policy::none())
             .pool_max_idle_per_host(0)
             .timeout(ANSWER_TIME);
-        Ok(Self { scheme, http: http.build()?, seats: Arc::new(Semaphore::new(seats)) })
+        Ok(Self {
+            scheme,
+            allows_plain_http: false,
+            http: http.build()?,
+            seats: Arc::new(Semaphore::new(seats)),
+        })
     }
 
-    /// A client of `host:port`. Only writing needs the right `token`.
-    pub fn client(&self, address: &str, token: &str) -> Client {
-        Client { address: address.into(), transport: self.clone(), token: token.into() }
+    /// Says whether the operator vouches for the network, so that it needs no TLS.
+    pub fn allowing_plain_http(self, allows_plain_http: bool) -> Self {
+        Self { allows_plain_http, ..self }
     }
 
-    /// Puts one `question` to all these nodes at once, and gives an answer or an error for each.
-    pub fn ask_all<T: Send + 'static, Answer: Future<Output = Result<T>> + Send + 'static>(
-        &self,
-        addresses: impl IntoIterator<Item: ToString>,
-        question: impl Fn(Client) -> Answer,
-    ) -> Result<Vec<Result<T>>> {
-        let runtime = tokio::runtime::Runtime::new()?;
-        let clients = addresses.into_iter().map(|address| self.client(&address.to_string(), ""));
-        let asked = Vec::from_iter(clients.map(|client| runtime.spawn(question(client))));
-        Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
+    /// Whether nobody can overhear a token on its way to `host:port`, or forge the answer.
+    pub fn is_private(&self, address: &str) -> bool {
+        self.scheme == "https"
+            || self.allows_plain_http
+            || address.parse().is_ok_and(|own: Endpoint| own.is_loopback())
     }
+
+    /// A client of `host:port`. It shows the `token` only if the way there [is private](Self::is_private).
+    pub fn client(&self, address: &str, token: Option<&str>) -> Client {
+        let token = token.filter(|_| self.is_private(address)).map(Arc::from);
+        Client { address: address.into(), transport: self.clone(), token }
+    }
+}
+
+/// Puts one `question` to all these nodes at once, and gives an answer or an error for each.
+pub fn ask_all<T: Send + 'static, Answer: Future<Output = Result<T>> + Send + 'static>(
+    clients: impl IntoIterator<Item = Client>,
+    question: impl Fn(Client) -> Answer,
+) -> Result<Vec<Result<T>>> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let asked = Vec::from_iter(clients.into_iter().map(|client| runtime.spawn(question(client))));
+    Ok(asked.into_iter().map(|answer| runtime.block_on(answer)?).collect())
 }
 
 /// Talks to one node.
@@ -70,41 +88,57 @@ impl Transport {
 pub struct Client {
     address: Arc<str>,
     transport: Transport,
-    token: Arc<str>,
+    token: Option<Arc<str>>,
 }
 
 impl Client {
     /// A test bench's client of the bundle's node on this machine, with the right to write.
     pub fn of(bundle: &Bundle) -> Self {
-        static HTTP: LazyLock<Transport> =
-            LazyLock::new(|| Transport::new(None, BENCH_SEATS).expect("these settings are valid"));
-        HTTP.client(&bundle.config.http.listen.to_string(), &bundle.token)
+        static HTTP: LazyLock<Transport> = LazyLock::new(|| {
+            Transport::new(None, BENCH_SEATS).expect("these settings are valid").allowing_plain_http(true)
+        });
+        HTTP.client(&bundle.config.http.listen.to_string(), Some(&bundle.token))
+    }
+
+    /// Whether it shows the node a token.
+    pub fn has_token(&self) -> bool {
+        self.token.is_some()
     }
 
     /// The node at a glance.
     pub async fn status(&self) -> Result<NodeStatus> {
         let _seat = self.transport.seats.acquire().await?;
-        Ok(self.get("/v1/status").await?.json().await?)
+        Ok(serde_json::from_slice(&self.get("/v1/status").await?)?)
     }
 
-    /// The node and its buses.
+    /// The node and its buses. If it refuses the token, they are as it shows them to anybody.
     pub async fn snapshot(self) -> Result<Snapshot> {
+        let status_of = |error: &anyhow::Error| error.downcast_ref().and_then(reqwest::Error::status);
+        match self.try_snapshot().await {
+            Err(error) if status_of(&error) == Some(StatusCode::UNAUTHORIZED) => {
+                Self { token: None, ..self }.try_snapshot().await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn try_snapshot(&self) -> Result<Snapshot> {
         let _seat = self.transport.seats.acquire().await?;
-        let status: serde_json::Value = self.get("/v1/status").await?.json().await?;
+        let status: serde_json::Value = serde_json::from_slice(&self.get("/v1/status").await?)?;
         let (theirs, ours) = (status["version"].as_str().unwrap_or("unknown"), env!("CARGO_PKG_VERSION"));
         let mismatch = format!("it runs version {theirs}, whose status this build of {ours} cannot read");
         let node = serde_json::from_value(status).context(mismatch)?;
-        Ok(Snapshot { node, buses: self.get("/v1/buses").await?.json().await? })
+        Ok(Snapshot { node, buses: serde_json::from_slice(&self.get("/v1/buses").await?)? })
     }
 
     /// Its history from this time on, as CSV.
     pub async fn history(self, since_unix_s: f64) -> Result<String> {
         let _seat = self.transport.seats.acquire().await?;
-        Ok(self.get(&format!("/v1/history.csv?since_unix_s={since_unix_s}")).await?.text().await?)
+        Ok(String::from_utf8(self.get(&format!("/v1/history.csv?since_unix_s={since_unix_s}")).await?)?)
     }
 
-    async fn get(&self, path: &str) -> Result<Response> {
-        Ok(self.request(Method::GET, path).send().await?.error_for_status()?)
+    async fn get(&self, path: &str) -> Result<Vec<u8>> {
+        body_of(self.request(Method::GET, path).send().await?.error_for_status()?).await
     }
 
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
@@ -138,14 +172,25 @@ impl Client {
             ForecastKind::Provisional => "/v1/provisional-forecasts",
         };
         let _seat = self.transport.seats.acquire().await?;
-        let request = self.request(Method::POST, path).bearer_auth(&self.token);
+        let request = self.request(Method::POST, path);
         let answer = request.header(CONTENT_TYPE, "application/json").body(json).send().await?;
-        Ok((answer.status(), answer.text().await?))
+        Ok((answer.status(), String::from_utf8_lossy(&body_of(answer).await?).into_owned()))
     }
 
     /// The node is asked to close first, so that the closed connection ties up no port at this end.
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let Transport { scheme, http, .. } = &self.transport;
-        http.request(method, format!("{scheme}://{}{path}", self.address)).header(CONNECTION, "close")
+        let request =
+            http.request(method, format!("{scheme}://{}{path}", self.address)).header(CONNECTION, "close");
+        self.token.iter().fold(request, RequestBuilder::bearer_auth)
     }
+}
+
+async fn body_of(mut answer: Response) -> Result<Vec<u8>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = answer.chunk().await? {
+        ensure!(body.len() + chunk.len() <= ANSWER_BYTES_MAX, "its answer is too long");
+        body.extend(chunk);
+    }
+    Ok(body)
 }

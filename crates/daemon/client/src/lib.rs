@@ -1,9 +1,9 @@
 //! Talking to running nodes over their HTTP API.
 //!
-//! A [`Transport`] says how nodes are reached, and can ask many at once. A [`Client`] talks to one.
+//! A [`Transport`] says how nodes are reached. A [`Client`] talks to one, and [`ask_all`] to many at once.
 
 mod client;
 mod snapshot;
 
-pub use client::{Client, Transport};
+pub use client::{Client, Transport, ask_all};
 pub use snapshot::Snapshot;

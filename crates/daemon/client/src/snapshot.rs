@@ -22,11 +22,24 @@ impl Snapshot {
             .or_else(|| self.failover_problem())
             .or_else(|| Some(format!("no connection to the broker: {}", self.node.broker_problem.as_ref()?)))
             .or_else(|| of_buses.iter().find_map(|problem| self.buses.iter().find_map(problem)))
+            .or_else(|| self.links_problem())
+    }
+
+    /// Whether the node has left out its lines, limits and powers, for want of a token.
+    pub fn is_withheld(&self) -> bool {
+        self.buses.iter().any(|bus| bus.is_withheld)
+    }
+
+    /// Without a token, there is only the count.
+    fn links_problem(&self) -> Option<String> {
+        let count = self.node.links_down;
+        let counted = || (count > 0).then(|| format!("{count} link ends do not hear their neighbours"));
+        self.buses.iter().find_map(link_problem).or_else(counted)
     }
 
     /// The count outlasts an upgrade, so it matters only while somebody is not heard.
     fn version_problem(&self) -> Option<String> {
-        let unheard = self.buses.iter().find_map(link_problem).or_else(|| self.failover_problem())?;
+        let unheard = self.links_problem().or_else(|| self.failover_problem())?;
         let has_refused = self.node.datagrams.other_version > 0;
         has_refused.then(|| format!("{unheard}, and it has refused datagrams of another wire version"))
     }

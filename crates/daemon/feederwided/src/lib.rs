@@ -2,6 +2,7 @@
 //!
 //! They are a library so that the `feederwide` command can offer them too, with the same exit codes and tables.
 
+pub mod access;
 pub mod commands;
 pub mod exit;
 pub mod output;

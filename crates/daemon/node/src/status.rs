@@ -94,6 +94,9 @@ pub struct BusStatus {
     pub curtailed_kw: Option<f64>,
     /// Its real devices.
     pub devices: Vec<DeviceStatus>,
+    /// Whether its links, setpoints, limits and measurements were left out, for want of a token.
+    #[serde(default, skip_serializing)]
+    pub is_withheld: bool,
 }
 
 impl Deref for BusStatus {
@@ -107,7 +110,8 @@ impl Deref for BusStatus {
 impl BusStatus {
     /// From what a site's controller says, and what its supervisor says of the `devices`, if it has one.
     pub fn new(site: &Site, controller: Status, devices: Vec<DeviceStatus>) -> Self {
-        let mut status = Self { controller, proof_void: None, curtailed_kw: None, devices };
+        let mut status =
+            Self { controller, proof_void: None, curtailed_kw: None, devices, is_withheld: false };
         let solar =
             zip(&site.devices, &status.preferred_mw).filter(|(device, _)| device.kind == DeviceKind::Solar);
         let curtailed =

@@ -60,6 +60,16 @@ impl HighSun {
 
     /// Takes in a table, which errors will call `name`. `docs/operate/publishing.md` has its columns.
     pub fn read(&mut self, name: &Path, csv: impl Read) -> Result<(), InputError> {
+        self.read_only(name, csv, |_| true)
+    }
+
+    /// The same, but only the rows of the devices for which its source `may_speak`.
+    pub fn read_only(
+        &mut self,
+        name: &Path,
+        csv: impl Read,
+        may_speak: impl Fn(DeviceId) -> bool,
+    ) -> Result<(), InputError> {
         let columns = ["unix_s", "device", "p_kw", "told_kw", "clear_sky_kw", "kind", "state"];
         let mut table = Table::from_reader(name, csv, columns, &columns[3..])?;
         while let Some([unix_s, device, p_kw, told_kw, clear_sky_kw, kind, state]) = table.next_row()? {
@@ -68,10 +78,9 @@ impl HighSun {
                 && state.optional(Cell::text)?.is_none_or(|state| state == "following")
                 && (self.since_unix_s()..=self.until_unix_s).contains(&unix_s.number()?);
             let Some(p) = p_kw.optional(Cell::number)?.filter(|_| counts) else { continue };
-            let Ok(device) = self.clear.binary_search_by_key(&DeviceId(device.integer()?), |&(id, _)| id)
-            else {
-                continue;
-            };
+            let id = DeviceId(device.integer()?);
+            let place = self.clear.binary_search_by_key(&id, |&(id, _)| id).ok();
+            let Some(device) = place.filter(|_| may_speak(id)) else { continue };
             let clear_sky = clear_sky_kw.optional(Cell::number)?.unwrap_or(self.clear[device].1.p_ref);
             let is_curtailed = told_kw.optional(Cell::number)?.is_some_and(|told| p >= AT_CAP_SHARE * told);
             SunReading { device, p, clear_sky, is_curtailed }.raise(&mut self.highest);

@@ -73,6 +73,8 @@ pub struct Division<'a> {
     groups: Vec<Group>,
     /// By host: its own buses, and then those that it stands by for.
     runnable_on: Vec<Vec<usize>>,
+    /// By host: the token that a new bundle of it gets.
+    new_tokens: Vec<String>,
 }
 
 impl<'a> Division<'a> {
@@ -94,6 +96,7 @@ impl<'a> Division<'a> {
             runnable_on: buses_of.clone(),
             buses_of,
             groups: Vec::new(),
+            new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
             trees: Fingerprint::of_trees(case.sites()),
         })
     }
@@ -120,7 +123,11 @@ impl<'a> Division<'a> {
         assert!(!self.hosts.iter().any(Host::is_retired), "a new fleet has a bundle for every host");
         let mut bundles = Vec::new();
         for (number, share) in self.shares(&Shares::new()) {
-            bundles.push(share.into_bundle(dir, settings.config_of(&self.hosts[number.0 as usize])));
+            bundles.push(share.into_bundle(
+                dir,
+                settings.config_of(&self.hosts[number.0 as usize]),
+                &self.new_tokens[number.0 as usize],
+            ));
         }
         bundles.par_iter().try_for_each(Bundle::write)?;
         Ok(bundles)
@@ -183,6 +190,11 @@ impl<'a> Division<'a> {
     /// The hosts, in the order of their list.
     pub fn hosts(&self) -> &[Host] {
         &self.hosts
+    }
+
+    /// The token that each host has once its bundle has been written anew.
+    pub fn new_tokens(&self) -> &[String] {
+        &self.new_tokens
     }
 
     /// The host of each bus, by bus index.

@@ -3,7 +3,8 @@
 //! | file | content |
 //! | --- | --- |
 //! | `roster.json` | which host wants which rows of a forecast |
-//! | `tokens.json` | each host's token, for publishing without a broker (secret) |
+//! | `tokens.json` | each host's token for the publisher, to post forecasts and fetch the history (secret) |
+//! | `read-tokens.json` | not for the publisher: each host's token for reading all that it shows (secret) |
 //! | `trees` | the fingerprints of the trees, with commas between them, for a client other than `publish` |
 
 use crate::{Division, Host};
@@ -11,7 +12,7 @@ use anyhow::Result;
 use feederwide_grid::transaction::hold_still;
 use feederwide_model::{BusId, Fingerprint, HostId};
 use feederwide_node::files::{self, PUBLIC, SECRET};
-use feederwide_node::{Bundle, RowsWanted};
+use feederwide_node::{Bundle, READ_TOKENS_FILE, Role, RowsWanted};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -75,7 +76,7 @@ pub fn hosts_in(dir: &Path) -> Result<Vec<Host>> {
 }
 
 impl Division<'_> {
-    /// Writes all three files into `dir`. `bundle_of` says where the bundle of a name is.
+    /// Writes all four files into `dir`. `bundle_of` says where the bundle of a name is.
     pub(crate) fn write_roster(&self, dir: &Path, bundle_of: impl Fn(&str) -> PathBuf) -> Result<()> {
         let mut buses = Vec::from_iter(self.case.sites().iter().map(RowsWanted::of));
         buses.sort_by_key(|wanted| wanted.bus);
@@ -83,11 +84,14 @@ impl Division<'_> {
         let unsupplied = self.case.unsupplied().clone();
         files::write_json(&dir.join(ROSTER_FILE), &Roster { hosts, buses, unsupplied }, PUBLIC)?;
 
-        let mut tokens = BTreeMap::new();
+        let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());
         for host in self.hosts.iter().filter(|host| !host.is_retired()) {
-            tokens.insert(&host.name, Bundle::read_token(&bundle_of(&host.name))?);
+            let own = Bundle::read_token(&bundle_of(&host.name))?;
+            tokens.insert(&host.name, Role::Publisher.token(&own));
+            read_tokens.insert(&host.address, Role::Reader.token(&own));
         }
         files::write_json(&dir.join(TOKENS_FILE), &tokens, SECRET)?;
+        files::write_json(&dir.join(READ_TOKENS_FILE), &read_tokens, SECRET)?;
 
         let trees = self.trees_of(&Vec::from_iter(0..self.host_of.len()));
         let numbers = Vec::from_iter(trees.iter().map(|tree| tree.0.to_string()));

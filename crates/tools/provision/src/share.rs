@@ -27,9 +27,9 @@ impl Share {
     }
 
     /// A new bundle, in the folder of its name in `dir`.
-    pub fn into_bundle(self, dir: &Path, config: NodeConfig) -> Bundle {
+    pub fn into_bundle(self, dir: &Path, config: NodeConfig, token: &str) -> Bundle {
         let Self { part, keys } = self;
-        Bundle { dir: dir.join(&config.name), config, part, keys, token: fresh_key().into() }
+        Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned() }
     }
 
     /// The order of a bundle's buses follows the tree, so it can change where nothing else does.

@@ -74,7 +74,11 @@ impl<'a> Update<'a> {
                 }
                 None => {
                     effects.push((host.name.clone(), Effect::New));
-                    created.push(share.into_bundle(dir, config_like(NodeConfig::read(&like)?, host)));
+                    created.push(share.into_bundle(
+                        dir,
+                        config_like(NodeConfig::read(&like)?, host),
+                        &division.new_tokens[number.0 as usize],
+                    ));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::Outcome;
 use anyhow::Result;
-use feederwide_model::{BusId, HostId};
+use feederwide_model::{BusId, DeviceId, HostId};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission};
 use feederwide_provision::{Recipient, Roster};
@@ -53,6 +53,14 @@ impl Fleet {
     /// The hosts' names, in the order of the outcomes.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.hosts.iter().map(|host| host.name.as_str())
+    }
+
+    /// For each host, the devices that it can run, and so may speak for.
+    pub fn devices(&self) -> impl Iterator<Item = BTreeSet<DeviceId>> {
+        let at = HashMap::<_, _>::from_iter(self.buses.iter().map(|wanted| (wanted.bus, &wanted.devices)));
+        self.hosts.iter().map(move |host| {
+            host.buses.iter().filter_map(|bus| at.get(bus).copied()).flatten().copied().collect()
+        })
     }
 
     /// Checks a forecast for the whole network as the nodes would, so that a bad row starts no session anywhere.

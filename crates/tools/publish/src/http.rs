@@ -1,8 +1,8 @@
 //! Delivery without a broker: a post to each host, with that host's token.
 
 use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
-use anyhow::{Context, Result};
-use feederwide_client::{Client, Transport};
+use anyhow::{Context, Result, ensure};
+use feederwide_client::{Client, Transport, ask_all};
 use feederwide_model::HostId;
 use feederwide_provision::{Recipient, Roster};
 use std::path::Path;
@@ -10,21 +10,23 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-/// Posts to every host until it answers or is covered, but at most for `wait`. The tokens are in `dir`. With a
-/// PEM file to trust, it speaks HTTPS.
-pub fn over_http(
-    dir: &Path,
-    trusted: Option<&Path>,
-    fleet: &Fleet,
-    batches: &[Batch],
-    wait: Duration,
-) -> Result<Outcomes> {
-    let (tokens, transport) = (Roster::read_tokens(dir)?, Transport::trusting(trusted)?);
+/// A client of each host, with its token from `dir`. It is an error if a token could be overheard, or an answer forged.
+pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Vec<Client>> {
+    let tokens = Roster::read_tokens(dir)?;
     let client = |Recipient { name, address, .. }: &Recipient| {
+        ensure!(
+            transport.is_private(address),
+            "{name} is another machine, and without TLS anybody on the way could forge its forecasts. \
+             Give --trust, or --plain-http if nobody else can reach that network"
+        );
         let token = tokens.get(name).with_context(|| format!("there is no token for {name}"))?;
-        Ok(transport.client(address, token))
+        Ok(transport.client(address, Some(token)))
     };
-    let clients: Vec<_> = fleet.hosts.iter().map(client).collect::<Result<_>>()?;
+    fleet.hosts.iter().map(client).collect()
+}
+
+/// Posts to every host until it answers or is covered, but at most for `wait`.
+pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
     let start = |batch: &Batch| -> Vec<_> {
         let start = |(place, body): (usize, &Vec<u8>)| {
@@ -56,9 +58,8 @@ pub fn over_http(
 }
 
 /// Asks every host once for its history from this time on. The answers are in the order of the hosts.
-pub fn histories(trusted: Option<&Path>, fleet: &Fleet, since_unix_s: f64) -> Result<Vec<Result<String>>> {
-    let addresses = fleet.hosts.iter().map(|host| &host.address);
-    Transport::trusting(trusted)?.ask_all(addresses, |client| client.history(since_unix_s))
+pub fn histories(clients: &[Client], since_unix_s: f64) -> Result<Vec<Result<String>>> {
+    ask_all(clients.iter().cloned(), |client| client.history(since_unix_s))
 }
 
 /// Ends once the standby at `place` says that it runs the buses of `home`.

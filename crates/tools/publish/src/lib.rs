@@ -8,7 +8,7 @@ mod http;
 mod mqtt;
 
 pub use fleet::{Batch, Fleet};
-pub use http::{histories, over_http};
+pub use http::{clients_of, histories, over_http};
 pub use mqtt::through_broker;
 
 use std::time::Duration;

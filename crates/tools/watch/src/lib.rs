@@ -4,7 +4,7 @@
 //! nodes' APIs --> poll (each host's newest answer) --> view (a summary of them all) --> server --> page/live.js
 //! ```
 //!
-//! It only reads. It holds no token and no key, and nothing that a browser does makes it ask the nodes more often.
+//! It only reads. It holds no key and cannot post, and nothing that a browser does makes it ask the nodes more often.
 
 mod poll;
 mod problems;
@@ -13,7 +13,7 @@ mod view;
 
 use anyhow::{Context, Result};
 use axum::body::Bytes;
-use feederwide_client::{Snapshot, Transport};
+use feederwide_client::{Client, Snapshot};
 use feederwide_grid::Case;
 use feederwide_provision::Division;
 use poll::{Latest, Reading};
@@ -39,8 +39,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// The pause between a host's answer and the next question to it. By default 1 s, or more in a large fleet.
     pub every: Option<Duration>,
-    /// How to reach the nodes.
-    pub transport: Transport,
+    /// One for each host.
+    pub clients: Vec<Client>,
 }
 
 /// A running live view. It has threads of its own, and stops when it is dropped.
@@ -53,17 +53,17 @@ pub struct Watch {
 
 impl Watch {
     /// Begins to ask the hosts of `division`, and to serve the page. The first questions are spread over one pause.
-    pub fn start(division: &Division, Options { title, listen, every, transport }: Options) -> Result<Self> {
+    pub fn start(division: &Division, Options { title, listen, every, clients }: Options) -> Result<Self> {
         let addresses: Vec<_> = division.hosts().iter().map(|host| host.address.clone()).collect();
         let count = addresses.len() as f64;
         let every = every.unwrap_or(Duration::from_secs_f64((count / HOSTS_A_SECOND).max(1.0)));
-        let watch = Self::serve(division.case(), addresses.clone(), division.host_of(), &title, listen)?;
-        for (host, (address, latest)) in zip(&addresses, &watch.readings).enumerate() {
+        let watch = Self::serve(division.case(), addresses, division.host_of(), &title, listen)?;
+        for (host, (client, latest)) in zip(clients, &watch.readings).enumerate() {
             if division.hosts()[host].is_retired() {
                 continue;
             }
             let offset = every.mul_f64(host as f64 / count);
-            watch.runtime.spawn(poll::follow(transport.client(address, ""), latest.clone(), offset, every));
+            watch.runtime.spawn(poll::follow(client, latest.clone(), offset, every));
         }
         Ok(watch)
     }

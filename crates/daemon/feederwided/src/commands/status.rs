@@ -1,16 +1,16 @@
 //! `feederwided status`
 
-use crate::exit::{Exit, bad_input};
+use crate::access::{Access, WITHHELD};
+use crate::exit::Exit;
 use crate::output::{self, Format};
 use anyhow::Result;
-use feederwide_client::{Client, Snapshot, Transport};
+use feederwide_client::{Client, Snapshot, ask_all};
 use feederwide_controller::Phase;
 use feederwide_model::{BusId, DeviceId, HostId, Session};
 use feederwide_node::devices::DeviceState;
 use feederwide_node::{BusStatus, Endpoint};
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 /// Which nodes to ask, and what to show.
 #[derive(clap::Args)]
@@ -22,9 +22,8 @@ pub struct Args {
     /// What to show a row for.
     #[arg(long, value_enum, default_value_t = View::Nodes)]
     show: View,
-    /// Speak HTTPS, and trust the certificates in this PEM file.
-    #[arg(long, value_name = "FILE")]
-    trust: Option<PathBuf>,
+    #[command(flatten)]
+    access: Access,
     /// How to print the rows.
     #[arg(long, value_enum, default_value_t)]
     format: Format,
@@ -43,9 +42,9 @@ enum View {
 /// Asks the nodes, and prints their answers.
 pub fn run(args: &Args) -> Result<Exit> {
     let hosts = &args.nodes;
-    let transport = Transport::trusting(args.trust.as_deref()).map_err(bad_input)?;
+    let clients = args.access.clients(None, &Vec::from_iter(hosts.iter().map(Endpoint::to_string)))?;
     let mut snapshots = Vec::new();
-    for (host, answer) in hosts.iter().zip(transport.ask_all(hosts, Client::snapshot)?) {
+    for (host, answer) in hosts.iter().zip(ask_all(clients, Client::snapshot)?) {
         match answer {
             Ok(snapshot) => snapshots.push(snapshot),
             Err(error) => output::progress(&format!("{host} does not answer: {error:#}")),
@@ -61,6 +60,9 @@ pub fn run(args: &Args) -> Result<Exit> {
             output::print(&Vec::from_iter(snapshots.iter().flat_map(ShardRow::all_of)), args.format)
         }
     }?;
+    if snapshots.iter().any(Snapshot::is_withheld) {
+        output::progress(WITHHELD);
+    }
     let is_well = snapshots.len() == hosts.len() && snapshots.iter().all(|node| node.problem().is_none());
     Ok(if is_well { Exit::Success } else { Exit::CheckFailed })
 }

@@ -5,12 +5,12 @@ use crate::exit::{Exit, bad_input};
 use anyhow::{Result, anyhow};
 use feederwide_node::{StoreError, check_store};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Which bundles to check.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 2 if a node would not start, and with 1 if it would lose a damaged store."
+    after_help = "Exits with 2 if a node would not start, and with 1 if it would lose a damaged store or keep no history."
 )]
 pub struct Args {
     /// The bundles. Their nodes may be running: no port is bound, and only a copy of each store is opened.
@@ -25,7 +25,7 @@ pub struct Args {
 pub fn run(args: &Args, load: Load) -> Result<Exit> {
     let mut exit = Exit::Success;
     for dir in &args.bundles {
-        let (bundle, _) = load(dir).map_err(bad_input)?;
+        let (mut bundle, _) = load(dir).map_err(bad_input)?;
         feederwide_node::validate(&bundle).map_err(bad_input)?;
         for (name, error) in feederwide_node::unresolved_peers(&bundle) {
             writeln!(io::stdout(), "warning: {}: the peer {name} does not resolve: {error}", dir.display())?;
@@ -35,6 +35,17 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         writeln!(io::stdout(), "{} is valid: {} buses, {devices} devices.", dir.display(), sites.len())?;
 
         let data_dir = args.data_dir.clone().unwrap_or_else(|| bundle.resolve(&bundle.config.data_dir));
+        bundle.config.data_dir = std::path::absolute(&data_dir)?;
+        let history = bundle.history_file();
+        let folder = history.as_deref().and_then(Path::parent);
+        if let Some(folder) = folder.filter(|folder| *folder != bundle.config.data_dir && !folder.is_dir()) {
+            exit = Exit::CheckFailed;
+            writeln!(
+                io::stdout(),
+                "{}: there is no such folder, so no history would be kept.",
+                folder.display()
+            )?;
+        }
         let finding = match check_store(&data_dir, bundle.part.fleet) {
             Ok(true) => "the store can be read".to_owned(),
             Ok(false) => "there is no store. The node would start with an empty one".to_owned(),

@@ -61,7 +61,7 @@ pub struct HistoryConfig {
     pub every_s: NonZero<u16>,
     /// At this size, the oldest samples go however young they are.
     pub most_mb: u32,
-    /// Its file, if that is not to be in the `data_dir`.
+    /// Its file, by default `history.db`. This path starts at the `data_dir`.
     pub file: Option<PathBuf>,
 }
 

@@ -24,6 +24,12 @@ impl FromStr for Endpoint {
 }
 
 impl Endpoint {
+    /// Whether it is on this machine, whatever a name server says.
+    pub fn is_loopback(&self) -> bool {
+        self.host == "localhost"
+            || self.bare_host().parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+    }
+
     /// The host without any brackets.
     pub fn bare_host(&self) -> &str {
         self.host.trim_matches(['[', ']'])

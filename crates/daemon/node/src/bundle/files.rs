@@ -1,7 +1,7 @@
 //! Reading and writing a bundle's files, with errors that name the file.
 
 use super::{BUNDLE_VERSION, NodeConfig};
-use rustls::RootCertStore;
+use crate::Trust;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
@@ -43,13 +43,14 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, BundleError> {
 }
 
 /// Reads a PEM file of one or more certificates to trust.
-pub fn read_certificates(path: &Path) -> Result<RootCertStore, BundleError> {
-    let mut roots = RootCertStore::empty();
+pub fn read_certificates(path: &Path) -> Result<Trust, BundleError> {
+    let (mut trust, mut is_empty) = (Trust::default(), true);
     for certificate in CertificateDer::pem_slice_iter(read_text(path)?.as_bytes()) {
         let certificate = certificate.map_err(|error| BundleError::new(path, error))?;
-        roots.add(certificate).map_err(|error| BundleError::new(path, error))?;
+        trust.add(certificate).map_err(|error| BundleError::new(path, error))?;
+        is_empty = false;
     }
-    if roots.is_empty() { Err(BundleError::new(path, "it holds no certificate")) } else { Ok(roots) }
+    if is_empty { Err(BundleError::new(path, "it holds no certificate")) } else { Ok(trust) }
 }
 
 /// The version is read first, so that a newer file is reported as newer and not as full of unknown keys.

@@ -6,7 +6,7 @@
 //! | `sites.json` | its own buses, and the addresses of their neighbours on other nodes |
 //! | `keys.json` | the keys of its own links (secret) |
 //! | `host-keys.json` | only with standbys: the keys that it shares with the hosts of its groups (secret) |
-//! | `token` | the credential for writes to its HTTP API (secret) |
+//! | `token` | the credential for its HTTP API (secret) |
 //!
 //! A running node reads its keys again on SIGHUP, and the whole bundle if `sites.json` has changed.
 
@@ -34,6 +34,8 @@ pub const BUNDLE_VERSION: u32 = 2;
 
 /// The file of a bundle that holds its settings.
 pub const CONFIG_FILE: &str = "node.toml";
+/// Beside the bundles: each node's token for reading, by its `host:port`.
+pub const READ_TOKENS_FILE: &str = "read-tokens.json";
 const SITES_FILE: &str = "sites.json";
 const KEYS_FILE: &str = "keys.json";
 const HOST_KEYS_FILE: &str = "host-keys.json";
@@ -51,7 +53,7 @@ pub struct Bundle {
     pub part: Part,
     /// Its keys.
     pub keys: Keys,
-    /// The bearer credential for writes.
+    /// The bearer credential of [`Role::Owner`](crate::Role::Owner).
     pub token: String,
 }
 
@@ -194,6 +196,12 @@ impl Bundle {
     /// Where a path in the settings points.
     pub fn resolve(&self, path: &Path) -> PathBuf {
         self.dir.join(path)
+    }
+
+    /// The file of its history, if it keeps one.
+    pub fn history_file(&self) -> Option<PathBuf> {
+        let file = self.config.history.as_ref()?.file.as_deref().unwrap_or("history.db".as_ref());
+        Some(self.resolve(&self.config.data_dir.join(file)))
     }
 
     /// What its host is told. `devices` are the timings of its driver, if it has one.

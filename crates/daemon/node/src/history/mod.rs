@@ -40,8 +40,9 @@ pub(crate) struct History {
 impl History {
     /// Begins to take samples, if the bundle asks for a history.
     pub fn start(bundle: &Bundle, engine: &Handle, tasks: &mut JoinSet<()>) -> std::io::Result<Option<Self>> {
-        let Some(config) = bundle.config.history.clone() else { return Ok(None) };
-        let path = bundle.resolve(&config.file.clone().unwrap_or(bundle.config.data_dir.join("history.db")));
+        let Some((config, path)) = bundle.config.history.clone().zip(bundle.history_file()) else {
+            return Ok(None);
+        };
         let every = Duration::from_secs(config.every_s.get().into());
         let (jobs, queue) = sync_channel(QUEUED_JOBS_MAX);
         let history = Self { jobs, turn: Arc::new(Semaphore::new(1)), lost: Arc::default() };

@@ -21,14 +21,22 @@ const LABELLED_LINKS_MAX: usize = 64;
 
 type Labels = Vec<(&'static str, String)>;
 
-pub(super) fn render(node: &NodeStatus, buses: &[BusStatus], lost_samples: Option<u64>) -> String {
+/// Without the `details`, no series names a line or has a power, a voltage or an excess.
+pub(super) fn render(
+    node: &NodeStatus,
+    buses: &[BusStatus],
+    lost_samples: Option<u64>,
+    details: bool,
+) -> String {
     let mut page = Page(Registry::with_prefix("feederwide"));
     page.process(node);
     page.sessions(node, buses);
     page.setpoints(node, buses);
     page.devices(node, buses);
-    page.powers(buses);
-    page.links(node, buses);
+    if details {
+        page.powers(buses);
+    }
+    page.links(node, buses, details);
     page.datagrams(node.datagrams, buses);
     if let Some(failover) = &node.failover {
         page.failover(failover);
@@ -89,13 +97,6 @@ impl Page {
         let gaps = applied().filter(|applied| applied.is_unproved).filter_map(|applied| applied.gap_share);
         self.gauge("unproved_gap_ratio", "How far from the optimum the cost of those can be", gaps);
         self.count("exceeded_limits", "Limits that the setpoints in force exceed", node.exceeded_limits);
-        let excesses = buses.iter().flat_map(|bus| {
-            let labels = |limit: Limit| vec![("bus", bus.bus.to_string()), ("limit", limit.to_string())];
-            let exceeded = bus.applied.iter().flat_map(|applied| &applied.exceeded);
-            exceeded.map(move |one| (labels(one.limit), one.excess))
-        });
-        let help = "By how much at most, in per unit or as a share of a rating";
-        self.gauges("limit_excess_ratio", help, excesses);
     }
 
     fn devices(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
@@ -110,6 +111,15 @@ impl Page {
         self.count("fallback_problem_devices", "Devices that would not keep their fallback cap", uncapped);
         let failures = devices().map(|device| device.failures).sum();
         self.counter("device_failures", "Visits to devices that went wrong", failures);
+        if buses.iter().any(|bus| !bus.devices.is_empty()) {
+            let shedding = Powers::of(buses).shedding_devices;
+            self.count("shedding_devices", "Inverters that an overloaded line holds down", shedding);
+        }
+        let meters = || buses.iter().filter_map(|bus| bus.meter);
+        if meters().next().is_some() {
+            let states = each("meter", |state| meters().filter(|&meter| meter == state).count() as f64);
+            self.gauges("meters", "Meters that have given a reading, by state", states);
+        }
     }
 
     fn powers(&mut self, buses: &[BusStatus]) {
@@ -122,21 +132,19 @@ impl Page {
         self.gauge("highest_voltage_pu", "The highest voltage that is measured", powers.highest_v_pu);
         let loading = powers.highest_loading_share;
         self.gauge("loading_ratio", "The highest measured current, over its rating", loading);
-        if buses.iter().any(|bus| !bus.devices.is_empty()) {
-            let shedding = powers.shedding_devices;
-            self.count("shedding_devices", "Inverters that an overloaded line holds down", shedding);
-        }
-        let meters = || buses.iter().filter_map(|bus| bus.meter);
-        if meters().next().is_some() {
-            let states = each("meter", |state| meters().filter(|&meter| meter == state).count() as f64);
-            self.gauges("meters", "Meters that have given a reading, by state", states);
-        }
+        let excesses = buses.iter().flat_map(|bus| {
+            let labels = |limit: Limit| vec![("bus", bus.bus.to_string()), ("limit", limit.to_string())];
+            let exceeded = bus.applied.iter().flat_map(|applied| &applied.exceeded);
+            exceeded.map(move |one| (labels(one.limit), one.excess))
+        });
+        let help = "By how much at most, in per unit or as a share of a rating";
+        self.gauges("limit_excess_ratio", help, excesses);
     }
 
-    fn links(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
+    fn links(&mut self, node: &NodeStatus, buses: &[BusStatus], details: bool) {
         self.count("links_down", "Link ends whose neighbour is not heard", node.links_down);
         let mut by_link = |name, help, value: fn(&LinkStatus) -> Option<f64>| {
-            if links_of(buses).count() > LABELLED_LINKS_MAX {
+            if !details || links_of(buses).count() > LABELLED_LINKS_MAX {
                 return self.gauge(name, help, links_of(buses).filter_map(value));
             }
             let labels =

@@ -1,15 +1,21 @@
 //! The HTTP API: forecasts in, status out. `openapi.yaml` describes it, and `docs/operate/publishing.md` explains it.
 
+mod access;
 mod connections;
 mod metrics;
+mod reading;
 mod server;
+mod trust;
 
-pub use server::{listen, tls_client};
+pub use access::Role;
+pub use server::listen;
 pub(crate) use server::{serve, tls_acceptor};
+pub use trust::Trust;
 
+use crate::engine::Engine;
 use crate::forecast::{Heading, Intake, NotTaken, Submission};
 use crate::history::{History, Span, Unanswered};
-use crate::{Bundle, BusStatus, NodeStatus};
+use crate::{Bundle, BusStatus};
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -21,18 +27,45 @@ use axum::{Extension, Json, Router};
 use connections::Authenticated;
 use feederwide_controller::{ForecastError, ForecastKind};
 use feederwide_model::BusId;
+use reading::Ration;
+use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use subtle::ConstantTimeEq;
 
 struct Api {
     intake: Arc<Intake>,
     history: Option<History>,
     token: String,
+    strangers: Ration,
+    others: Ration,
+}
+
+const JSON: &str = "application/json";
+
+impl Api {
+    fn ration_of(&self, role: Role) -> &Ration {
+        if role == Role::Stranger { &self.strangers } else { &self.others }
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        role: Role,
+        make: impl FnOnce(&Engine) -> T + Send + 'static,
+    ) -> T {
+        self.ration_of(role).ask(&self.intake.engine, make).await
+    }
+
+    fn answer(&self, role: Role, content_type: &'static str, bytes: Vec<u8>) -> Result<Response, Problem> {
+        let busy =
+            || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "other clients have not read their answers yet");
+        let body = self.ration_of(role).hold(bytes).ok_or_else(busy)?;
+        Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+    }
 }
 
 pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<History>) -> Router {
-    let api = Arc::new(Api { intake, history, token: bundle.token.clone() });
+    let (strangers, others) = (Ration::one_part_in(10), Ration::one_part_in(4));
+    let api = Arc::new(Api { intake, history, token: bundle.token.clone(), strangers, others });
     Router::new()
         .route("/v1/status", get(node_status))
         .route("/v1/buses", get(all_buses))
@@ -47,60 +80,100 @@ pub(crate) fn routes(bundle: &Bundle, intake: Arc<Intake>, history: Option<Histo
         .route("/metrics", get(all_metrics))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, "there is no such path; try /v1/status"))
         .layer(DefaultBodyLimit::max(api.intake.bytes_max()))
-        .layer(middleware::from_fn_with_state(Arc::clone(&api), guard_writes))
+        .layer(middleware::from_fn_with_state(Arc::clone(&api), guard))
         .with_state(api)
 }
 
-/// Every method but GET and HEAD needs the credential, whatever its path, before its body is read.
-async fn guard_writes(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+/// Finds the client's role. Every method but GET and HEAD needs the right to post, whatever its path, before its body is read.
+async fn guard(State(api): State<Arc<Api>>, mut request: Request, next: Next) -> Result<Response, Problem> {
     let credential = request.headers().get(header::AUTHORIZATION).map(|value| value.as_bytes());
-    let token = credential.and_then(|value| value.strip_prefix(b"Bearer "));
-    let has_token = token.is_some_and(|token| token.ct_eq(api.token.as_bytes()).into());
-    if has_token && let Some(connection) = request.extensions().get::<Authenticated>() {
+    let role = Role::of(credential, &api.token);
+    let role = role.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, "that is no token of this node"))?;
+    if !(role.may_post() || matches!(*request.method(), Method::GET | Method::HEAD)) {
+        let problem = "a write needs `Authorization: Bearer TOKEN`, with the node's token or the publisher's";
+        return Err(Problem::new(StatusCode::UNAUTHORIZED, problem));
+    }
+    if let Some(connection) = request.extensions().get::<Authenticated>().filter(|_| role != Role::Stranger) {
         connection.set();
     }
-    if has_token || matches!(*request.method(), Method::GET | Method::HEAD) {
-        return next.run(request).await;
+    request.extensions_mut().insert(role);
+    Ok(next.run(request).await)
+}
+
+async fn node_status(
+    State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
+) -> Result<Response, Problem> {
+    let mut status = api.ask(role, Engine::status).await;
+    if !role.sees_details() {
+        status.reason = access::withheld(&status.reason);
     }
-    let problem = Problem::new(StatusCode::UNAUTHORIZED, "a write needs `Authorization: Bearer TOKEN`");
-    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+    api.answer(role, JSON, to_json(&status))
 }
 
-async fn node_status(State(api): State<Arc<Api>>) -> Json<NodeStatus> {
-    Json(api.intake.engine.ask(|engine| engine.status()).await)
+async fn all_buses(
+    State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
+) -> Result<Response, Problem> {
+    let make = move |engine: &Engine| {
+        let mut buses = engine.bus_statuses(None);
+        // The order of a bundle's buses could tell of their lines.
+        buses.sort_by_key(|bus| bus.bus);
+        let each = Vec::from_iter(buses.iter().map(|bus| bus_for(role, bus)));
+        [b"[", &each.join(&b',')[..], b"]"].concat()
+    };
+    api.answer(role, JSON, api.ask(role, make).await)
 }
 
-async fn all_buses(State(api): State<Arc<Api>>) -> Json<Vec<BusStatus>> {
-    Json(api.intake.engine.ask(|engine| engine.bus_statuses(None)).await)
-}
-
-async fn all_metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
-    let (node, buses) = api.intake.engine.ask(|engine| (engine.status(), engine.bus_statuses(None))).await;
+async fn all_metrics(
+    State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
+) -> Result<Response, Problem> {
     let lost_samples = api.history.as_ref().map(History::lost_samples);
-    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::render(&node, &buses, lost_samples))
+    let make = move |engine: &Engine| {
+        metrics::render(&engine.status(), &engine.bus_statuses(None), lost_samples, role.sees_details())
+    };
+    api.answer(role, metrics::CONTENT_TYPE, api.ask(role, make).await.into())
 }
 
 async fn history_csv(
     State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
     span: Result<Query<Span>, QueryRejection>,
-) -> Result<impl IntoResponse, Problem> {
+) -> Result<Response, Problem> {
+    if role == Role::Stranger {
+        return Err(Problem::new(
+            StatusCode::UNAUTHORIZED,
+            "the history needs `Authorization: Bearer TOKEN`",
+        ));
+    }
     let Query(span) = span.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
     let absent = || Problem::new(StatusCode::NOT_FOUND, "this node's node.toml has no [history]");
     let text = api.history.as_ref().ok_or_else(absent)?.csv(span).await.map_err(|error| match error {
         Unanswered::TooLong => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         _ => Problem::new(StatusCode::SERVICE_UNAVAILABLE, error),
     })?;
-    Ok(([(header::CONTENT_TYPE, "text/csv")], text))
+    api.answer(role, "text/csv", text.into())
 }
 
 async fn one_bus(
     State(api): State<Arc<Api>>,
+    Extension(role): Extension<Role>,
     bus: Result<Path<BusId>, PathRejection>,
-) -> Result<Json<BusStatus>, Problem> {
+) -> Result<Response, Problem> {
     let Path(bus) = bus.map_err(|bad| Problem::new(bad.status(), bad.body_text()))?;
-    let found = api.intake.engine.ask(move |engine| engine.bus_statuses(Some(bus))).await.pop();
+    let found =
+        api.ask(role, move |engine| engine.bus_statuses(Some(bus)).pop().map(|bus| bus_for(role, &bus)));
     let absent = || Problem::new(StatusCode::NOT_FOUND, format!("bus {bus} is not on this node"));
-    found.map(Json).ok_or_else(absent)
+    api.answer(role, JSON, found.await.ok_or_else(absent)?)
+}
+
+fn bus_for(role: Role, bus: &BusStatus) -> Vec<u8> {
+    if role.sees_details() { to_json(bus) } else { to_json(&access::health_of(bus)) }
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("plain data always serialises")
 }
 
 /// Gives each bus its share, and answers once that is saved. The `heading` is needed only with CSV.
@@ -151,6 +224,8 @@ impl From<NotTaken> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        (self.status, Json(json!({ "error": self.error }))).into_response()
+        let challenge =
+            (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.status, challenge, Json(json!({ "error": self.error }))).into_response()
     }
 }

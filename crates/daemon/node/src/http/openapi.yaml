@@ -5,6 +5,9 @@ info:
   description: >-
     Each node takes forecasts for its own buses, and shows their status. Powers are in kW and kvar, positive into the
     network for devices and out of it for loads. Prices are per MWh. Counters start from zero when the node starts.
+    Without a token, or with the publisher's, answers leave out lines, limits and powers. A wrong token gets 401, and a
+    long answer 503 while other clients have not read theirs.
+security: [{}, { token: [] }]
 servers:
   - url: http://127.0.0.1:7400
 paths:
@@ -87,6 +90,7 @@ paths:
     get:
       operationId: getHistory
       summary: What each device was told, and what was measured
+      security: [{ token: [] }]
       parameters:
         - { in: query, name: since_unix_s, schema: { type: number } }
         - { in: query, name: until_unix_s, schema: { type: number } }
@@ -95,7 +99,7 @@ paths:
         "200":
           description: A row for each device and meter at each sample, from since_unix_s and before until_unix_s.
           content: { text/csv: { schema: { type: string } } }
-        default: { $ref: "#/components/responses/Problem", description: "400 for a wrong query, 404 if it keeps no history, 422 if the answer is too long, and 503 if the disk fails or is slow." }
+        default: { $ref: "#/components/responses/Problem", description: "400 for a wrong query, 401 without a token, 404 if it keeps no history, 422 if the answer is too long, and 503 if the disk fails or is slow." }
   /v1/openapi.yaml:
     get:
       operationId: getDescription
@@ -110,7 +114,7 @@ paths:
         "200": { description: OpenMetrics 1.0., content: { application/openmetrics-text: {} } }
 components:
   securitySchemes:
-    token: { type: http, scheme: bearer, description: The text of the bundle's token file. }
+    token: { type: http, scheme: bearer, description: "The text of the bundle's token file, which allows everything. That in tokens.json allows posts and the history, and that in read-tokens.json all reading." }
   responses:
     Problem:
       description: What is wrong, in words.
@@ -230,8 +234,9 @@ components:
             busy_s: { type: number }
     Bus:
       type: object
-      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, tree, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices, links]
+      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, tree, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices]
       properties:
+        is_withheld: { const: true, description: "For want of a token, its links, setpoints, positions, limits and measurements are left out, and its reasons and problems say only that there is one." }
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
         forecast: { type: integer, description: The session of its newest real forecast. }

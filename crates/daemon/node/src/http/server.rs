@@ -29,17 +29,8 @@ const WAITING_MAX: u32 = 4096;
 
 /// The cryptography for TLS, at both ends.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, and is far lighter to build and run")]
-fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+pub(super) fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
-}
-
-/// The settings of a TLS client that trusts only these certificates.
-pub fn tls_client(trusted: rustls::RootCertStore) -> rustls::ClientConfig {
-    rustls::ClientConfig::builder_with_provider(crypto_provider())
-        .with_safe_default_protocol_versions()
-        .expect("the provider has the default versions")
-        .with_root_certificates(trusted)
-        .with_no_client_auth()
 }
 
 pub(crate) fn tls_acceptor(bundle: &Bundle) -> Result<Option<TlsAcceptor>, BundleError> {

@@ -5,7 +5,7 @@ mod subscription;
 pub(crate) use subscription::take_forecasts;
 pub use subscription::{Arrival, Subscription};
 
-use crate::{BundleError, Endpoint, ForecastKind, files, tls_client};
+use crate::{BundleError, Endpoint, ForecastKind, files};
 use feederwide_model::{HostId, Session};
 use rumqttc::{AsyncClient, EventLoop, MqttOptions, TlsConfiguration, Transport};
 use serde::{Deserialize, Serialize};
@@ -89,9 +89,9 @@ pub struct Broker {
 }
 
 impl Broker {
-    /// The broker at `endpoint`, which must show one of the certificates in the PEM file, or one that they signed.
+    /// The broker at `endpoint`, which must show one of the certificates in the PEM file, or one that an authority among them signed.
     pub fn new(endpoint: Endpoint, certificate: &Path) -> Result<Self, BundleError> {
-        let tls = tls_client(files::read_certificates(certificate)?);
+        let tls = files::read_certificates(certificate)?.into_client();
         Ok(Self { endpoint, tls: Arc::new(tls) })
     }
 

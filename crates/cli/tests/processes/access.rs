@@ -1,0 +1,143 @@
+//! What a stranger, a publisher and a bad host can learn and do.
+
+use crate::host::{Host, run_session};
+use crate::publish::publish;
+use crate::support::{Bench, assert_says, unix_s, wait_until};
+use serde_json::Value;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+
+fn token_in(bench: &Bench, file: &str, key: &str) -> String {
+    serde_json::from_str::<Value>(&bench.read(file)).unwrap()[key].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn lines_and_powers_are_shown_only_to_a_reader_and_a_reader_cannot_post() {
+    let bench = Bench::new(2);
+    let hosts = bench.provision(2, "--links lan");
+    hosts[0].edit("node.toml", |text| text + "\n[history]\n");
+    crate::host::start_all(&hosts);
+    run_session(&hosts, 1);
+    let host = &hosts[0];
+    let publisher = token_in(&bench, "bundles/tokens.json", host.name());
+    let reader = token_in(&bench, "bundles/read-tokens.json", &host.address);
+    for path in ["/v1/buses", "/v1/buses/0", "/metrics"] {
+        let tells = |token| {
+            let (status, text) = host.get_with(token, path);
+            assert_eq!(status, 200, "{text}");
+            ["\"neighbour\"", "neighbour=", "_kw", "_pu"].iter().any(|part| text.contains(part))
+        };
+        assert_eq!(["", &publisher, &reader, &host.token].map(tells), [false, false, true, true], "{path}");
+    }
+    let history = |token| host.get_with(token, "/v1/history.csv").0;
+    assert_eq!(["", &hosts[1].token, &publisher, &reader].map(history), [401, 401, 200, 200]);
+    let mut client = host.clone();
+    client.token = reader;
+    assert_eq!(client.post("", "application/json", &host.forecast(2)).0, 401);
+
+    // Without a token, `status` still tells whether all is well, and the alerts have their metrics.
+    std::fs::remove_file(bench.path("bundles/read-tokens.json")).unwrap();
+    let status = format!("feederwided status {}", host.address);
+    assert_says(&bench.succeed(&status), "without its token");
+    let metrics = host.get_with("", "/metrics").1;
+    let words =
+        include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_alphabetic() && c != '_');
+    let all = host.text("/metrics");
+    words
+        .filter(|word| word.starts_with("feederwide_") && all.contains(word))
+        .for_each(|name| assert_says(&metrics, name));
+    hosts[1].kill();
+    wait_until("it has a problem", || bench.output(&status).status.code() == Some(1));
+}
+
+#[test]
+fn answers_that_nobody_reads_take_a_bounded_amount_of_memory() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    host.edit("node.toml", |text| text + "\n[history]\n");
+    std::fs::create_dir(host.path("data")).unwrap();
+    let fill = "import sqlite3, sys, time; db = sqlite3.connect(sys.argv[1]); \
+        db.execute('CREATE TABLE history (unix_s, bus, c, d, e, f, g, h, i, j, k, l, m)'); \
+        db.executemany('INSERT INTO history (unix_s, d) VALUES (?, ?)', [(time.time(), 'x' * 10000)] * 2000); db.commit()";
+    assert!(
+        Command::new("python3")
+            .args(["-c", fill])
+            .arg(host.path("data/history.db"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    host.start();
+    let ask = |_| {
+        let mut client = TcpStream::connect(&host.address).unwrap();
+        write!(client, "GET /v1/history.csv HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", host.token)
+            .unwrap();
+        client.read_exact(&mut [0]).unwrap();
+        client
+    };
+    let (before, unread) = (host.resident_mb(), Vec::from_iter((0..20).map(ask)));
+    assert!(host.resident_mb() < before + 200, "{} MB after {before}", host.resident_mb());
+    host.run_session(1);
+    drop(unread);
+    wait_until("there is room again", || host.text("/v1/history.csv").len() > 20_000_000);
+}
+
+/// Answers every request at a host's address with this text.
+fn pose_as(host: &Host, text: String) {
+    let listener = TcpListener::bind(&host.address).unwrap();
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            BufReader::new(&client).lines().map_while(Result::ok).find(String::is_empty);
+            _ = write!(client, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{text}", text.len());
+        }
+    });
+}
+
+#[test]
+fn a_hosts_history_counts_only_for_its_own_plants() {
+    let bench = Bench::new(1);
+    let hosts = bench.provision(2, "--links lan");
+    let sites: Value = serde_json::from_str(&hosts[0].read("sites.json")).unwrap();
+    let own = sites["sites"].as_array().unwrap().iter().flat_map(|site| site["devices"].as_array().unwrap());
+    let own = own.filter(|device| device["kind"] == "solar").count();
+    let devices = bench.read("case/devices.csv");
+    let plants = Vec::from_iter(
+        devices.lines().filter(|row| row.contains("solar")).filter_map(|row| row.split(',').next()),
+    );
+    assert!(0 < own && own < plants.len());
+    let rows = plants.iter().map(|plant| format!("{},{plant},0\n", unix_s() - 60.0));
+    pose_as(&hosts[0], "unix_s,device,p_kw\n".to_owned() + &String::from_iter(rows));
+    let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 1)), 1);
+    assert_says(&said, &format!("\n{own} solar plants are planned"));
+}
+
+#[test]
+fn publish_speaks_to_other_machines_only_with_tls() {
+    let bench = Bench::new(1);
+    bench.write("hosts", "ash.invalid\nelm.invalid");
+    bench.succeed("provision case --hosts hosts --broker 127.0.0.1");
+    for options in ["--wait-s 0", "--wait-s 0 --history --broker broker"] {
+        bench.refuses(&format!("{} {options}", publish(&bench, 1)), "Give --trust");
+    }
+    bench.refuses(
+        &format!("{} --history --broker broker --trust none.pem", publish(&bench, 1)),
+        "none.pem: No such file",
+    );
+}
+
+#[test]
+fn the_documented_history_is_kept_in_the_data_folder() {
+    let manual = include_str!("../../../../docs/operate/monitoring.md");
+    let table = manual.split("```toml").find(|block| block.starts_with("\n[history]")).unwrap();
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    host.edit("node.toml", |text| text + table.split("```").next().unwrap());
+    let _node = bench.start(&format!("feederwided run {} --data-dir state", host.bundle));
+    wait_until("it answers", || host.get_with(&host.token, "/v1/history.csv").0 == 200);
+    assert!(bench.path("state/history.db").exists());
+    let validate = format!("feederwided validate {} --data-dir state", host.bundle);
+    bench.succeed(&validate);
+    host.edit("node.toml", |text| text.replace("history.db", "nowhere/history.db"));
+    assert_says(&bench.exits(&validate, 1), "no history would be kept");
+}

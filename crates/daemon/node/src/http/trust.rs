@@ -1,0 +1,150 @@
+//! Which servers a TLS client believes.
+//!
+//! rustls lets every certificate that it is given vouch for others, whatever the certificate itself says. A fleet's
+//! file has one of each host, so each host could then pose as all the others.
+
+use super::server::crypto_provider;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// Certificates to trust. An authority's vouches for those that it has signed, and any other only for itself.
+#[derive(Debug)]
+pub struct Trust {
+    authorities: RootCertStore,
+    /// Each with a store of itself alone.
+    servers: HashMap<Vec<u8>, RootCertStore>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl Default for Trust {
+    fn default() -> Self {
+        let algorithms = crypto_provider().signature_verification_algorithms;
+        Self { authorities: RootCertStore::empty(), servers: HashMap::new(), algorithms }
+    }
+}
+
+impl Trust {
+    pub(crate) fn add(&mut self, certificate: CertificateDer) -> Result<(), Error> {
+        if is_authority(&certificate) == Some(true) {
+            return self.authorities.add(certificate);
+        }
+        self.servers.entry(certificate.to_vec()).or_insert_with(RootCertStore::empty).add(certificate)
+    }
+
+    /// The settings of a client that trusts only these.
+    pub fn into_client(self) -> ClientConfig {
+        ClientConfig::builder_with_provider(crypto_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider has the default versions")
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(self))
+            .with_no_client_auth()
+    }
+}
+
+impl ServerCertVerifier for Trust {
+    fn verify_server_cert(
+        &self,
+        shown: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let anchors = self.servers.get(shown.as_ref()).unwrap_or(&self.authorities);
+        let check = |anchors| {
+            let shown = ParsedCertificate::try_from(shown)?;
+            verify_server_cert_signed_by_trust_anchor(
+                &shown,
+                anchors,
+                intermediates,
+                now,
+                self.algorithms.all,
+            )?;
+            verify_server_name(&shown, name)
+        };
+        // A file may hold a whole chain: a server's certificate, and the authority that signed it.
+        check(anchors).or_else(|error| check(&self.authorities).or(Err(error)))?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        shown: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls12_signature(message, shown, signature, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        shown: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, shown, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+/// What its basic constraints say, if it has any (RFC 5280, 4.1 and 4.2.1.9).
+fn is_authority(certificate: &[u8]) -> Option<bool> {
+    const EXTENSIONS: u8 = 0xa3;
+    const BASIC_CONSTRAINTS: (u8, &[u8]) = (0x06, &[0x55, 0x1d, 0x13]);
+    const TRUE: (u8, &[u8]) = (0x01, &[0xff]);
+    let first = |bytes| elements(bytes).next();
+    let signed = first(first(certificate)?.1)?.1;
+    let extensions = first(elements(signed).find(|(tag, _)| *tag == EXTENSIONS)?.1)?.1;
+    let constraints = elements(extensions).find(|(_, fields)| first(fields) == Some(BASIC_CONSTRAINTS))?.1;
+    Some(first(first(elements(constraints).last()?.1)?.1)? == TRUE)
+}
+
+/// The tag and the content of each DER element in a run of them.
+fn elements(mut bytes: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let (&[tag, size], rest) = bytes.split_first_chunk()?;
+        let (digits, rest) = rest.split_at_checked(usize::from(size.saturating_sub(0x80)))?;
+        let long = digits.iter().fold(0, |length, &digit| length << 8 | usize::from(digit));
+        let (content, rest) = rest.split_at_checked(if size < 0x80 { size.into() } else { long })?;
+        bytes = rest;
+        Some((tag, content))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rcgen::{BasicConstraints, CertificateParams, IsCa, Issuer, KeyPair};
+
+    #[test]
+    fn only_an_authority_vouches_for_others() {
+        for is_ca in [IsCa::NoCa, IsCa::ExplicitNoCa, IsCa::Ca(BasicConstraints::Unconstrained)] {
+            let [mut ash, elm] =
+                ["ash", "elm"].map(|name| CertificateParams::new([name.to_owned()]).unwrap());
+            let is_authority = matches!(is_ca, IsCa::Ca(_));
+            ash.is_ca = is_ca;
+            let key = KeyPair::generate().unwrap();
+            let own = ash.self_signed(&key).unwrap();
+            let signed = elm.signed_by(&KeyPair::generate().unwrap(), &Issuer::new(ash, key)).unwrap();
+            let mut trust = Trust::default();
+            trust.add(own.der().clone()).unwrap();
+            let passes = |shown: &rcgen::Certificate, name: &str| {
+                let (name, chain) = (name.try_into().unwrap(), [own.der().clone()]);
+                trust.verify_server_cert(shown.der(), &chain, &name, &[], UnixTime::now()).is_ok()
+            };
+            assert_eq!(passes(&signed, "elm"), is_authority);
+            assert!(is_authority || passes(&own, "ash"));
+            assert!(!passes(&own, "elm") && !passes(&signed, "ash"));
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# Unread answers filled a node's memory
+
+H5.
+
+**Seen.** A client without a token asked for the history 32 times and read nothing. The node grew from 13 MB to 1,015 MB.
+
+**Cause.** An answer's turn ended when it had been made, and not when it had been sent. Nothing limited the time that readers took from the controllers' thread either.
+
+**Fix.** The history needs a token. Every long answer keeps its room in a ration of 66 MB until it has been sent, and each answer is followed by a pause in proportion to the processor time that it took (`http/reading.rs`).
+Clients with and without a token have a ration each.
+
+**Tests.** `answers_that_nobody_reads_take_a_bounded_amount_of_memory` and `readers_get_only_their_share_of_the_thread`.
+
+**Cost.** A slow reader can make others of its kind get 503 for long answers, for up to 60 s at a time.
