@@ -224,7 +224,7 @@ impl Engine {
             !self.host.is_newer_than(&config),
             "failed to reload: the bundle is older than the one that is running. To undo a change, use `feederwide change`"
         );
-        let routes = Routes::new(&bundle)?;
+        let routes = Routes::new(&bundle, Some(&self.wire.routes))?;
         self.turn();
         self.wire.scheduler.reload()?;
         self.wire.routes = routes;

@@ -91,7 +91,8 @@ impl Wire {
     pub fn bind(bundle: &Bundle, scheduler: Option<Box<dyn Scheduler>>) -> Result<Self> {
         let address = bundle.config.links.listen;
         let socket = open_socket(address).with_context(|| format!("failed to bind UDP {address}"))?;
-        let (routes, scheduler) = (Routes::new(bundle)?, scheduler.unwrap_or_else(|| Box::new(AsAsked)));
+        let (routes, scheduler) =
+            (Routes::new(bundle, None)?, scheduler.unwrap_or_else(|| Box::new(AsAsked)));
         let counters = WireCounters::default();
         Ok(Self { socket, routes, scheduler, schedule: BTreeMap::new(), scheduled: 0, counters })
     }

@@ -18,13 +18,21 @@ pub(crate) struct Routes {
     /// Where the neighbour on each link may be running, with that host's number unless both buses are in one shard.
     pub(super) links: HashMap<Address, Vec<(Option<HostId>, Destination)>>,
     pub(super) hosts: HashMap<HostId, Peer>,
+    /// The same peers, by `host:port`.
+    pub(super) named: HashMap<String, Peer>,
 }
 
 impl Routes {
-    pub fn new(bundle: &Bundle) -> Result<Self> {
+    /// A name keeps the address that it had in the `former` routes, since the name server may be out of reach by now.
+    pub fn new(bundle: &Bundle, former: Option<&Self>) -> Result<Self> {
         let (part, own) = (&bundle.part, bundle.config.links.listen);
-        let look_up = |(host, address)| Ok((host, Peer::at(address, own)?));
-        let hosts: HashMap<_, _> = part.host_addresses().into_iter().map(look_up).collect::<Result<_>>()?;
+        let (mut hosts, mut named) = (HashMap::new(), HashMap::new());
+        for (host, address) in part.host_addresses() {
+            let known = former.and_then(|former| former.named.get(address)).cloned();
+            let peer = known.map_or_else(|| Peer::at(address, own), Ok)?;
+            hosts.insert(host, peer.clone());
+            named.insert(address.to_owned(), peer);
+        }
         let shard_of = part.shard_of();
         let destinations = |Address { to, from }| match &part.failover {
             Some(plan) if shard_of.get(&to) != shard_of.get(&from) => {
@@ -38,6 +46,6 @@ impl Routes {
             .sites
             .iter()
             .flat_map(|site| site.neighbours.iter().map(|&to| Address { to, from: site.bus }));
-        Ok(Self { links: links.map(|address| (address, destinations(address))).collect(), hosts })
+        Ok(Self { links: links.map(|address| (address, destinations(address))).collect(), hosts, named })
     }
 }

@@ -59,3 +59,16 @@ async fn a_scheduler_decides_for_links_inside_the_process_too() {
     assert_eq!(delivered_by(&mut wire, Duration::from_secs(1)), [7]);
     assert_eq!(wire.counters.sent, 20, "every copy to another process is really sent");
 }
+
+#[tokio::test]
+async fn a_reload_keeps_the_address_of_a_name_that_no_longer_resolves() {
+    let (mut former, socket) = wire(None);
+    let (name, known) = ("ash.invalid:7400".to_owned(), former.routes.hosts[&HostId(1)].clone());
+    former.routes.named.insert(name.clone(), known);
+    let candidates = [(BusId(3), vec![HostId(1)])].into();
+    let failover = Some(FailoverPlan { candidates, ..FailoverPlan::default() });
+    let bundle = Bundle::for_test(Part { peers: [(BusId(3), name)].into(), failover, ..Part::default() });
+    let once = Routes::new(&bundle, Some(&former.routes)).unwrap();
+    let twice = Routes::new(&bundle, Some(&once)).unwrap();
+    assert_eq!(twice.hosts[&HostId(1)].address(), socket.local_addr().ok());
+}
