@@ -16,7 +16,8 @@ use feederwide_controller::Slot;
 use feederwide_model::BusId;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
@@ -38,9 +39,18 @@ pub struct StoreCounters {
 }
 
 /// Changes, and how many records had been written by the last of them.
+#[derive(Default)]
 struct Batch {
     changes: Changes,
     written: u64,
+}
+
+impl Batch {
+    /// Newer changes replace older ones to the same slot, so a disk that refuses or hangs leaves a bounded backlog.
+    fn take_from(&mut self, newer: &mut Self) {
+        self.changes.extend(std::mem::take(&mut newer.changes));
+        self.written = newer.written;
+    }
 }
 
 /// What the thread reports after each attempt.
@@ -52,9 +62,10 @@ struct Progress {
 
 /// The event loop's end of the store.
 pub(crate) struct Store {
-    open: Changes,
-    written: u64,
-    batches: Sender<Batch>,
+    open: Batch,
+    /// What the thread has not begun on.
+    waiting: Arc<Mutex<Batch>>,
+    wake: SyncSender<()>,
     progress: watch::Receiver<Progress>,
 }
 
@@ -62,24 +73,25 @@ impl Store {
     /// Opens the store in `dir`, and returns what it holds for this `fleet`.
     pub fn open(dir: &Path, fleet: u32) -> Result<(Self, Saved)> {
         let (database, saved) = Database::open(dir, fleet)?;
-        let (batches, queue) = mpsc::channel();
+        let ((wake, woken), waiting) = (mpsc::sync_channel(1), Arc::<Mutex<Batch>>::default());
+        let shared = Arc::clone(&waiting);
         let (report, progress) = watch::channel(Progress::default());
         thread::Builder::new()
             .name("store".to_owned())
-            .spawn(move || commit_groups(database, &queue, &report))
+            .spawn(move || commit_groups(database, &shared, &woken, &report))
             .context("failed to start the store's thread")?;
-        Ok((Self { open: Changes::new(), written: 0, batches, progress }, saved))
+        Ok((Self { open: Batch::default(), waiting, wake, progress }, saved))
     }
 
     /// Adds one record to the next batch.
     pub fn write(&mut self, bus: BusId, slot: Slot, record: Vec<u8>) {
-        self.open.insert((bus, slot), record);
-        self.written += 1;
+        self.open.changes.insert((bus, slot), record);
+        self.open.written += 1;
     }
 
     /// How many records have been written so far.
     pub fn written(&self) -> u64 {
-        self.written
+        self.open.written
     }
 
     /// Waits until all of those are durable.
@@ -95,9 +107,9 @@ impl Store {
 
     /// Hands the batch to the disk.
     pub fn submit(&mut self) {
-        if !self.open.is_empty() {
-            let batch = Batch { changes: std::mem::take(&mut self.open), written: self.written };
-            self.batches.send(batch).expect(THREAD_LIVES);
+        if !self.open.changes.is_empty() {
+            self.waiting.lock().expect(THREAD_LIVES).take_from(&mut self.open);
+            assert_ne!(self.wake.try_send(()), Err(TrySendError::Disconnected(())), "{THREAD_LIVES}");
         }
     }
 
@@ -111,15 +123,19 @@ impl Store {
     }
 }
 
-/// While the disk refuses, newer changes replace older ones to the same slot, so the backlog stays bounded.
-fn commit_groups(mut database: Database, queue: &Receiver<Batch>, report: &watch::Sender<Progress>) {
+fn commit_groups(
+    mut database: Database,
+    waiting: &Mutex<Batch>,
+    woken: &Receiver<()>,
+    report: &watch::Sender<Progress>,
+) {
     let mut progress = Progress::default();
-    while let Ok(mut group) = queue.recv() {
+    let gather = |group: &mut Batch| group.take_from(&mut waiting.lock().expect("merging does not panic"));
+    while woken.recv().is_ok() {
+        let mut group = Batch::default();
+        gather(&mut group);
         while progress.synced < group.written {
-            for batch in queue.try_iter() {
-                group.changes.extend(batch.changes);
-                group.written = batch.written;
-            }
+            gather(&mut group);
             if attempt(&mut database, &group.changes, &mut progress.counters) {
                 progress.synced = group.written;
             } else {
@@ -170,5 +186,19 @@ mod tests {
             std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
         }
         assert_eq!(Database::open(copy.path(), 0).unwrap().1[&BusId(1)], [(Slot(0), vec![99])]);
+    }
+
+    #[test]
+    fn a_disk_that_hangs_leaves_only_the_newest_record_of_each_slot_waiting() {
+        let ((wake, _hung), (_report, progress)) =
+            (mpsc::sync_channel(1), watch::channel(Progress::default()));
+        let mut store = Store { open: Batch::default(), waiting: Arc::default(), wake, progress };
+        for number in 0..1000_u32 {
+            store.write(BusId(1), Slot(number % 2), number.to_le_bytes().into());
+            store.submit();
+        }
+        let waiting = store.waiting.lock().unwrap();
+        assert_eq!((waiting.changes.len(), waiting.written), (2, 1000));
+        assert_eq!(waiting.changes[&(BusId(1), Slot(1))], 999_u32.to_le_bytes());
     }
 }
