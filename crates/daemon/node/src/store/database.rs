@@ -10,7 +10,8 @@
 use anyhow::{Context, Result};
 use feederwide_controller::{RECORD_VERSION, Slot};
 use feederwide_model::BusId;
-use rusqlite::{Connection, ErrorCode};
+use rusqlite::{Connection, ErrorCode, ffi};
+use rustix::io::Errno;
 use std::collections::BTreeMap;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
@@ -64,7 +65,12 @@ pub enum StoreError {
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
         use ErrorCode::{DatabaseBusy, DatabaseCorrupt, DatabaseLocked, NotADatabase, Unknown};
+        let code = error.sqlite_error().map(|error| error.extended_code.get());
         match error.sqlite_error_code() {
+            // A sector that cannot be read is damage. One that cannot be written says nothing of what is there.
+            _ if matches!(code, Some(ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS)) => {
+                Self::Damaged(error.to_string())
+            }
             Some(DatabaseBusy | DatabaseLocked) => Self::InUse,
             Some(DatabaseCorrupt | NotADatabase | Unknown) | None => Self::Damaged(error.to_string()),
             Some(_) => Self::Disk(error.to_string()),
@@ -228,8 +234,12 @@ pub fn check_store(dir: &Path, fleet: u32) -> Result<bool, StoreError> {
     if !dir.join(FILE).try_exists()? {
         return Ok(false);
     }
-    let read = || -> io::Result<Vec<_>> {
-        files_in(dir).map(|name| Ok((name, fs::read(dir.join(name))?))).collect()
+    let blame = |error: io::Error| match Errno::from_io_error(&error) {
+        Some(Errno::IO) => StoreError::Damaged(error.to_string()),
+        _ => error.into(),
+    };
+    let read = || -> Result<Vec<_>, StoreError> {
+        files_in(dir).map(|name| Ok((name, fs::read(dir.join(name)).map_err(blame)?))).collect()
     };
     for _ in 0..TRIES {
         let files = read()?;
@@ -365,5 +375,26 @@ mod tests {
         assert!(size(FILE) <= early + early / 10, "{} bytes after {early}", size(FILE));
         // At worst a sweep rewrites the whole table when the log is all but full. A page has a 24-byte header.
         assert!(size(LOG_FILE) <= (u64::from(LOG_PAGES) + size(FILE) / 4096 + 1) * (4096 + 24));
+    }
+
+    #[test]
+    fn a_sector_that_cannot_be_read_is_damage_and_a_write_that_fails_is_not() {
+        let is_damage = |code| {
+            matches!(
+                rusqlite::Error::SqliteFailure(ffi::Error::new(code), None).into(),
+                StoreError::Damaged(_)
+            )
+        };
+        assert_eq!([ffi::SQLITE_IOERR_READ, ffi::SQLITE_IOERR_CORRUPTFS].map(is_damage), [true; 2]);
+        assert_eq!(
+            [ffi::SQLITE_IOERR_WRITE, ffi::SQLITE_IOERR_FSYNC, ffi::SQLITE_FULL].map(is_damage),
+            [false; 3]
+        );
+
+        // Reading a process's memory at address 0 gives the error of a bad sector.
+        let dir = tempfile::tempdir().unwrap();
+        drop(Database::open(dir.path(), 0).unwrap());
+        std::os::unix::fs::symlink("/proc/self/mem", dir.path().join(LOG_FILE)).unwrap();
+        assert!(matches!(check_store(dir.path(), 0), Err(StoreError::Damaged(_))));
     }
 }
