@@ -5,8 +5,10 @@ use crate::support::{Bench, Running, assert_says, wait_until};
 use feederwide_controller::WIRE_VERSION;
 use feederwide_node::STORE_VERSION;
 use serde_json::Value;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::UdpSocket;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 
 #[test]
@@ -48,6 +50,7 @@ fn a_failure_and_its_cause_are_in_the_status_the_metrics_and_the_log() {
     let reason = bus["reason"].as_str().unwrap();
     let output = bench.output(&format!("feederwided status {}", host.address));
     assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stdout).contains(reason));
+    wait_until("it is logged", || host.read("log").contains("\"failed\""));
     let log = host.log();
     let failures: Vec<_> = log.iter().filter(|line| line["message"] == "failed").collect();
     assert!(
@@ -104,6 +107,7 @@ fn a_neighbour_of_another_version_is_named() {
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
     stranger.send_to(&[newer << 4, 0, neighbour, 9, 9], &host.address).unwrap();
     wait_until("it is counted", || host.metric(r#"datagrams_dropped_total{why="other_version"}"#) == 1.0);
+    wait_until("it is logged", || host.read("log").contains("\"theirs\""));
     let line = host.log().pop().unwrap();
     assert!(
         line["neighbour"] == neighbour && line["theirs"] == newer && line["ours"] == WIRE_VERSION,
@@ -256,4 +260,28 @@ fn a_history_that_cannot_be_written_holds_up_no_session() {
     host.run_session(2);
     drop(locker);
     wait_until("the history is kept again", || has_session(2));
+}
+
+#[test]
+fn a_log_that_nobody_reads_holds_up_neither_a_session_nor_the_end() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    let (mut log, _unread) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b".").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let start = || {
+        let mut command = bench.command(&format!("feederwided run {}", host.bundle));
+        Running(command.stderr(OwnedFd::from(log.try_clone().unwrap())).spawn().unwrap())
+    };
+    let ends_with = |mut node: Running, code| {
+        wait_until("it ends", || node.0.try_wait().unwrap().is_some());
+        assert_eq!(node.0.wait().unwrap().code(), Some(code));
+    };
+    let node = start();
+    wait_until("it answers", || host.text("/v1/status").contains("\"ready\":true"));
+    host.run_session(1);
+    ends_with(start(), 3);
+    node.signal(rustix::process::Signal::TERM);
+    ends_with(node, 0);
 }

@@ -2,9 +2,12 @@
 
 use super::Load;
 use crate::exit::{Exit, bad_input};
+use crate::log::{Log, end_soon};
 use anyhow::Result;
 use feederwide_node::{BundleError, StoreError};
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::{panic, process};
 use tracing_subscriber::filter::LevelFilter;
 
 /// Which node to run, and how it logs.
@@ -37,9 +40,16 @@ enum LogFormat {
 /// Runs the node until it is told to stop.
 pub fn run(args: &Args, load: Load) -> Result<Exit> {
     args.die_with_parent.map(feederwide_node::die_with_parent).transpose()?;
+    let writer = Arc::new(Log::start()?);
+    let (last_words, report_panic) = (Arc::clone(&writer), panic::take_hook());
+    panic::set_hook(Box::new(move |panic| {
+        last_words.drain();
+        end_soon(|| process::abort());
+        report_panic(panic);
+    }));
     // Complaining that the log cannot be written would itself panic, and a full disk must not stop the node.
     let log = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(Arc::clone(&writer))
         .with_target(false)
         .log_internal_errors(false)
         .with_max_level(args.log_level);
@@ -47,11 +57,11 @@ pub fn run(args: &Args, load: Load) -> Result<Exit> {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    feederwide_node::run(|| load(&args.bundle), args.data_dir.as_deref(), crate::COMMIT).map_err(
-        |error| {
-            let is_other_version = matches!(error.downcast_ref(), Some(StoreError::Version(_)));
-            if is_other_version || error.is::<BundleError>() { bad_input(error) } else { error }
-        },
-    )?;
-    Ok(Exit::Success)
+    let outcome = feederwide_node::run(|| load(&args.bundle), args.data_dir.as_deref(), crate::COMMIT);
+    writer.drain();
+    let Err(error) = outcome else { return Ok(Exit::Success) };
+    let is_other_version = matches!(error.downcast_ref(), Some(StoreError::Version(_)));
+    let is_input = is_other_version || error.is::<BundleError>();
+    end_soon(move || process::exit(if is_input { Exit::BadInput } else { Exit::Fault } as i32));
+    Err(if is_input { bad_input(error) } else { error })
 }
