@@ -215,3 +215,20 @@ fn through_a_broker_a_dead_host_that_is_covered_is_no_failure() {
     let _broker = broker.start();
     a_dead_host_that_is_covered_is_no_failure(&bench, &hosts, " --broker broker");
 }
+
+#[test]
+fn a_full_disk_holds_up_the_receipts_but_not_the_brokers_later_forecasts() {
+    let bench = Bench::new(3);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (_broker, host) = (broker.start(), &hosts[0]);
+    host.start_on_fillable_disk();
+    host.wait_until_ready();
+    host.limit_file_size(Some(0));
+    for session in 1..=2 {
+        let _publisher = bench.start(&to_broker(&bench, session, "--wait-s 600"));
+        wait_until("it has the forecast", || host.status()["oldest_session"] == session);
+    }
+    host.limit_file_size(None);
+    bench.succeed(&to_broker(&bench, 3, ""));
+    host.wait_until_applied(3);
+}

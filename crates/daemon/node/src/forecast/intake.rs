@@ -42,15 +42,26 @@ impl Intake {
     }
 
     /// Gives each bus its share. Returns how many buses there were, once all have saved it.
-    pub async fn take(&self, mut submission: Submission, kind: ForecastKind) -> Result<usize, NotTaken> {
+    pub async fn take(&self, submission: Submission, kind: ForecastKind) -> Result<usize, NotTaken> {
+        self.give(submission, kind).await?.await
+    }
+
+    /// The same in two stages, of which the second only waits for the disk.
+    pub async fn give(
+        &self,
+        mut submission: Submission,
+        kind: ForecastKind,
+    ) -> Result<impl Future<Output = Result<usize, NotTaken>> + use<>, NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
         let records = submission.records(kind, &self.sites)?;
         let buses = records.len();
         let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;
-        saved.await;
-        let refused = refusals.len();
-        let first = refusals.into_iter().next();
-        first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))
+        Ok(async move {
+            saved.await;
+            let refused = refusals.len();
+            let first = refusals.into_iter().next();
+            first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))
+        })
     }
 
     /// The buses that a forecast is for if it lists none: the node's own, and each shard that it stands by for and has

@@ -10,13 +10,18 @@ use rumqttc::{
     SubscribeReasonCode,
 };
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::task::JoinSet;
 
 /// After a failure, the next attempt comes within this time. It is drawn at random, to spread a fleet's handshakes.
 const RETRY_WITHIN: Duration = Duration::from_secs(2);
 
 /// One for a subscription, and the rest for receipts.
 const QUEUED_REQUESTS_MAX: usize = 16;
+
+/// So many receipts can wait for the disk. A forecast beyond that is taken without one, and the publisher asks again.
+const WAITING_RECEIPTS_MAX: usize = 8;
 
 /// One host's connection to the broker.
 pub struct Subscription {
@@ -52,7 +57,9 @@ impl Subscription {
         }
         loop {
             match self.events.poll().await {
-                Ok(Event::Incoming(Packet::ConnAck(_))) => self.subscribe(),
+                Ok(Event::Incoming(Packet::ConnAck(_))) if !self.subscribe() => {
+                    return self.fail("the broker does not take the subscription".to_owned());
+                }
                 Ok(Event::Incoming(Packet::SubAck(answer))) => {
                     if answer.return_codes.contains(&SubscribeReasonCode::Failure) {
                         return self.fail("the broker refused the subscription".to_owned());
@@ -73,16 +80,23 @@ impl Subscription {
 
     /// Sends a receipt if it can. One that is lost only makes the publisher report this host.
     pub fn confirm(&self, receipt: &Receipt) {
-        let payload = serde_json::to_vec(receipt).expect("plain data always serialises");
-        let options = PublishOptions::new(QoS::AtMostOnce);
-        let _ = self.client.try_publish(Topic::Receipt.of(&self.host), payload, options);
+        self.confirmer()(receipt)
+    }
+
+    /// The same for a later time.
+    fn confirmer(&self) -> impl Fn(&Receipt) + use<> {
+        let (client, topic) = (self.client.clone(), Topic::Receipt.of(&self.host));
+        move |receipt| {
+            let payload = serde_json::to_vec(receipt).expect("plain data always serialises");
+            let _ = client.try_publish(topic.clone(), payload, PublishOptions::new(QoS::AtMostOnce));
+        }
     }
 
     /// The broker need not repeat anything: a message is only ever lost with its connection, and then comes again.
-    fn subscribe(&self) {
+    fn subscribe(&self) -> bool {
         let filters = [Topic::Forecast, Topic::Provisional]
             .map(|topic| SubscribeFilter::new(topic.of(&self.host), QoS::AtMostOnce));
-        self.client.try_subscribe_many(filters).expect("a new connection has an empty queue");
+        self.client.try_subscribe_many(filters).is_ok()
     }
 
     fn fail(&mut self, problem: String) -> Arrival {
@@ -100,9 +114,12 @@ impl Subscription {
     }
 }
 
-/// Hands the broker's forecasts to the controllers for ever. A problem that lasts is logged once.
+/// Hands the broker's forecasts to the controllers for ever. A problem that lasts is logged once, and bad messages
+/// ever more rarely until a good one comes.
 pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<Intake>) {
-    let mut is_failing = false;
+    let (mut is_failing, mut receipts) = (false, JoinSet::new());
+    let bad_messages = Arc::new(AtomicU64::new(0));
+    let is_worth_logging = |count: &AtomicU64| (count.fetch_add(1, Relaxed) + 1).is_power_of_two();
     loop {
         match subscription.next().await {
             Arrival::Subscribed => {
@@ -118,16 +135,31 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                 intake.engine.ask(|engine| engine.broker_problem = Some(problem)).await;
             }
             Arrival::Forecast(id, submission) => {
-                let error = intake.take(submission, id.topic.kind()).await.err().map(|why| why.to_string());
-                if let Some(error) = &error {
-                    tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker");
+                let given = intake.give(submission, id.topic.kind()).await;
+                let (engine, confirm, bad_messages) =
+                    (intake.engine.clone(), subscription.confirmer(), Arc::clone(&bad_messages));
+                // Only the receipt waits for the disk. The connection and later forecasts must not.
+                let receipt = async move {
+                    let error = async { given?.await }.await.err().map(|why| why.to_string());
+                    match &error {
+                        None => bad_messages.store(0, Relaxed),
+                        Some(error) if is_worth_logging(&bad_messages) => {
+                            tracing::warn!(topic = %id.topic, session = id.session.0, error, "refused a forecast from the broker")
+                        }
+                        Some(_) => {}
+                    }
+                    let stands_in_for = engine.ask(|engine| engine.status()).await.stands_in_for();
+                    confirm(&Receipt { id, error, stands_in_for });
+                };
+                while receipts.try_join_next().is_some() {}
+                if receipts.len() < WAITING_RECEIPTS_MAX {
+                    receipts.spawn(receipt);
                 }
-                let stands_in_for = intake.engine.ask(|engine| engine.status()).await.stands_in_for();
-                subscription.confirm(&Receipt { id, error, stands_in_for });
             }
-            Arrival::Unreadable(error) => {
+            Arrival::Unreadable(error) if is_worth_logging(&bad_messages) => {
                 tracing::warn!(%error, "the broker sent something that is no forecast")
             }
+            Arrival::Unreadable(_) => {}
         }
     }
 }
