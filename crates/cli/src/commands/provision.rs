@@ -44,6 +44,9 @@ pub struct Args {
     /// Give each host standbys, which run its controllers while it is down. They must be able to reach its devices.
     #[arg(long)]
     failover: bool,
+    /// Let one machine hold the whole network. Nodes on this machine, which has the case anyway, need no leave.
+    #[arg(long)]
+    whole_network: bool,
     /// The hosts take forecasts from an MQTT broker at this `host` or `host:port`; the default port is 8883.
     #[arg(long, value_name = "ADDRESS", value_parser = |text: &str| Endpoint::parse(text, mqtt::DEFAULT_PORT))]
     broker: Option<Endpoint>,
@@ -61,6 +64,14 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = read_case(&args.case, args.solver)?;
     let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
+    let (host, buses) = division.most_exposed();
+    let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
+    if buses == case.sites().len() && !is_here && !args.whole_network {
+        let name = &host.name;
+        return Err(bad_input(anyhow!(
+            "{name} would hold the whole network. List more hosts, or give --whole-network"
+        )));
+    }
     if args.bench && args.failover && args.plant.is_empty() {
         return Err(bad_input(anyhow!(
             "a bench with standbys needs --plant, so that the devices outlive their host"
@@ -119,7 +130,6 @@ fn describe_exposure(division: &Division) -> String {
 pub fn warn_of_exposure(division: &Division) {
     let (Host { name, .. }, buses) = division.most_exposed();
     if buses == division.case().sites().len() {
-        let least = if division.has_standbys() { "five hosts with standbys" } else { "two hosts" };
-        eprintln!("warning: {name} sees the whole network. It takes at least {least} to prevent that.");
+        eprintln!("warning: {name} sees the whole network.");
     }
 }

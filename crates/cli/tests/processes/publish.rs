@@ -58,8 +58,11 @@ fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
 #[test]
 fn provision_says_what_the_worst_host_sees_and_warns_if_that_is_everything() {
     let bench = Bench::new(1);
-    let few = bench.succeed("provision case --nodes 3 --failover --out few");
+    let few = bench.succeed("provision case --nodes 1 --out few");
     assert!(few.contains("30 of 30 buses, or 100.0%") && few.contains("sees the whole network"), "{few}");
+    bench.write("hosts", "ash.invalid");
+    bench.refuses("provision case --hosts hosts", "would hold the whole network");
+    bench.succeed("provision case --hosts hosts --whole-network");
     let many = bench.succeed("provision case --nodes 30 --out many");
     assert!(many.contains("1 of 30 buses, or 3.3%") && !many.contains("warning"), "{many}");
 }

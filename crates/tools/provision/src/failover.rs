@@ -16,7 +16,8 @@ impl Division<'_> {
             hosts >= least,
             "failover needs at least {least} hosts, so that a majority outlives one, not {hosts}"
         );
-        let groups = self.planned_groups();
+        let mut groups = self.planned_groups();
+        keep_a_shard_from_each(&mut groups);
         Ok(self.with_groups(groups))
     }
 
@@ -94,5 +95,20 @@ impl Division<'_> {
         let others = named.into_iter().filter(|&other| other != host);
         let addresses = others.map(|other| (other, self.hosts[other.0 as usize].address.clone())).collect();
         Some(FailoverPlan { host, groups, shards, candidates, addresses, revisions: BTreeMap::new() })
+    }
+}
+
+/// A host that stands by for every other would hold the whole network, so it is only a witness in the group that needs it
+/// least. That happens among three or four hosts, where a majority outlives only one failure, and so one standby is enough.
+pub(crate) fn keep_a_shard_from_each(groups: &mut [Group]) {
+    let mut live = Vec::from_iter(groups.iter_mut().filter(|group| group.has_standbys()));
+    for host in Vec::from_iter(live.iter().map(|group| group.home)) {
+        if live.iter().all(|group| group.rank_of(host).is_some()) {
+            let spare = live.iter_mut().filter(|group| group.home != host && group.standbys.len() > 1);
+            if let Some(group) = spare.max_by_key(|group| group.rank_of(host)) {
+                group.standbys.retain(|&standby| standby != host);
+                group.witnesses.push(host);
+            }
+        }
     }
 }

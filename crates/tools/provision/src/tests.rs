@@ -91,3 +91,13 @@ fn a_rotation_needs_every_bundle() {
     fs::remove_dir_all(&provision(dir.path())[1].dir).unwrap();
     assert!(rotate(dir.path()).unwrap_err().to_string().contains("each end of the link"));
 }
+
+#[test]
+fn with_standbys_no_host_holds_the_whole_network_and_every_shard_outlives_its_home() {
+    let case = generate(&Recipe { buses: 40, depth: 6, sessions: 1, ..Recipe::default() }).unwrap();
+    for count in 3..10 {
+        let division = Division::new(&case, Host::on_loopback(count, 0, 1)).unwrap().with_standbys().unwrap();
+        assert!(division.most_exposed().1 < 40, "{count} hosts");
+        assert!(division.groups.iter().all(|group| group.has_standbys() && group.seats() == count.min(7)));
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! Every bus stays on its host. `regroup` says what becomes of the groups, and `share` of the keys.
 
+use crate::failover::keep_a_shard_from_each;
 use crate::regroup::{refill, vacate};
 use crate::share::{Share, Shares};
 use crate::{BROKER_CERTIFICATE_FILE, Division, FORECASTS_FILE, Host, hosts_in};
@@ -178,6 +179,7 @@ fn next_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Resu
         );
         groups[home] = group;
     }
+    keep_a_shard_from_each(&mut groups);
     Ok(groups)
 }
 
