@@ -73,6 +73,11 @@ fn outline(files: &Files, before: &Files) -> Files {
         ["node.toml", "passwords", "broker.pem", "broker.key"].iter().any(|end| name.ends_with(end))
     };
     let outline = |(name, text): (&PathBuf, &String)| {
+        // The fleet's number is drawn too.
+        let text = match text.split_once("\"fleet\":") {
+            Some((head, tail)) => [head, tail.trim_start_matches(char::is_numeric)].concat(),
+            None => text.clone(),
+        };
         let words = text.split(['"', '\n']).map(&mut name_of);
         (
             name.clone(),
