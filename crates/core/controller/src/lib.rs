@@ -51,3 +51,4 @@ pub use staleness::{ACKNOWLEDGEMENT_TIMEOUT, STALENESS};
 pub use status::{Applied, Cause, DeviceSetpoint, Exceeded, HoldUp, Measured, Status};
 pub use store::{ERASED_RECORD, ITERATE_SLOT, RECORD_VERSION};
 pub use tree_wide::ClockId;
+pub use voting::Hindrance;

@@ -58,6 +58,42 @@ pub struct Status {
     pub links: Vec<LinkStatus>,
 }
 
+impl Status {
+    /// Of a bus whose controller is not known to run anywhere, when `session` is due to be reported.
+    pub fn without_controller(site: &Site, session: Session) -> Self {
+        let down = |&neighbour| LinkStatus {
+            neighbour,
+            up: false,
+            suspect: false,
+            silent_s: None,
+            delay_ms: None,
+            loss_share: 0.0,
+            counters: Default::default(),
+        };
+        Self {
+            bus: site.bus,
+            session,
+            forecast: session,
+            provisional_forecast: Session(0),
+            is_provisional: false,
+            phase: Phase::InDoubt,
+            is_centre: None,
+            tree: None,
+            residual: None,
+            applied: None,
+            reason: Some("its host has no lease, and knows of no other that runs the bus".to_owned()),
+            cause: Some(Cause::NoLease),
+            clock_error_s: None,
+            held_up_by: None,
+            corrupt_records: 0,
+            preferred_mw: Vec::new(),
+            meter: None,
+            measured: None,
+            links: site.neighbours.iter().map(down).collect(),
+        }
+    }
+}
+
 /// The kinds of reason for which a session fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr, VariantArray)]
 #[serde(rename_all = "snake_case")]

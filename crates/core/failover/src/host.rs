@@ -159,6 +159,21 @@ impl Failover {
         self.other_candidates(shard).map(|peer| peer.up_since(now).unwrap_or(now)).max().unwrap_or_default()
     }
 
+    /// The host that holds a shard's lease, as far as this one can tell.
+    pub fn holder(&self, shard: HostId, now: Instant) -> Option<HostId> {
+        self.seat(shard)?.member.holder(now)
+    }
+
+    /// When another host was last heard to hold a shard's lease, or to be about to.
+    pub fn rival_heard_at(&self, shard: HostId) -> Option<Instant> {
+        self.seat(shard)?.rival_at
+    }
+
+    /// Since when every other host that can run a shard is known to have heard of this one's lease, if they all are.
+    pub fn all_deferred_at(&self, shard: HostId, now: Instant) -> Option<Instant> {
+        self.seat(shard)?.all_deferred_at(self.own.host, now)
+    }
+
     /// Whether another process has used this host's name, later than a former one's datagrams could still be under way.
     pub fn has_seen_second_copy(&self) -> bool {
         self.peers.iter().any(|peer| peer.heard_other_copy_at > Some(self.booted_at + STARTING))

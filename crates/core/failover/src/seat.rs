@@ -26,6 +26,10 @@ pub(crate) struct Seat {
     revised_at: Instant,
     /// The stage of the claim at the last poll.
     told: Option<Stage>,
+    /// When another candidate was last heard to hold the lease, or to be about to.
+    pub rival_at: Option<Instant>,
+    /// The number of the last claim whose second round each member has granted, and when it first did.
+    deferring: BTreeMap<HostId, (u32, Instant)>,
 }
 
 /// The shard's controllers have been started here.
@@ -39,7 +43,16 @@ pub(crate) struct Running {
 
 impl Seat {
     pub fn new(member: Member, revision: u32, now: Instant) -> Self {
-        Self { member, running: None, inbox: Inbox::default(), revision, revised_at: now, told: None }
+        Self {
+            member,
+            running: None,
+            inbox: Inbox::default(),
+            revision,
+            revised_at: now,
+            told: None,
+            rival_at: None,
+            deferring: BTreeMap::new(),
+        }
     }
 
     /// Whether it can go on in `group`, and so keep its lease. Without standbys, a seat is for one witness.
@@ -67,6 +80,15 @@ impl Seat {
         self.member.lease(now).filter(|lease| lease.epoch == started_under)
     }
 
+    /// When the last of the other candidates was found to know of the present claim's second round, if all do.
+    pub fn all_deferred_at(&self, own: HostId, now: Instant) -> Option<Instant> {
+        let number = self.member.claim(now)?.number;
+        let mut others = self.member.group().candidates().filter(|&host| host != own);
+        others.try_fold(Instant::default(), |last, host| {
+            self.deferring.get(&host).filter(|known| known.0 == number).map(|&(_, at)| last.max(at))
+        })
+    }
+
     pub fn has_candidate(&self, host: HostId) -> bool {
         self.member.group().rank_of(host).is_some()
     }
@@ -88,6 +110,9 @@ impl Seat {
                 Stage::Chosen(epoch) if epoch > credible => false,
                 Stage::Asking | Stage::Chosen(_) => matches!(arrival, Arrival::Newest | Arrival::First),
             };
+            if counts && matches!(claim.stage, Stage::Chosen(_)) && self.has_candidate(from.host) {
+                self.rival_at = Some(now);
+            }
             if counts && self.member.on_claim(from, claim, message.stamp.at, now) {
                 peer.hurry(now);
                 if let Stage::Chosen(epoch) = claim.stage {
@@ -98,6 +123,10 @@ impl Seat {
         for &(_, grant) in
             message.news.grants.iter().filter(|(of, _)| *of == home && arrival != Arrival::Stale)
         {
+            let is_news = self.deferring.get(&from.host).is_none_or(|&(number, _)| number < grant.number);
+            if grant.highest.is_none() && is_news {
+                self.deferring.insert(from.host, (grant.number, now));
+            }
             if grant.highest <= Some(Epoch(credible.0 - CLOCKS_DIFFER_MS)) {
                 self.member.on_grant(from, grant, now);
             }

@@ -2,6 +2,7 @@
 
 use crate::disk::Disk;
 use crate::doubt::Doubts;
+use crate::holdover::Unreported;
 use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
@@ -24,6 +25,7 @@ pub(crate) struct Bus {
     pub held: Forecasts,
     /// The last few that were undated or seemed to be from the future, each with when it came.
     early: Vec<(ForecastRecord, Instant)>,
+    pub unreported: Option<Unreported>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
     pub running: Option<Running>,
@@ -54,6 +56,7 @@ impl Bus {
             records: Records::new(records),
             held: held.unwrap_or_default(),
             early: Vec::new(),
+            unreported: None,
             shard: 0,
             piece: 0,
             supervising: None,
@@ -69,7 +72,12 @@ impl Bus {
 
     /// Drops its controller and its supervisor, which leaves the devices as they are.
     pub fn stop(&mut self) {
-        (self.since, self.running, self.supervising) = (None, None, None);
+        self.stop_controller();
+        self.supervising = None;
+    }
+
+    pub fn stop_controller(&mut self) {
+        (self.since, self.running) = (None, None);
         self.records.drop_tickets();
     }
 

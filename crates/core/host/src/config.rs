@@ -102,9 +102,10 @@ impl<T: Tap> Host<T> {
             let pieces = self.divide(&places, adjacent);
             self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places, pieces));
         }
-        out.extend(
-            former.iter().filter(|shard| shard.epoch().is_some()).map(|shard| Output::Stopped(shard.home)),
-        );
+        for shard in former {
+            out.extend(shard.epoch().map(|_| Output::Stopped(shard.home)));
+            out.push(Output::LeftDevices(shard.home));
+        }
     }
 }
 

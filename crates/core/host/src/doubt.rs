@@ -34,6 +34,11 @@ impl Doubts {
         self.causes.extend((session > before).then_some((Cause::SessionAfter(before), now)));
     }
 
+    /// Whether the report of a failure is waiting.
+    pub fn withholds_failure(&self) -> bool {
+        self.withheld.iter().any(|action| matches!(action, Action::Report(_)))
+    }
+
     /// Takes out of `actions` what must wait, and puts back what no longer must. Returns whether any doubt remains.
     pub fn sift(&mut self, actions: &mut Vec<Action>, confirmed_at: Instant) -> bool {
         if self.causes.is_empty() {

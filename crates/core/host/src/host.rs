@@ -158,6 +158,7 @@ impl<T: Tap> Host<T> {
         } else {
             bus.check(&record, now)?;
         }
+        bus.expect_report(&record, now);
         bus.keep(record, now, &mut self.disk, out);
         Ok(())
     }

@@ -84,8 +84,10 @@ pub enum Output {
     Report(BusId, Event),
     /// The shard of this home has begun to run here, with this epoch.
     Started(HostId, Epoch),
-    /// It has stopped.
+    /// Its controllers have stopped.
     Stopped(HostId),
+    /// So have its supervisors. Drop their requests.
+    LeftDevices(HostId),
 }
 
 /// The supervisor that a request comes from.

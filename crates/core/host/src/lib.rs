@@ -11,6 +11,7 @@
 //! | `review` | looking after the leases, and starting and stopping shards to match |
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
 //! | `piece` | the buses of a shard that have one lease |
+//! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
@@ -24,6 +25,7 @@ mod copies;
 mod disk;
 mod doubt;
 mod forward;
+mod holdover;
 mod host;
 mod interface;
 mod piece;

@@ -5,7 +5,7 @@ use crate::records::PendingWrite;
 use crate::schedule::Task;
 use crate::shard::Guard;
 use crate::{Asker, Host, Now, Output, Record, Tap};
-use feederwide_controller::{Action, Address, ERASED_RECORD, Slot, Ticket};
+use feederwide_controller::{Action, Address, ERASED_RECORD, Hindrance, Slot, Ticket};
 use feederwide_failover::Forward;
 use feederwide_model::{Instant, Train};
 use feederwide_supervisor::{Output as Supervised, Supervisor};
@@ -39,7 +39,10 @@ impl<T: Tap> Host<T> {
             controller.set_sole_until(piece.confirmed_at());
         }
         let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
-        controller.set_lacks_lease(lacks_lease);
+        let is_held_over = bus.supervising.as_ref().is_some_and(|own| own.supervisor.may_be_held_over());
+        controller.set_hindrance(
+            lacks_lease.then_some(Hindrance::NoLease).or(is_held_over.then_some(Hindrance::HeldOver)),
+        );
         let mut actions = std::mem::take(&mut self.actions);
         let timer = controller.poll(now.instant, &mut actions);
         self.tap.polled(&bus.config.site, controller, &mut actions);
@@ -100,6 +103,7 @@ impl<T: Tap> Host<T> {
             Action::Shed(overload) => self.tell_supervisor(place, |supervisor| supervisor.shed(overload)),
             Action::Report(event) => {
                 bus.held.note_report(&event);
+                bus.note_outcome(&event);
                 out.push(Output::Report(from, event));
             }
         }
@@ -148,7 +152,8 @@ impl<T: Tap> Host<T> {
     ) -> Option<Instant> {
         let bus = &mut self.buses[place];
         let shard = &mut self.shards[bus.shard];
-        let Supervising { supervisor, epoch } = bus.supervising.as_mut().filter(|_| shard.may_act(now))?;
+        let Supervising { supervisor, epoch } =
+            bus.supervising.as_mut().filter(|_| shard.may_act(now) || shard.is_holding_over())?;
         let is_caught_up = bus.running.as_ref().is_some_and(|running| running.is_caught_up);
         let mut terms = shard.terms(bus.piece, is_caught_up, self.failover.all_heard_since(shard.home, now));
         terms.former_until = terms.former_until.zip(bus.since).map(|(until, since)| until.max(since));
@@ -157,7 +162,11 @@ impl<T: Tap> Host<T> {
             terms.change_until = Instant::default();
         }
         let mut outputs = Vec::new();
-        let timer = supervisor.poll(now, terms, &mut outputs);
+        let was_held_over = supervisor.may_be_held_over();
+        let timer = supervisor.poll(now, shard.with_holdovers(terms, &self.failover, now), &mut outputs);
+        if supervisor.may_be_held_over() != was_held_over {
+            self.schedule.mark(Task::Controller(place));
+        }
         if supervisor.awaits_lease() {
             shard.awaiting_lease.insert(place);
         }

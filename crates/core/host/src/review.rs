@@ -52,7 +52,7 @@ impl<T: Tap> Host<T> {
         } else {
             shard.displace(bus.piece, rival, had_caught_up);
             self.has_seen_second_copy |= had_caught_up;
-            out.push(Output::Stopped(shard.home));
+            out.extend([Output::Stopped(shard.home), Output::LeftDevices(shard.home)]);
         }
         self.review_due = now;
     }
@@ -78,7 +78,7 @@ impl<T: Tap> Host<T> {
     fn follow_lease(&mut self, index: usize, now: Now, out: &mut Vec<Output>) {
         let shard = &mut self.shards[index];
         let lease = self.failover.lease(shard.home, now.instant);
-        let has_stopped = shard.stop_unless_under(lease);
+        let has_stopped = shard.stop_unless_under(lease, now.instant);
         if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
             for place in awaiting {
@@ -90,10 +90,18 @@ impl<T: Tap> Host<T> {
             }
         }
         let started = shard.start_if_due(now);
-        if has_stopped || started.is_some() {
-            shard.places.iter().for_each(|&place| self.buses[place].stop());
-        }
         out.extend(has_stopped.then_some(Output::Stopped(shard.home)));
+        if has_stopped && shard.is_holding_over() {
+            for &place in &shard.places {
+                self.buses[place].stop_controller();
+                self.schedule.mark(Task::Supervisor(place));
+            }
+        } else if has_stopped || started.is_some() {
+            shard.places.iter().for_each(|&place| self.buses[place].stop());
+            out.extend(has_stopped.then_some(Output::LeftDevices(shard.home)));
+        }
+        self.end_holdover_if_due(index, now.instant, out);
+        let shard = &self.shards[index];
         out.extend(started.map(|epoch| Output::Started(shard.home, epoch)));
         self.has_boots_pending |= started.is_some();
         if shard.pieces.iter().any(|piece| piece.lost_at == Some(now.instant)) {

@@ -5,10 +5,11 @@
 //!
 //! | the group has | the controllers run | without the lease, the devices |
 //! | --- | --- | --- |
-//! | standbys | while this host holds the lease | are left alone: a standby keeps them up |
+//! | standbys | while this host holds the lease | keep their setpoints for [a while](crate::holdover), or until a standby takes them |
 //! | only witnesses | always, since nobody else would | keep their setpoints, as the third promise demands, and their buses do not vote |
 
 use crate::Now;
+use crate::holdover::Holdover;
 use crate::piece::Piece;
 use feederwide_failover::lease::highest_credible;
 use feederwide_failover::{Failover, Group, Lease};
@@ -29,6 +30,7 @@ pub(crate) struct Shard {
     /// With standbys there is just one.
     pub pieces: Vec<Piece>,
     witnesses: Vec<HostId>,
+    pub holdover: Option<Holdover>,
     /// When one of its buses was last given a real forecast.
     pub forecast_at: Option<Instant>,
 }
@@ -126,12 +128,15 @@ impl Shard {
     }
 
     /// With standbys, stops it if it runs under another lease than this. Returns whether it did.
-    pub fn stop_unless_under(&mut self, lease: Option<Lease>) -> bool {
+    pub fn stop_unless_under(&mut self, lease: Option<Lease>, now: Instant) -> bool {
         let has_ended = self.guard == Guard::Standbys
             && self.epoch().is_some()
             && self.pieces[0].lease.map(|(known, _)| known.epoch) != lease.map(|lease| lease.epoch);
         if has_ended {
             self.state = State::Stopped;
+            // One that was given up may have writes under way, which must not go on.
+            let piece = &self.pieces[0];
+            self.holdover = (!piece.has_lease(now)).then(|| Holdover::new(piece.confirmed_at()));
         }
         has_ended
     }
@@ -174,6 +179,7 @@ impl Shard {
                 confirmed_at: lease.confirmed_at(),
                 former_until: Some(gained),
                 all_heard_since,
+                ..Terms::RENEW_ONLY
             },
             _ => Terms { renew_until, ..Terms::RENEW_ONLY },
         }

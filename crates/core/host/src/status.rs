@@ -44,11 +44,17 @@ impl<T: Tap> Host<T> {
         bus.is_some_and(|bus| bus.running.is_some() && self.shards[bus.shard].may_act(now))
     }
 
-    /// The status of one bus, if its controller is running here, or of all whose controllers are.
+    /// The status of one bus, if its controller is running here, or of all whose controllers are. Past a deadline,
+    /// that includes the buses that nobody is known to run.
     pub fn bus_statuses(&self, only: Option<BusId>, now: Instant) -> impl Iterator<Item = BusStatus<'_>> {
         let chosen = self.buses.iter().filter(move |bus| only.is_none_or(|only| only == bus.config.site.bus));
         chosen.filter_map(move |bus| {
+            let without_holder = || {
+                let controller = self.status_without_holder(bus, now)?;
+                Some(BusStatus { site: &bus.config.site, controller, devices: Vec::new() })
+            };
             bus.status(&self.shards[bus.shard], self.failover.wall_clock_error_s(), now)
+                .or_else(without_holder)
         })
     }
 
@@ -94,6 +100,10 @@ impl Bus {
             (controller.phase, controller.applied, controller.held_up_by) = (Phase::Displaced, None, None);
         } else if !shard.may_act(now) {
             return None;
+        }
+        let running = self.running.as_ref()?;
+        if controller.phase == Phase::Failed && running.doubts.withholds_failure() {
+            (controller.phase, controller.reason, controller.cause) = (Phase::InDoubt, None, None);
         }
         let supervisor = self.supervising.as_ref().filter(|_| !shard.is_displaced());
         let devices = supervisor.map(|own| own.supervisor.statuses(now)).unwrap_or_default();

@@ -83,6 +83,10 @@ pub(crate) struct DeviceVisits {
     timer_s: i32,
     mark_s: Option<i32>,
     renewal_due: Instant,
+    /// When the setpoint runs out that it was last found to hold under our mark. A holdover keeps up only that one.
+    own_until: Instant,
+    /// By what the controller was last told.
+    is_left_out: bool,
     /// When a write last went unanswered, or the start.
     doubted_at: Instant,
     /// Since when a write has been waiting for the lease.
@@ -115,6 +119,8 @@ impl DeviceVisits {
             timer_s: 0,
             mark_s: None,
             renewal_due: now,
+            own_until: now,
+            is_left_out: false,
             doubted_at: now,
             blocked_since: None,
             permitted_until: None,
@@ -135,6 +141,9 @@ impl DeviceVisits {
         let has_lapsed =
             goal == Goal::Release && self.reporter.status.state == DeviceState::Lapsed && is_idle;
         self.progress = if is_met || has_lapsed { Progress::Met } else { Progress::Unmet };
+        if is_met && goal == Goal::Release {
+            self.lapse.shut_formers_out();
+        }
         if goal != self.goal {
             // What was shed from another setpoint may be above this one.
             (self.shed_read, self.shed_written) = (None, None);
@@ -156,6 +165,11 @@ impl DeviceVisits {
 
     pub fn has_met_goal(&self) -> bool {
         self.progress != Progress::Unmet
+    }
+
+    /// Whether a session would leave it out, although a former holder may be keeping it from its fallback.
+    pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
+        self.is_left_out && self.lapse.may_be_held_over(now, terms)
     }
 
     pub fn awaits_lease(&self) -> bool {
@@ -279,6 +293,12 @@ impl DeviceVisits {
                 self.lapse.expect_write(turn.now + DeviceTiming::ANSWER_TIME);
             }
         }
+        let is_marked = self.mark_s == Some(timer_s);
+        self.lapse.note_found(is_marked, is_in_force, turn.now, turn.terms);
+        // Marks come round, so without the lease a mark is ours only if it has been so without a break.
+        let is_own =
+            is_marked && self.follows(reading) && (!turn.terms.is_holdover || turn.now < self.own_until);
+        self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         match self.goal {
             _ if is_met => {}
@@ -344,6 +364,7 @@ impl DeviceVisits {
         let is_permitted = self.permit.allows_change(terms, now);
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);
+        let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
         let shedding = self.needed_shedding(reading, is_permitted).filter(|_| follows && done.is_none());
         match needed.or(shedding) {
             Some(change) if Some(change) == done => {
@@ -521,6 +542,7 @@ impl DeviceVisits {
     fn tell(&mut self, condition: DeviceCondition, turn: &mut Turn) {
         let levels = self.resolution.p.filter(|_| condition != DeviceCondition::OutOfReach);
         self.reporter.status.step_kw = levels.map(|levels| levels.step * KW_PER_MW);
+        self.is_left_out = !matches!(condition, DeviceCondition::Ready(..));
         self.reporter.tell(condition, turn.out);
     }
 

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | a write of ours that got no answer, as in a gateway's queue | it counts as under way for the write delay |
 //! | a former incarnation that changes the device | it needs a lease, which we wait out, with the write delay |
-//! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops at our mark |
+//! | a former incarnation that is cut off, and renews its setpoint | it reads the device first, and stops at our mark. With standbys, we wait it out if we cannot mark |
 
 use crate::Terms;
 use feederwide_model::{DeviceTiming, Instant};
@@ -25,11 +25,22 @@ pub(crate) struct Lapse {
     timer_started_by: Option<Instant>,
     /// Whether it has been seen to hold a setpoint past its timer. It then gets no benefit of the doubt.
     has_outstayed: bool,
+    /// Whether a former holder can no longer be renewing a setpoint in it.
+    has_shut_formers_out: bool,
+    /// Whether it was last found without a setpoint.
+    was_idle: bool,
 }
 
 impl Lapse {
     pub fn new(timing: DeviceTiming, now: Instant) -> Self {
-        Self { timing, unsettled_until: now, timer_started_by: Some(now), has_outstayed: false }
+        Self {
+            timing,
+            unsettled_until: now,
+            timer_started_by: Some(now),
+            has_outstayed: false,
+            has_shut_formers_out: false,
+            was_idle: false,
+        }
     }
 
     /// A write may be sent until this time, and not be seen to land.
@@ -42,6 +53,28 @@ impl Lapse {
         self.timer_started_by = Some(now.max(self.unsettled_until));
     }
 
+    /// The device has just been read. A former holder stops at our mark, or at a setpoint that is no longer in force, but
+    /// may have read it just before.
+    pub fn note_found(&mut self, is_marked: bool, is_in_force: bool, now: Instant, terms: Terms) {
+        let was_idle = std::mem::replace(&mut self.was_idle, !is_in_force);
+        let has_stopped_formers = !self.has_shut_formers_out && (is_marked || (!is_in_force && !was_idle));
+        if has_stopped_formers && Some(terms.formers_renew_until) > terms.former_until {
+            self.expect_write(terms.formers_renew_until.min(now + DeviceTiming::ANSWER_TIME));
+            self.note_timer_started(now);
+        }
+        self.has_shut_formers_out |= is_marked;
+    }
+
+    /// It is known in some other way to hold no setpoint of a former holder.
+    pub fn shut_formers_out(&mut self) {
+        self.has_shut_formers_out = true;
+    }
+
+    /// Whether a former holder may be keeping a setpoint up in it.
+    pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
+        !self.has_shut_formers_out && self.timer_started_by.is_some() && now < terms.formers_renew_until
+    }
+
     /// The device has stopped answering. A jump of the clock could hide in the long wait before, so count from now.
     pub fn note_lost(&mut self, asked: Instant) {
         self.timer_started_by = self.timer_started_by.map(|started_by| started_by.max(asked));
@@ -50,7 +83,7 @@ impl Lapse {
     /// The process did not run from `since` to `now`, or its clock jumped. It cannot tell which, so that time does not count.
     pub fn note_stall(&mut self, since: Instant, now: Instant, terms: Terms) {
         if !self.is_timer_out(since, terms) {
-            let started_by = self.timer_started_by.max(terms.formers_settled_at(self.timing));
+            let started_by = self.timer_started_by.max(self.formers_started_timer_by(terms));
             self.timer_started_by = started_by.map(|at| at + (now - since));
         }
         if let Some(settled_at) = self.settled_at(terms).filter(|&settled_at| settled_at > since) {
@@ -86,9 +119,15 @@ impl Lapse {
         self.settled_at(terms).is_some_and(|settled_at| settled_at <= at)
     }
 
+    fn formers_started_timer_by(&self, terms: Terms) -> Option<Instant> {
+        let renewed_by =
+            (!self.has_shut_formers_out).then(|| terms.formers_renew_until + self.timing.write_delay);
+        terms.formers_settled_at(self.timing).map(|settled_at| settled_at.max(renewed_by.unwrap_or_default()))
+    }
+
     fn is_timer_out(&self, at: Instant, terms: Terms) -> bool {
         let Some(ours) = self.timer_started_by else { return true };
-        let started_by = terms.formers_settled_at(self.timing).map(|formers| formers.max(ours));
+        let started_by = self.formers_started_timer_by(terms).map(|formers| formers.max(ours));
         started_by.is_some_and(|started_by| started_by + self.timing.longest_hold() + UNNOTICED_JUMP <= at)
     }
 }

@@ -62,6 +62,7 @@ pub struct Supervisor {
     open: Option<Ticket>,
     /// Of the devices that the bus no longer has, until they have surely dropped their setpoints, and when it was last polled.
     removed: Option<(Lapse, Instant)>,
+    may_be_held_over: bool,
 }
 
 /// One call of [`Supervisor::poll`].
@@ -77,7 +78,13 @@ impl Supervisor {
         let steppers =
             (devices.len()..).zip(steppers).map(|(at, &id)| StepperVisits::new(at, id, timing, now));
         let devices = (0..).zip(devices).map(|(at, device)| DeviceVisits::new(at, device, timing, now));
-        Self { devices: devices.collect(), steppers: steppers.collect(), open: None, removed: None }
+        Self {
+            devices: devices.collect(),
+            steppers: steppers.collect(),
+            open: None,
+            removed: None,
+            may_be_held_over: false,
+        }
     }
 
     /// Confirms no order until the timers have run out of the devices that a former incarnation had, and this one lacks.
@@ -129,6 +136,8 @@ impl Supervisor {
         let due = self.devices.iter_mut().filter_map(|device| device.poll(turn)).min();
         let due = self.steppers.iter_mut().filter_map(|stepper| stepper.poll(turn)).chain(due).min();
         let due = self.poll_removed(now, terms).into_iter().chain(due).min();
+        self.may_be_held_over = self.devices.iter().any(|device| device.may_be_held_over(now, terms))
+            || self.removed.is_some_and(|(lapse, _)| lapse.may_be_held_over(now, terms));
         let are_met = self.removed.is_none()
             && self.devices.iter().all(DeviceVisits::has_met_goal)
             && self.steppers.iter().all(StepperVisits::has_met_goal);
@@ -144,6 +153,11 @@ impl Supervisor {
         }
         *polled_at = now;
         self.removed.take_if(|(lapse, _)| lapse.has_lapsed(now, terms)).is_none().then_some(now + TICK)
+    }
+
+    /// As of the last poll: whether a device is out of reach whose setpoint a former holder may still be renewing.
+    pub fn may_be_held_over(&self) -> bool {
+        self.may_be_held_over
     }
 
     /// Whether some write is waiting for better [`Terms`], or is under way and may need them.

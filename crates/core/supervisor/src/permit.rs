@@ -28,6 +28,10 @@ pub struct Terms {
     pub former_until: Option<Instant>,
     /// Since when every host that can have held the lease before has been heard. One that is silent may be paused.
     pub all_heard_since: Instant,
+    /// Until when a former holder may go on renewing the setpoint of a device that it finds with its own mark.
+    pub formers_renew_until: Instant,
+    /// Whether this incarnation is such a former holder.
+    pub is_holdover: bool,
 }
 
 const PAST: Instant = Instant::from_micros(0);
@@ -40,6 +44,8 @@ impl Terms {
         confirmed_at: PAST,
         former_until: None,
         all_heard_since: PAST,
+        formers_renew_until: PAST,
+        is_holdover: false,
     };
 
     /// From when no write of a former incarnation can still land, once that is known.

@@ -103,7 +103,14 @@ impl Incarnation {
         let (until, confirmed_at) = (self.confirmed_at + LEASE, self.confirmed_at);
         let (former_until, all_heard_since) = (Some(Instant::default()), self.now);
         let renew_until = if self.has_standbys { until } else { Instant::NEVER };
-        Terms { change_until: until, renew_until, confirmed_at, former_until, all_heard_since }
+        Terms {
+            change_until: until,
+            renew_until,
+            confirmed_at,
+            former_until,
+            all_heard_since,
+            ..Terms::RENEW_ONLY
+        }
     }
 }
 

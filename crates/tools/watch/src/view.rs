@@ -3,7 +3,7 @@
 use crate::poll::Reading;
 use crate::problems::Problems;
 use feederwide_client::Snapshot;
-use feederwide_controller::Phase;
+use feederwide_controller::{Cause, Phase};
 use feederwide_failover::ShardStatus;
 use feederwide_grid::{Network, Tree};
 use feederwide_model::{HostId, Session};
@@ -130,8 +130,10 @@ impl<'a> Answers<'a> {
         let (buses, shards) = (vec![None; fleet.home_of.len()], vec![Vec::new(); readings.len()]);
         let mut answers = Self { fleet, readings, buses, shards };
         // Around a takeover two hosts can report one bus, in answers of different ages. The later one is right.
-        let rank =
-            |(host, status): (usize, &BusStatus)| (status.phase != Phase::Displaced, readings[host].asked());
+        let rank = |(host, status): (usize, &BusStatus)| {
+            let has_no_lease = status.phase == Phase::InDoubt && status.cause == Some(Cause::NoLease);
+            (status.phase != Phase::Displaced && !has_no_lease, readings[host].asked())
+        };
         for (host, snapshot) in answers.snapshots() {
             for status in &snapshot.buses {
                 let Some(bus) = fleet.network.bus_index(status.bus) else { continue };

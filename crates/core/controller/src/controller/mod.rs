@@ -13,7 +13,8 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
-    Action, DeviceCondition, ForecastKind, Forecasts, LinkKeys, Measured, Method, Phase, Slot, Status, Ticket,
+    Action, DeviceCondition, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase, Slot,
+    Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
@@ -78,7 +79,7 @@ pub struct Controller {
     checkpoint_due: Option<Instant>,
     corrupt_records: u32,
     solves: u64,
-    lacks_lease: bool,
+    hindrance: Option<Hindrance>,
 }
 
 impl Controller {
@@ -142,7 +143,7 @@ impl Controller {
             checkpoint_due: None,
             corrupt_records,
             solves: 0,
-            lacks_lease: false,
+            hindrance: None,
         }
     }
 
@@ -202,9 +203,9 @@ impl Controller {
         self.voting.agreement.set_sole(until);
     }
 
-    /// Says whether its host lacks the lease to change the devices. The bus then does not vote, since it could not apply.
-    pub fn set_lacks_lease(&mut self, lacks_lease: bool) {
-        if std::mem::replace(&mut self.lacks_lease, lacks_lease) != lacks_lease {
+    /// Says what would keep its host from carrying out a commit. Meanwhile the bus does not vote.
+    pub fn set_hindrance(&mut self, hindrance: Option<Hindrance>) {
+        if std::mem::replace(&mut self.hindrance, hindrance) != hindrance {
             self.voting.agreement.on_setpoints_changed();
         }
     }
@@ -332,7 +333,7 @@ impl Controller {
             policy: self.tree_wide.settings().policy,
             is_provisional: self.is_provisional(),
             slopes: self.tree_wide.slopes(),
-            lacks_lease: self.lacks_lease,
+            hindrance: self.hindrance,
         };
         self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)
     }

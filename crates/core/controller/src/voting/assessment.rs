@@ -1,7 +1,7 @@
 //! Whether a bus has something to vote for.
 
 use super::certificate::{Vote, proposal, says_more_when_late};
-use super::{Dispatch, Objection, Plan, Premises};
+use super::{Dispatch, Hindrance, Objection, Plan, Premises};
 use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
@@ -19,7 +19,7 @@ pub(crate) struct Basis<'a> {
     pub is_provisional: bool,
     /// For each device, how steep its curve may be.
     pub slopes: &'a [f64],
-    pub lacks_lease: bool,
+    pub hindrance: Option<Hindrance>,
 }
 
 impl Basis<'_> {
@@ -44,8 +44,8 @@ pub(super) fn assess(
     let Some(problem) = iteration.solved_problem().filter(|_| iteration.session() == request.session) else {
         return Assessment::NotReady;
     };
-    if basis.lacks_lease {
-        return Assessment::Blocked(Objection::NoLease);
+    if let Some(hindrance) = basis.hindrance {
+        return Assessment::Blocked(Objection::Hindered(hindrance));
     }
     if iteration.has_lost_stepper() {
         return Assessment::Blocked(Objection::UnknownPosition);

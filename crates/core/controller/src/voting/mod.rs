@@ -7,6 +7,7 @@ mod report;
 mod saved_setpoints;
 
 pub(crate) use assessment::Basis;
+pub use objection::Hindrance;
 pub(crate) use objection::Objection;
 
 use crate::devices::Driving;

@@ -20,16 +20,29 @@ pub(crate) enum Objection {
     #[error("it cannot read the position of a regulator or capacitor")]
     UnknownPosition,
     /// It could not carry out a commit.
-    #[error(
-        "its host may not change the devices, since the hosts next to it have not all granted it the lease"
-    )]
-    NoLease,
+    #[error(transparent)]
+    Hindered(Hindrance),
     /// The solver finds that no setpoints keep this limit.
     #[error("{0}")]
     Infeasible(Violation),
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),
+}
+
+/// What keeps a host from carrying out a commit.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum Hindrance {
+    /// It may not change the devices.
+    #[error(
+        "its host may not change the devices, since the hosts next to it have not all granted it the lease"
+    )]
+    NoLease,
+    /// A device may not be at the fallback that a proof would take it at.
+    #[error("a device is out of reach, and a host that has fallen silent may still be renewing its setpoint")]
+    HeldOver,
 }
 
 /// Setpoints that are not yet proved to keep a limit are no evidence against that limit: most iterates break one, and far

@@ -1,6 +1,6 @@
 //! Puts what the agreement says into the words of the record and of the status.
 
-use super::{Objection, Plan, Voting};
+use super::{Hindrance, Objection, Plan, Voting};
 use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp};
 use feederwide_agreement as agreement;
@@ -137,7 +137,8 @@ impl From<Objection> for Cause {
         match objection {
             Objection::Mismatch(Parameter::Solver | Parameter::Policy, _) => Self::DifferentSettings,
             Objection::UnknownPosition => Self::Silent,
-            Objection::NoLease => Self::NoLease,
+            Objection::Hindered(Hindrance::NoLease) => Self::NoLease,
+            Objection::Hindered(Hindrance::HeldOver) => Self::Silent,
             Objection::PartlyAdvisory => Self::DifferentSettings,
             Objection::Mismatch(Parameter::Prices, _) => Self::DifferentPrices,
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,

@@ -161,9 +161,9 @@ impl Engine {
             }
             Output::Stopped(home) => {
                 tracing::warn!(shard = home.0, "a shard's lease has ended, or another copy has displaced it");
-                self.devices.stop(home);
                 self.note_lease(home, false);
             }
+            Output::LeftDevices(home) => self.devices.stop(home),
         }
     }
 

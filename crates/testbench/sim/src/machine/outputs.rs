@@ -64,12 +64,12 @@ impl Machine {
                 let process = self.process.as_mut().expect("only a live process starts shards");
                 process.starting.extend(places.map(|place| (place, epoch)));
             }
-            Output::Stopped(home) => {
+            Output::Stopped(_) => self.record_stops(queue),
+            Output::LeftDevices(home) => {
                 let is_stopped = |bus| self.config.buses[self.directory.place_of(bus)].home == home;
                 self.process
                     .iter_mut()
                     .for_each(|process| process.jobs.retain(|&(bus, _), _| !is_stopped(bus)));
-                self.record_stops(queue)
             }
             Output::Extend { asker, until, .. } => self.extend(asker, until),
             Output::DeviceProblem(..) => {}

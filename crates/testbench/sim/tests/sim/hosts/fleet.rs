@@ -91,8 +91,12 @@ impl Fleet {
         Config { settings, buses, adjacent, failover }
     }
 
-    pub fn clocks(&self) -> Now {
-        Now { instant: self.now, wall: UnixTime::from_secs_f64(1.8e9 + self.now.as_secs_f64()) }
+    pub fn wall(&self) -> UnixTime {
+        UnixTime::from_secs_f64(1.8e9 + self.now.as_secs_f64())
+    }
+
+    fn clocks(&self) -> Now {
+        Now { instant: self.now, wall: self.wall() }
     }
 
     pub fn start(&mut self, machine: usize) {
@@ -126,13 +130,14 @@ impl Fleet {
 
     /// Gives every live host the forecast, and waits out the deadline.
     pub fn run_session(&mut self, session: u32) {
-        self.publish(session);
+        self.publish(session, self.wall());
         self.run_for(62);
     }
 
-    pub fn publish(&mut self, session: u32) {
-        let (now, trees) = (self.clocks(), Fingerprint::of_trees(self.case.sites()));
+    pub fn publish(&mut self, session: u32, issued: UnixTime) {
+        let trees = Fingerprint::of_trees(self.case.sites());
         for machine in 0..self.machines.len() {
+            let now = self.clocks();
             let (Machine { config, host: Some(host), .. }, mut out) =
                 (&mut self.machines[machine], Vec::new())
             else {
@@ -142,7 +147,7 @@ impl Fleet {
                 let bus = self.case.network().bus_index(site.bus).unwrap();
                 let (trees, forecast) =
                     (Vec::from_iter(trees[bus]), self.case.forecast_at(Session(session), bus));
-                let record = ForecastRecord::new(site, ForecastKind::Real, now.wall, trees, forecast);
+                let record = ForecastRecord::new(site, ForecastKind::Real, issued, trees, forecast);
                 host.on_forecast(now, site.bus, record, &mut out).unwrap();
             }
             self.carry_out(machine, out);

@@ -102,6 +102,90 @@ fn a_former_copy_that_is_heard_again_learns_that_it_is_displaced_before_it_takes
     }
 }
 
+/// Five machines with standbys, that have applied session 1.
+fn with_standbys() -> Fleet {
+    let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
+    fleet.run_session(1);
+    fleet
+}
+
+fn cut_all(fleet: &mut Fleet, is_cut: bool) {
+    fleet.machines.iter_mut().for_each(|machine| machine.is_cut = is_cut);
+}
+
+#[test]
+fn in_a_split_network_every_bus_keeps_its_setpoints_and_reports_the_session() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(295);
+    fleet.publish(2, fleet.wall());
+    fleet.run_for(60);
+    let shown = (0..5).flat_map(|machine| fleet.statuses(machine)).map(|it| (it.session, it.phase, it.cause));
+    assert_eq!(Vec::from_iter(shown), [(Session(2), Phase::InDoubt, Some(Cause::NoLease)); 5]);
+    assert_eq!(fleet.held(0..5), [Some(1)]);
+    cut_all(&mut fleet, false);
+    fleet.run_for(40);
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..5), [Some(3)]);
+}
+
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_split_of_over_six_minutes_drops_the_setpoints() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(420);
+    assert_eq!(fleet.held(0..5), [Some(1)], "the setpoints are kept");
+}
+
+/// Its standby cannot tell the two apart. Every step of the fleet checks the second promise.
+#[test]
+fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back() {
+    for is_alive in [true, false] {
+        let mut fleet = with_standbys();
+        [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+        if is_alive {
+            fleet.machines[2].is_cut = true
+        } else {
+            fleet.kill(2)
+        }
+        fleet.run_for(60);
+        fleet.run_session(2);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(1)], vec![is_alive.then_some(1)]));
+        assert_eq!(fleet.statuses(0)[0].phase, Phase::Failed);
+        fleet.run_for(248);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
+}
+
+#[test]
+fn a_host_that_is_cut_off_leaves_its_devices_to_a_standby_that_has_marked_them() {
+    let mut fleet = with_standbys();
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(30);
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet.run_session(2);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(2)], vec![None]));
+}
+
+/// For all that it knows, it has just woken from a pause in which a successor committed that session.
+#[test]
+fn a_failure_is_not_shown_until_the_lease_has_been_renewed() {
+    let mut fleet = with_standbys();
+    let issued = fleet.wall();
+    fleet.run_for(70);
+    fleet.machines[0].is_cut = true;
+    fleet.publish(2, issued);
+    let mut phases = Vec::new();
+    for _ in 0..500 {
+        fleet.step();
+        phases.extend(fleet.statuses(0).iter().map(|status| status.phase));
+    }
+    phases.dedup();
+    assert!(phases.contains(&Phase::InDoubt) && !phases.contains(&Phase::Failed), "{phases:?}");
+}
+
 /// The bundle from before the last bus of machine 2 was added.
 fn without_last_bus(config: &Config) -> Config {
     let mut old = config.clone();

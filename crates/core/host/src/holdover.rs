@@ -1,0 +1,115 @@
+//! With standbys: what a host does for a shard whose lease has run out, while it knows of no successor.
+//!
+//! The network may be split, so that there is none. The third promise then wants the setpoints kept and the sessions
+//! reported. So the host *holds over*: its controllers stop, but it goes on renewing each device that it finds with its own
+//! mark. A successor ends that by being heard, or by marking the device. One that can do neither must wait it out before
+//! it takes the device to be at its fallback, and so it has an end.
+
+use crate::bus::Bus;
+use crate::shard::{Guard, Shard};
+use crate::{Host, Now, Output, Tap};
+use feederwide_controller::{Event, EventKind, ForecastKind, ForecastRecord, Status};
+use feederwide_failover::Failover;
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{Instant, SessionId};
+use feederwide_supervisor::Terms;
+use std::time::Duration;
+
+/// From the last renewal of the lease. Whenever a split begins, the next session's deadline is within this.
+const HOLDOVER: Duration = Duration::from_secs(360);
+
+/// The same on a successor's clock, which may run faster.
+const LONGEST_HOLDOVER: Duration = Duration::from_secs(368);
+
+/// A session is shown as in doubt this long before its deadline, since wall clocks may differ by as much.
+const REPORT_LEAD: Duration = Duration::from_secs(3);
+
+/// What is left of a lease that has run out.
+#[derive(Clone, Copy)]
+pub(crate) struct Holdover {
+    confirmed_at: Instant,
+    /// Whether the supervisors still run.
+    is_renewing: bool,
+}
+
+impl Holdover {
+    pub fn new(confirmed_at: Instant) -> Self {
+        Self { confirmed_at, is_renewing: true }
+    }
+}
+
+impl Shard {
+    pub fn is_holding_over(&self) -> bool {
+        self.holdover.is_some_and(|holdover| holdover.is_renewing)
+    }
+
+    /// `terms` as holdovers change them: this host's own, or those of the hosts that may have held the lease before it.
+    pub fn with_holdovers(&self, terms: Terms, failover: &Failover, now: Instant) -> Terms {
+        match (self.holdover, terms.former_until) {
+            (Some(own), _) => {
+                Terms { renew_until: own.confirmed_at + HOLDOVER, is_holdover: true, ..Terms::RENEW_ONLY }
+            }
+            (None, Some(gained)) if self.guard == Guard::Standbys => {
+                let heard_by = failover.all_deferred_at(self.home, now).unwrap_or(Instant::NEVER);
+                Terms { formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER), ..terms }
+            }
+            (None, _) => terms,
+        }
+    }
+}
+
+impl<T: Tap> Host<T> {
+    /// Leaves a shard's devices if the time is over, or there is a successor, which may be this host.
+    pub(crate) fn end_holdover_if_due(&mut self, index: usize, now: Instant, out: &mut Vec<Output>) {
+        let shard = &mut self.shards[index];
+        let Some(Holdover { confirmed_at, is_renewing }) = shard.holdover else { return };
+        let has_successor =
+            shard.epoch().is_some() || self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
+        let is_over = has_successor || confirmed_at + HOLDOVER <= now;
+        if is_over && is_renewing {
+            shard.places.iter().for_each(|&place| self.buses[place].stop());
+            out.push(Output::LeftDevices(shard.home));
+        }
+        shard.holdover = (!has_successor).then_some(Holdover { confirmed_at, is_renewing: !is_over });
+    }
+
+    /// The status of a bus that nobody is known to run, once a session is due to be reported. Its home gives that, and so
+    /// does the host that ran it last.
+    pub(crate) fn status_without_holder(&self, bus: &Bus, now: Instant) -> Option<Status> {
+        let (shard, Unreported { session, due }) = (&self.shards[bus.shard], bus.unreported?);
+        let is_ours =
+            shard.guard == Guard::Standbys && (shard.home == self.number || shard.holdover.is_some());
+        let is_due = due.is_some_and(|due| due <= now) && self.failover.holder(shard.home, now).is_none();
+        (is_ours && is_due).then(|| Status::without_controller(&bus.config.site, session.number()))
+    }
+}
+
+/// The session of a bus's newest real forecast.
+#[derive(Clone, Copy)]
+pub(crate) struct Unreported {
+    session: SessionId,
+    /// When it must be reported, unless its outcome has been.
+    due: Option<Instant>,
+}
+
+impl Bus {
+    /// A forecast has been taken.
+    pub fn expect_report(&mut self, record: &ForecastRecord, now: Now) {
+        let (session, left) =
+            (record.session(), (DEADLINE - REPORT_LEAD).saturating_sub(now.wall - record.issued));
+        let is_new =
+            record.kind == ForecastKind::Real && self.unreported.is_none_or(|known| known.session < session);
+        // One whose time is over is most likely a repeat, of a session that others have concluded.
+        if is_new && !left.is_zero() {
+            self.unreported = Some(Unreported { session, due: Some(now.instant + left) });
+        }
+    }
+
+    pub fn note_outcome(&mut self, event: &Event) {
+        let is_outcome = matches!(event.kind, EventKind::Apply | EventKind::Failed);
+        if let Some(known) = self.unreported.as_mut().filter(|known| is_outcome && known.session == event.id)
+        {
+            known.due = None;
+        }
+    }
+}
