@@ -29,6 +29,8 @@ const COPY: u64 = 1 << 32;
 
 const ONE_HOLDER: &str = "no two processes hold the lease at once";
 const RISING_EPOCHS: &str = "each holder has a higher epoch than the last";
+const RISING_BY_CLOCKS: &str =
+    "with right wall clocks, each lease is won with a higher epoch than all before";
 const NEVER_CONFIRMED: &str = "no claim that leaves after a takeover renews the former lease";
 const TAKEOVER: &str = "a second lease is won";
 
@@ -52,6 +54,8 @@ struct Scenario {
     retirement: bool,
     /// Whether there is no standby, and a second copy of the home takes its part.
     copies: bool,
+    /// Whether a claim's epoch is at least the wall clock. Otherwise only the members' memories keep epochs rising.
+    clocks: bool,
     bug: Option<Bug>,
 }
 
@@ -68,6 +72,8 @@ enum Bug {
     RetiredStaysOn,
     /// Two copies of the home need only a majority, as standbys do.
     MajorityOfCopies,
+    /// The wall clocks stand still.
+    ClocksStuck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -95,6 +101,8 @@ struct World {
     /// Whether host 2 has been switched off, and host 3 given its seat.
     is_refilled: bool,
     has_epoch_fallen: bool,
+    /// With clocks: each claim that has won, with its epoch, in their order.
+    winners: Vec<(Process, u32, Epoch)>,
     has_changed_hands: bool,
 }
 
@@ -143,6 +151,14 @@ impl Scenario {
             (true, _) => Vec::new(),
         };
         (own, Member::new(own, Group { home: HostId(0), standbys, witnesses, vacant: 0 }, TIMING, booted))
+    }
+
+    fn least_epoch(&self, now: Instant) -> Epoch {
+        if self.clocks && self.bug != Some(Bug::ClocksStuck) {
+            Epoch(now.as_micros() / 1000)
+        } else {
+            Epoch(1)
+        }
     }
 
     fn is_on(&self, world: &World, host: usize) -> bool {
@@ -201,9 +217,12 @@ impl World {
         (claim.is_some() || grant.is_some()).then_some(Message { from: *from, to, stamp, claim, grant })
     }
 
-    fn note_holder(&mut self) {
+    fn note_holder(&mut self, has_clocks: bool) {
         for (process, number, Lease { epoch, .. }) in self.leases() {
             let holder = (process, number, epoch);
+            if has_clocks && !self.winners.contains(&holder) {
+                self.winners.push(holder);
+            }
             if let Some(last) = self.last_holder.replace(holder).filter(|&last| last != holder) {
                 self.has_epoch_fallen |= epoch <= last.2;
                 self.has_changed_hands = true;
@@ -238,6 +257,7 @@ impl Model for Scenario {
             lost: Duration::ZERO,
             is_refilled: false,
             has_epoch_fallen: false,
+            winners: Vec::new(),
             has_changed_hands: false,
         }]
     }
@@ -271,7 +291,9 @@ impl Model for Scenario {
                 world.left.ticks = before.left.ticks.checked_sub(1)?;
                 (world.now, world.lost) = (now + TICK, before.lost + TICK);
             }
-            Step::Poll(host) => _ = world.members[host].1.poll(|_| true, |_| true, Epoch(1), clock(host)),
+            Step::Poll(host) => {
+                _ = world.members[host].1.poll(|_| true, |_| true, self.least_epoch(now), clock(host))
+            }
             Step::Send(from, to) => self.deliver(&mut world, before.compose(from, to)?),
             Step::HoldBack(from, to) => {
                 world.left.delays = before.left.delays.checked_sub(1)?;
@@ -295,7 +317,7 @@ impl Model for Scenario {
                 world.members[host].1.release(clock(host));
             }
         }
-        world.note_holder();
+        world.note_holder(self.clocks);
         Some(world)
     }
 
@@ -309,6 +331,9 @@ impl Model for Scenario {
                     || world.lost > Duration::ZERO
                     || world.left.restarts < scenario.restarts
             }),
+            Property::always(RISING_BY_CLOCKS, |_, world: &World| {
+                world.winners.is_sorted_by(|a, b| a.2 < b.2)
+            }),
             Property::always(NEVER_CONFIRMED, |_, world: &World| !world.is_former_lease_confirmed()),
             Property::sometimes(TAKEOVER, |_, world: &World| world.has_changed_hands),
         ]
@@ -321,7 +346,7 @@ fn broken(scenario: Scenario) -> Vec<&'static str> {
     let checker = scenario.checker().threads(threads).spawn_dfs().join();
     println!("{scenario:?}: {} states", checker.unique_state_count());
     assert!(checker.discovery(TAKEOVER).is_some());
-    [ONE_HOLDER, RISING_EPOCHS, NEVER_CONFIRMED]
+    [ONE_HOLDER, RISING_EPOCHS, RISING_BY_CLOCKS, NEVER_CONFIRMED]
         .into_iter()
         .filter(|name| checker.discovery(name).is_some())
         .collect()
@@ -351,7 +376,11 @@ searches! {
     two_copies_and_two_witnesses: { copies: true, witnesses: 2 } breaks [];
     a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
     a_seat_is_vacated_and_refilled: { retirement: true } breaks [];
+    epochs_rise_across_a_restart: { ticks: 3, restarts: 1, clocks: true } breaks [];
+    epochs_rise_across_a_refill: { retirement: true, clocks: true } breaks [];
+    epochs_rise_across_a_pause: { stops: true, clocks: true } breaks [ONE_HOLDER];
 
+    a_restart_with_stuck_clocks: { ticks: 3, restarts: 1, clocks: true, bug: Some(Bug::ClocksStuck) } breaks [RISING_BY_CLOCKS];
     two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];

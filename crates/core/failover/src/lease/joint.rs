@@ -44,3 +44,46 @@ impl Joint {
         Some(Lease { epoch: Epoch(self.gains), expires })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lease(epoch: u64, expires: u64) -> Option<Lease> {
+        Some(Lease { epoch: Epoch(epoch), expires: Instant::from_micros(expires) })
+    }
+
+    /// In each step, each of two witnesses renews the lease that it gave, or gives a new one to either copy or to none.
+    #[test]
+    fn two_copies_never_hold_it_at_once() {
+        let mut holds = 0;
+        for mut choices in 0..16u32.pow(5) {
+            let (mut copies, mut given) = ([Joint::default(), Joint::default()], [(2, 0); 2]);
+            for now in 1..=5 {
+                for witness in &mut given {
+                    *witness = if choices % 4 == 3 { *witness } else { (choices % 4, now) };
+                    choices /= 4;
+                }
+                let holders = (0..).zip(&mut copies).filter_map(|(copy, joint)| {
+                    joint.follow(&given.map(|(to, epoch)| lease(epoch, now).filter(|_| to == copy)))
+                });
+                let holders = holders.count();
+                assert!(holders <= 1);
+                holds += holders;
+            }
+        }
+        assert!(holds > 0);
+    }
+
+    #[test]
+    fn it_is_kept_by_any_one_lease_but_not_by_one_that_was_won_after_a_pause() {
+        let mut joint = Joint::default();
+        assert_eq!(joint.follow(&[lease(1, 10), None]), None);
+        assert_eq!(joint.follow(&[lease(1, 10), lease(1, 10)]), lease(1, 10));
+        assert_eq!(joint.follow(&[lease(1, 11), None]), lease(1, 11));
+        // The first is never renewed again, since another copy has had both meanwhile.
+        assert_eq!(joint.follow(&[lease(1, 11), lease(3, 12)]), lease(1, 11));
+        assert_eq!(joint.follow(&[None, lease(3, 13)]), None);
+        assert_eq!(joint.follow(&[lease(3, 14), lease(3, 14)]), lease(2, 14));
+    }
+}
