@@ -19,6 +19,7 @@
 mod action;
 mod controller;
 mod devices;
+mod followed;
 mod forecast;
 mod forecasts;
 mod iterate_message;
@@ -44,6 +45,7 @@ pub use feederwide_link::{
     Address, Counters, Key, LinkKeys, LinkStatus, WIRE_VERSION, addressee, version_of,
 };
 pub use feederwide_solver::{Estimate, Message, Method, Solver};
+pub use followed::Followed;
 pub use forecast::ForecastError;
 pub use forecasts::{ForecastKind, ForecastRecord, Forecasts};
 pub use meter::MeterState;

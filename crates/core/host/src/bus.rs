@@ -6,7 +6,7 @@ use crate::holdover::Unreported;
 use crate::records::Records;
 use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
-    Controller, DeviceCondition, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
+    Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
 };
 use feederwide_model::{BusId, Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
@@ -25,6 +25,7 @@ pub(crate) struct Bus {
     pub held: Forecasts,
     /// The last few that were undated or seemed to be from the future, each with when it came.
     early: Vec<(ForecastRecord, Instant)>,
+    pub followed: Followed,
     pub unreported: Option<Unreported>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
     pub since: Option<Instant>,
@@ -51,8 +52,11 @@ impl Bus {
     pub fn new(config: BusConfig, mut records: BTreeMap<Slot, Record>) -> Self {
         let held =
             records.remove(&Forecasts::SLOT).and_then(|record| Forecasts::open(config.site.bus, &record));
+        let followed =
+            records.remove(&Followed::SLOT).and_then(|record| Followed::open(config.site.bus, &record));
         Self {
             config,
+            followed: followed.unwrap_or_default(),
             records: Records::new(records),
             held: held.unwrap_or_default(),
             early: Vec::new(),
@@ -119,6 +123,7 @@ impl Bus {
         let since = self.since.unwrap_or(now.instant);
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
+        controller.refuse_below(&self.followed);
         if let Some(Supervising { supervisor, .. }) = &mut self.supervising {
             for position in 0..self.config.site.equipment().count() {
                 controller.on_device_condition(now.instant, position, DeviceCondition::Unknown);

@@ -13,7 +13,7 @@ use feederwide_controller::{
 use feederwide_failover::{Failover, sender_of};
 use feederwide_model::{BusId, HostId, Instant, Measurement};
 use feederwide_supervisor::{Answer, Supervisor};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One run of one machine's process.
 ///
@@ -32,6 +32,8 @@ pub struct Host<T = ()> {
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
     pub(crate) strays: Strays,
+    /// The buses whose neighbours on other hosts have had new incarnations since the last review.
+    pub(crate) newly_followed: BTreeSet<BusId>,
     pub(crate) schedule: Schedule,
     /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
@@ -86,6 +88,7 @@ impl<T: Tap> Host<T> {
             failover: Failover::boot(config.failover.host, entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             strays: Strays::default(),
+            newly_followed: BTreeSet::new(),
             schedule: Schedule::default(),
             saving: Vec::new(),
             review_due: now.instant,
@@ -128,6 +131,7 @@ impl<T: Tap> Host<T> {
             self.schedule.mark(Task::Controller(place));
             if has_restarted && (is_caught_up || !self.is_in_shard(from, shard)) {
                 self.doubt_lease(place, port, now);
+                self.note_incarnation(place, port, now);
             }
         }
         Ok(())

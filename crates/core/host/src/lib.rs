@@ -13,6 +13,7 @@
 //! | `piece` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
+//! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
@@ -24,6 +25,7 @@ mod config;
 mod copies;
 mod disk;
 mod doubt;
+mod followed;
 mod forward;
 mod holdover;
 mod host;

@@ -137,6 +137,15 @@ impl Handshake {
         self.mutual && self.rival.is_none()
     }
 
+    /// Acts as if it had accepted the lowest incarnation with this epoch.
+    pub fn refuse_below(&mut self, epoch: Epoch) {
+        self.accepted.get_or_insert(Incarnation { epoch, name: [0; 16] });
+    }
+
+    pub fn accepted_epoch(&self) -> Option<Epoch> {
+        self.accepted.map(|accepted| accepted.epoch)
+    }
+
     pub fn rival(&self) -> Option<Epoch> {
         self.rival
     }

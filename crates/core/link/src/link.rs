@@ -130,6 +130,16 @@ impl Link {
         }
     }
 
+    /// Before any datagram: accepts no incarnation of the neighbour with a lower epoch than this, and tells one so.
+    pub fn refuse_below(&mut self, epoch: Epoch) {
+        self.handshake.refuse_below(epoch);
+    }
+
+    /// The least epoch that the neighbour must have.
+    pub fn accepted_epoch(&self) -> Option<Epoch> {
+        self.handshake.accepted_epoch()
+    }
+
     /// Sends hellos until the neighbour is next heard, to find out whether it has accepted another incarnation.
     pub fn inquire(&mut self, now: Instant) {
         self.doubted_at = Some(now);

@@ -13,8 +13,8 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
-    Action, DeviceCondition, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase, Slot,
-    Status, Ticket,
+    Action, DeviceCondition, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
+    Slot, Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
@@ -266,6 +266,18 @@ impl Controller {
     /// Whether the path to the neighbour on `port` may be cut.
     pub fn suspects_path(&self, port: Port, now: Instant) -> bool {
         self.links[port].is_suspect(now)
+    }
+
+    /// Just after the boot: refuses the neighbours' incarnations that a former one of this bus knew to be replaced.
+    pub fn refuse_below(&mut self, followed: &Followed) {
+        for (link, neighbour) in self.links.iter_mut().zip(&self.site.neighbours) {
+            followed.0.get(neighbour).into_iter().for_each(|&epoch| link.refuse_below(epoch));
+        }
+    }
+
+    /// The epoch of the neighbour on `port` that it has accepted.
+    pub fn accepted_epoch(&self, port: Port) -> Option<Epoch> {
+        self.links[port].accepted_epoch()
     }
 
     /// Asks the neighbour on `port` until it answers, so that a [`rival`](Self::rival) shows soon.

@@ -102,6 +102,23 @@ fn a_former_copy_that_is_heard_again_learns_that_it_is_displaced_before_it_takes
     }
 }
 
+#[test]
+fn a_neighbour_that_has_restarted_does_not_believe_a_former_copy() {
+    let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.run_for(30);
+    fleet.run_session(2);
+    (fleet.machines[1].is_cut, fleet.machines[copy].is_cut) = (false, true);
+    fleet.start(0);
+    fleet.run_for(30);
+    assert_eq!([0, 1].map(|machine| fleet.statuses(machine)[0].phase), [Phase::Joining, Phase::Displaced]);
+    fleet.kill(copy);
+    fleet.run_session(3);
+    assert_eq!(fleet.held(0..2), [Some(3)]);
+}
+
 /// Five machines with standbys, that have applied session 1.
 fn with_standbys() -> Fleet {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);

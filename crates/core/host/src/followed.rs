@@ -1,0 +1,32 @@
+//! Without standbys: remembering across a restart which copy of an adjacent host is the newest.
+
+use crate::shard::Guard;
+use crate::{Host, Now, Output, Tap};
+use feederwide_controller::Followed;
+use feederwide_failover::lease::highest_credible;
+use feederwide_model::{Instant, Port};
+
+impl<T: Tap> Host<T> {
+    /// The bus at `place` has accepted a new incarnation of the neighbour on `port`.
+    pub(crate) fn note_incarnation(&mut self, place: usize, port: Port, now: Instant) {
+        let bus = &self.buses[place];
+        let neighbour = bus.config.site.neighbours[port];
+        if self.shards[bus.shard].guard == Guard::Witnesses && !self.is_in_shard(neighbour, bus.shard) {
+            let bus = &mut self.buses[place];
+            let epoch = bus.running.as_ref().and_then(|running| running.controller.accepted_epoch(port));
+            bus.followed.0.extend(epoch.map(|epoch| (neighbour, epoch)));
+            self.newly_followed.insert(bus.config.site.bus);
+            self.review_due = now;
+        }
+    }
+
+    /// A false epoch that none could follow must not outlast a restart.
+    pub(crate) fn save_followed(&mut self, now: Now, out: &mut Vec<Output>) {
+        for bus in std::mem::take(&mut self.newly_followed) {
+            let Some(place) = self.place_of(bus) else { continue };
+            let followed = &mut self.buses[place].followed;
+            followed.0.retain(|_, epoch| *epoch <= highest_credible(now.wall));
+            self.disk.write(bus, Followed::SLOT, followed.seal(bus).into(), now.instant, out);
+        }
+    }
+}
