@@ -220,7 +220,9 @@ impl World {
     fn note_holder(&mut self, has_clocks: bool) {
         for (process, number, Lease { epoch, .. }) in self.leases() {
             let holder = (process, number, epoch);
-            if has_clocks && !self.winners.contains(&holder) {
+            // A home that wakes may finish a claim on old grants. That it is never confirmed is the next property.
+            let has_woken = process.host == HostId(0) && self.lost > Duration::ZERO;
+            if has_clocks && !has_woken && !self.winners.contains(&holder) {
                 self.winners.push(holder);
             }
             if let Some(last) = self.last_holder.replace(holder).filter(|&last| last != holder) {
