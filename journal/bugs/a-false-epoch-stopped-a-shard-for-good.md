@@ -12,3 +12,5 @@ always a higher epoch. For a grant it is 10 s lower, so that the claim which fol
 **Cost.** None without an attack. After a standby's lie, the next lease can wait 10 s and the difference between the clocks.
 
 **Tests.** In the failover crate: `no_epoch_that_a_witness_tells_of_stops_a_shard`, and the two after it.
+
+The model check's rule that epochs rise was excused after any restart, refill or pause. A second rule now gives the members wall clocks, as the real ones have, and checks those cases too.

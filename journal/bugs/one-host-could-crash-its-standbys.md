@@ -14,4 +14,4 @@ where it would have kept all true copies out.
 **Cost.** A true record that outgrew its room would not be copied. In 400 seeds with standbys, curves and meters, and the tests of failover, none took over 30% of it.
 
 **Tests.** `a_standby_saves_no_copy_that_a_controller_could_not_have_made`, `a_record_of_any_length_on_the_disk_does_not_stop_its_host` and
-`the_room_for_unknown_buses_is_bounded_for_each_shard`.
+`the_room_for_unknown_buses_is_bounded_for_each_shard`. The fuzz target `hosts` covers the messages between hosts.

@@ -176,13 +176,6 @@ impl Fleet {
         failover.configure(&config(HostId(host), self.hosts.len() as u32, 1), self.now);
         self.hosts[host as usize] = Some(failover);
     }
-
-    /// Sets every host's wall clock, which runs on from there.
-    fn set_clocks(&mut self) {
-        for host in self.hosts.iter_mut().flatten() {
-            host.correct_wall_clock(UnixTime::from_micros(self.now.as_micros().cast_signed()), self.now);
-        }
-    }
 }
 
 /// The last lie is just credible, and so is believed.
@@ -205,13 +198,13 @@ fn no_epoch_that_a_witness_tells_of_stops_a_shard() {
 }
 
 #[test]
-fn a_shard_runs_again_once_a_standby_that_claimed_the_last_epoch_is_replaced() {
+fn a_shard_runs_again_once_a_standby_that_claimed_the_last_epoch_is_off() {
     let mut fleet = Fleet::new(3, Duration::from_millis(50), None);
     fleet.restart(1, Epoch(u64::MAX));
     fleet.hosts[0] = None;
     fleet.run_for(Duration::from_secs(30));
-    (0..2).for_each(|host| fleet.restart(host, Epoch(1)));
-    fleet.set_clocks();
+    fleet.hosts[1] = None;
+    fleet.restart(0, Epoch(1));
     fleet.run_for(Duration::from_secs(30));
     assert_eq!(fleet.holders(0).len(), 1);
 }

@@ -194,6 +194,17 @@ fn a_standby_whose_disk_is_full_leaves_a_takeover_to_the_next() {
 }
 
 #[test]
+fn a_standby_hands_back_although_its_disk_is_full_or_it_is_cut_from_the_shards_neighbours() {
+    let away = fault(7, "session = 1; after_s = 100; for_s = 100", "'kill'");
+    let later = |kind: &str| fault(9, "session = 1; after_s = 150", kind);
+    let cuts = [6, 8].map(|machine| later(&format!("'cut_path', machine = {machine}"))).concat();
+    for trouble in [later("'disk_full'"), cuts] {
+        let (_, summary) = unchecked(&sunny(100, 20, 2), &with_standbys(&(away.clone() + &trouble)));
+        assert_eq!(takeovers(&summary).iter().rfind(|(home, _)| *home == 7), Some(&(7, 7)), "{trouble}");
+    }
+}
+
+#[test]
 fn a_home_gets_its_buses_back_only_once_it_has_the_new_bundle() {
     let script = fault(7, "session = 1\nafter_s = 100\nfor_s = 100", "'kill'")
         + &fault(7, "session = 1\nafter_s = 150\nfor_s = 300", "'old_bundle'");

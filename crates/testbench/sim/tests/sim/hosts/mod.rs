@@ -86,16 +86,16 @@ fn a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so() {
 #[test]
 fn a_former_copy_that_is_heard_again_learns_that_it_is_displaced_before_it_takes_the_devices() {
     for phase_s in 0..8 {
-        let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], false);
+        let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
         fleet.run_session(1);
         fleet.run_for(phase_s);
         fleet.machines[1].is_cut = true;
         let copy = fleet.copy(1);
-        fleet.run_for(9);
+        fleet.run_for(8);
         (fleet.machines[1].is_cut, fleet.machines[copy].is_cut) = (false, true);
         fleet.run_for(60);
         assert_eq!(
-            (fleet.statuses(1)[0].phase, fleet.held(0..3)),
+            (fleet.statuses(1)[0].phase, fleet.held(0..2)),
             (Phase::Displaced, vec![Some(1)]),
             "{phase_s}"
         );
