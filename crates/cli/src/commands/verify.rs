@@ -65,6 +65,7 @@ impl Circumstances {
         Ok(Allowances {
             undatable: recorded.undatable,
             best_effort: self.best_effort || recorded.best_effort,
+            disturbed: recorded.disturbed,
             faults: self.faults || recorded.faults,
             min_delay_s: self.min_delay_ms.map_or(recorded.min_delay_s, |ms| ms / 1000.0),
             clock_error_s: self.clock_error_s.unwrap_or(recorded.clock_error_s),

@@ -23,8 +23,11 @@ use serde::{Deserialize, Serialize};
 /// The time constant of local control.
 const LOCAL_LAG_S: f64 = 5.0;
 
-/// Closer than this share of its rating to its target, a device is at rest.
-const AT_REST_SHARE: f64 = 1e-3;
+/// Closer than this share of its rating to its target, a device is at rest. What is left must not matter to a limit.
+const AT_REST_SHARE: f64 = 1e-5;
+
+/// An inverter that delivers less than its sun, by this share of its rating, is curtailed.
+const CURTAILED_SHARE: f64 = 1e-3;
 
 /// What a device is steering by.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,7 +119,7 @@ impl Unit {
 
     /// Nothing unless it is a solar plant. A real meter knows that it is curtailed from its cap and its rating.
     pub fn read_sun(&self, device: usize, clear_sky: f64) -> Option<SunReading> {
-        let is_curtailed = self.output.p < self.range.p_ref - AT_REST_SHARE * self.device.s_max_mva;
+        let is_curtailed = self.output.p < self.range.p_ref - CURTAILED_SHARE * self.device.s_max_mva;
         let reading = SunReading { device, p: self.output.p, clear_sky, is_curtailed };
         (self.device.kind == DeviceKind::Solar).then_some(reading)
     }

@@ -2,6 +2,7 @@
 
 use feederwide_grid::{PowerFlow, Problem};
 use feederwide_model::{BusId, Session, tolerance};
+use feederwide_record::ExcursionRow;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::Path;
@@ -92,6 +93,13 @@ impl Excursion {
             current_share: current.0,
             current_bus: current.1,
         })
+    }
+
+    /// What `verify` judges of it, if the setpoints had been reached.
+    pub fn applied(&self) -> Option<ExcursionRow> {
+        let &Self { start_s, duration_s, source, session, voltage_pu, current_share, .. } = self;
+        let row = ExcursionRow { start_s, duration_s, source, session, voltage_pu, current_share };
+        (self.stage == Stage::Applied).then_some(row)
     }
 
     pub(crate) fn take_worst(&mut self, other: &Self) {

@@ -124,8 +124,10 @@ impl Feeder {
             Mode::Fallback => self.ordered_s.is_some(),
             Mode::Setpoint(session, _) => session == self.session,
         };
-        let has_ramped =
-            at_rest || self.ordered_s.is_some_and(|ordered_s| time_s > ordered_s + LONGEST_RAMP_S);
+        let is_overdue = self.ordered_s.is_some_and(|ordered_s| time_s > ordered_s + LONGEST_RAMP_S);
+        // A fallback curve is much slower than any other.
+        let is_falling_back = |unit: &Unit| unit.mode == Mode::Fallback && !unit.is_at_rest();
+        let has_ramped = at_rest || (is_overdue && !self.units.iter().any(is_falling_back));
         if has_ramped && self.units.iter().all(is_current) {
             Stage::Applied
         } else if self.ordered_s.is_some() {

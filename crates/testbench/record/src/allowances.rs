@@ -17,6 +17,9 @@ pub struct Allowances {
     /// The controllers were allowed to exceed limits, at their prices.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub best_effort: bool,
+    /// Weather or erratic meters moved the plant away from the proved points, so its excursions break no promise.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub disturbed: bool,
     /// The least delay of a link, which no news can have beaten.
     pub min_delay_s: f64,
     /// How far the clocks behind the record may disagree.
@@ -53,6 +56,7 @@ impl Default for Allowances {
         Self {
             faults: false,
             best_effort: false,
+            disturbed: false,
             min_delay_s: 0.05,
             clock_error_s: 0.0,
             period_s: 300.0,

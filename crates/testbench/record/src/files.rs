@@ -2,7 +2,8 @@
 
 use crate::allowances::ALLOWANCES;
 use crate::{
-    AssumedRow, ChargeRow, EventRow, ExceededRow, FallbackRow, PositionRow, Record, Row, SetpointRow, Sink,
+    AssumedRow, ChargeRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, PositionRow, Record, Row,
+    SetpointRow, Sink,
 };
 use feederwide_grid::table::{Cell, InputError, Table};
 use feederwide_grid::{Case, Network};
@@ -166,6 +167,10 @@ impl Record {
     /// Reads the record in a folder.
     pub fn read(folder: &Path) -> Result<Self, InputError> {
         let mut record = Self { charges: read_charges(folder)?, ..Self::default() };
+        read_excursions(folder, |row| {
+            record.excursions.push(row);
+            Ok(())
+        })?;
         read_rows(folder, |row| record.push(row).map_err(|error| error.to_string())).map(|()| record)
     }
 }
@@ -198,6 +203,30 @@ pub(crate) fn read_charges(folder: &Path) -> Result<Vec<ChargeRow>, InputError> 
         let (session, device) = (Session(session.integer()?), DeviceId(device.integer()?));
         Ok(ChargeRow { session, device, soc: soc.share()? })
     })
+}
+
+/// Hands each excursion of the stage `applied` to `take`. One in which the voltage collapsed has infinite excesses.
+pub(crate) fn read_excursions(
+    folder: &Path,
+    mut take: impl FnMut(ExcursionRow) -> Result<(), String>,
+) -> Result<(), InputError> {
+    let columns = ["start_s", "duration_s", "source", "session", "stage", "voltage_pu", "current_share"];
+    let excess = |cell: Cell| if cell.text()? == "inf" { Ok(f64::INFINITY) } else { cell.number() };
+    let read = |[start, duration, source, session, stage, voltage, current]: [Cell; 7]| {
+        if stage.text()? != "applied" {
+            return Ok(());
+        }
+        let row = ExcursionRow {
+            start_s: start.number()?,
+            duration_s: duration.number()?,
+            source: BusId(source.integer()?),
+            session: Session(session.integer()?),
+            voltage_pu: excess(voltage)?,
+            current_share: excess(current)?,
+        };
+        take(row).map_err(|problem| InputError::in_row(&folder.join(EXCURSIONS), start.row(), problem))
+    };
+    read_optional(folder, (EXCURSIONS, columns), read).map(drop)
 }
 
 /// Hands each of the other rows to `take`, which may say what is wrong with it.

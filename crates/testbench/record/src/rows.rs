@@ -149,6 +149,23 @@ pub struct PositionRow {
     pub position: Position,
 }
 
+/// A row of `excursions.csv` with the stage `applied`. A plant writes that file, and no [`Sink`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ExcursionRow {
+    /// When it began.
+    pub start_s: f64,
+    /// How long it lasted.
+    pub duration_s: f64,
+    /// The tree's source.
+    pub source: BusId,
+    /// The session whose setpoints the devices had reached.
+    pub session: Session,
+    /// The farthest that a voltage magnitude was outside its limits.
+    pub voltage_pu: f64,
+    /// The farthest that a current was above its limit, as a share of the limit.
+    pub current_share: f64,
+}
+
 /// A row of any file.
 #[derive(Clone, Debug, PartialEq)]
 #[expect(missing_docs, reason = "each holds the row of its name")]
@@ -190,6 +207,8 @@ pub struct Record {
     pub charges: Vec<ChargeRow>,
     /// The steppers' positions.
     pub positions: Vec<PositionRow>,
+    /// The times that a plant was beyond a limit with the setpoints applied.
+    pub excursions: Vec<ExcursionRow>,
 }
 
 impl Record {

@@ -7,8 +7,8 @@ use crate::{Error, Meters, Options, Summary, Viewer};
 use feederwide_grid::Case;
 use feederwide_grid::progress::Progress;
 use feederwide_model::Instant;
-use feederwide_plant::{Plant, Weather, write_scores};
-use feederwide_record::Files;
+use feederwide_plant::{Excursion, Plant, Weather, write_scores};
+use feederwide_record::{Files, Record, Sink};
 use std::borrow::Cow;
 use std::path::Path;
 use std::{fs, io};
@@ -77,7 +77,25 @@ pub fn record_in_view(
     Ok(close_record(&summary, &run, options, folder).map(|()| summary)?)
 }
 
-fn steer(case: &Case, log: Vec<Entry>, plant: &mut Plant, observer: &mut Observer<Files>) -> io::Result<()> {
+/// Runs `case` with the plant and without weather, and keeps the record in memory.
+pub(crate) fn record_in_memory(case: &Case, options: &Options) -> Result<(Record, Summary), Error> {
+    let (mut observer, mut plant) = (Observer::new(case, options, Record::default())?, Plant::new(case));
+    let mut run = Run::boot(case, options, &mut None)?;
+    while let Some(Stretch { from, begins, log }) = run.next_stretch(LONGEST_STRETCH, &mut None) {
+        begins.into_iter().for_each(|session| plant.forecast(from.as_secs_f64(), session));
+        steer(case, log, &mut plant, &mut observer)?;
+    }
+    let excursions = plant.finish(run.now().as_secs_f64()).iter().filter_map(Excursion::applied).collect();
+    let (record, summary) = observer.finish(&run)?;
+    Ok((Record { excursions, ..record }, summary))
+}
+
+fn steer(
+    case: &Case,
+    log: Vec<Entry>,
+    plant: &mut Plant,
+    observer: &mut Observer<impl Sink>,
+) -> io::Result<()> {
     log.into_iter().try_for_each(|entry| {
         let time_s = entry.at.as_secs_f64();
         entry.modes(case.network()).for_each(|(device, mode)| plant.steer(time_s, device, mode));

@@ -1,6 +1,6 @@
 //! The figures of a whole run.
 
-use crate::{Faults, Options, Outcome, Takeover, Traffic, Verdict, Work};
+use crate::{Faults, Meters, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{Policy, Session};
 use feederwide_plant::{Score, Totals};
@@ -40,6 +40,7 @@ impl Summary {
         let withheld = self.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
         Allowances {
             best_effort: options.policy == Policy::BestEffort,
+            disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
             faults: options.faults != Faults::None,
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,

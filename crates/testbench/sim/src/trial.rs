@@ -1,5 +1,6 @@
 //! One run with faults, put through every check.
 
+use crate::recording::record_in_memory;
 use crate::{Error, Faults, Options, Outcome, Summary, Verdict, run};
 use feederwide_channel::Profile;
 use feederwide_failover::Group;
@@ -51,7 +52,7 @@ impl fmt::Display for Finding {
 
 /// Runs `case`, and checks every promise and the recovery.
 pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
-    let (record, summary) = run(case, options, Record::default())?;
+    let (record, summary) = record_in_memory(case, options)?;
     let allowances = summary.allowances(options);
     let verdict = verify(case, &record, &allowances)?;
     let skipped = verdict.sessions.iter().filter_map(SessionRow::skipped).collect();

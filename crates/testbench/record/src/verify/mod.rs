@@ -4,6 +4,7 @@
 //! one session's votes, deadline and setpoints. A record cannot show what was on disk or on the wire, so the
 //! simulator checks that part of the fourth promise itself, and leaves what it finds in the record's folder.
 
+mod applied;
 mod left_out;
 mod session;
 mod steps;
@@ -48,6 +49,11 @@ pub fn verify(case: &Case, record: &Record, allowances: &Allowances) -> Result<V
     let case = &as_posed(case, &record.charges, allowances)?;
     let mut timeline = Timeline::new(case);
     record.rows().try_for_each(|row| timeline.add(row)).map_err(VerifyError::Foreign)?;
+    record
+        .excursions
+        .iter()
+        .try_for_each(|&row| timeline.add_excursion(row))
+        .map_err(VerifyError::Foreign)?;
     judge(&timeline.finish(), allowances, UNWATCHED)
 }
 
@@ -97,6 +103,7 @@ fn seen_while_running(path: &Path) -> Result<Vec<Breach>, InputError> {
 /// The history of each tree, from the record in a folder.
 pub(crate) fn read_histories<'a>(case: &'a Case, folder: &Path) -> Result<Vec<History<'a>>, InputError> {
     let mut timeline = Timeline::new(case);
+    files::read_excursions(folder, |row| timeline.add_excursion(row))?;
     files::read_rows(folder, |row| timeline.add(row)).map(|()| timeline.finish())
 }
 
@@ -131,6 +138,7 @@ fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> 
         let (breaches, longest_changeover_s) = switching::check(history, allowances.clock_error_s);
         verdict.breaches.extend(breaches.into_iter().chain(left_out::check(history, allowances)));
         verdict.breaches.extend(steps::check(history, allowances));
+        verdict.breaches.extend(applied::check(history, allowances));
         verdict.longest_changeover_s = verdict.longest_changeover_s.max(longest_changeover_s);
     }
     let jobs: Vec<_> =

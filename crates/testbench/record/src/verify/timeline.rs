@@ -1,7 +1,9 @@
 //! A record sorted into trees and sessions, compactly enough for a day of 12,000 buses.
 
 use super::{Breach, NEVER, Promise};
-use crate::{AssumedRow, EventRow, ExceededRow, FallbackRow, Kind, PositionRow, Row, SetpointRow};
+use crate::{
+    AssumedRow, EventRow, ExceededRow, ExcursionRow, FallbackRow, Kind, PositionRow, Row, SetpointRow,
+};
 use feederwide_grid::{Case, Tree};
 use feederwide_model::{BusId, DeviceId, HostId, Position, Session, Setpoint, Violation};
 use serde::Serialize;
@@ -70,6 +72,8 @@ pub struct SessionHistory {
     pub provisional: BTreeSet<usize>,
     /// The limits that its buses declared to be exceeded, worst first.
     pub exceeded: BTreeSet<Violation>,
+    /// When the plant was beyond a limit, with its devices at this session's setpoints.
+    pub excursions: Vec<ExcursionRow>,
     /// The earliest reason given for failing, with its time.
     pub reason: Option<(f64, String)>,
     pub certified_gap: Option<f64>,
@@ -186,6 +190,12 @@ impl<'a> Timeline<'a> {
             Row::Position(row) => self.add_position(row)?,
             Row::Charge(_) => {}
         }
+        Ok(())
+    }
+
+    pub fn add_excursion(&mut self, row: ExcursionRow) -> Result<(), String> {
+        let (history, _) = self.find_bus(row.source)?;
+        history.sessions.entry(row.session).or_default().excursions.push(row);
         Ok(())
     }
 

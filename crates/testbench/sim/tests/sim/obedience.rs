@@ -4,7 +4,8 @@ use crate::Verdict::Applied;
 use crate::{endings, passed, script, verdicts, with_plant, with_script};
 use feederwide_grid::Case;
 use feederwide_plant::Stage;
-use feederwide_sim::Options;
+use feederwide_record::{Allowances, Breach, verify_folder};
+use feederwide_sim::{Bug, Finding, Options, trial};
 
 fn case_of(files: [&str; 4]) -> Case {
     let folder = tempfile::tempdir().unwrap();
@@ -100,4 +101,20 @@ fn large_plant(q_per_p: &str, sun_kw: f64, load_kw: f64) -> Case {
 #[test]
 fn an_inverter_with_as_much_sun_as_its_rating_stops_no_session() {
     assert_eq!(endings(&large_plant("", 5000.0, 3000.0), &Options::default()), [Applied]);
+}
+
+#[test]
+fn an_excursion_with_the_setpoints_applied_is_a_breach_unless_the_plant_was_disturbed() {
+    let case = small_case(None, SOLAR_AND_BATTERY, "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,20\n2,1,0,,-40,40");
+    let bug = Bug::Forecast(|forecast| forecast.load.p *= 2.0);
+    let options = Options { bug: Some(bug), ..losing(0, 2) };
+    let (summary, folder) = with_plant(&case, &options);
+    let is_found = |breach: &Breach| breach.detail.contains("the plant was beyond its limits");
+    let verifies = |disturbed| {
+        let allowances = Allowances { disturbed, ..summary.allowances(&options) };
+        !verify_folder(&case, folder.path(), &allowances).unwrap().breaches.iter().any(is_found)
+    };
+    assert_eq!([false, true].map(verifies), [false, true]);
+    let findings = trial(&case, &options).unwrap().findings;
+    assert!(findings.iter().any(|one| matches!(one, Finding::Broken(breach) if is_found(breach))));
 }

@@ -1,0 +1,61 @@
+//! What the plant went through once its devices had reached their setpoints. It has its own model of them, so this finds
+//! what a check of the committed numbers cannot: a device that does something else than the proof assumes.
+
+use super::timeline::SessionHistory;
+use super::{Allowances, Breach, History, Promise};
+use crate::{ExcursionRow, Kind};
+
+/// Curves have settled this long after a stepper's move.
+const SETTLING_S: f64 = 60.0;
+
+/// The first excursion in each session that the proof should have ruled out.
+pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
+    let sessions =
+        history.sessions.iter().filter(|(_, own)| !allowances.disturbed && is_proved_as_it_was(own));
+    let breaches = sessions.filter_map(|(&session, own)| {
+        let ExcursionRow { duration_s, voltage_pu, current_share, .. } = own
+            .excursions
+            .iter()
+            .find(|row| devices_obey(history, own, row) && steppers_obey(history, own, row))?;
+        let detail = format!(
+            "with every device at its setpoint, the plant was beyond its limits for {duration_s:.0} s, \
+             by {voltage_pu:.4} pu and {:.1}% of a rating",
+            100.0 * current_share
+        );
+        Some(history.breach(Promise::Converged, session, detail))
+    });
+    breaches.collect()
+}
+
+/// Whether the session was applied, and proved to keep every limit under its real forecast.
+fn is_proved_as_it_was(own: &SessionHistory) -> bool {
+    own.events.iter().any(|event| event.kind == Kind::Apply)
+        && own.provisional.is_empty()
+        && own.exceeded.is_empty()
+}
+
+/// Whether each device that was not left out had its setpoint throughout.
+fn devices_obey(history: &History, own: &SessionHistory, row: &ExcursionRow) -> bool {
+    let mut told_s = vec![None; history.tree.devices.len()];
+    for order in own.orders.iter().filter(|order| order.time_s.is_some_and(|time_s| time_s <= row.start_s)) {
+        told_s[order.device] = order.time_s;
+    }
+    let is_lost = |&(time_s, device): &(f64, usize)| {
+        told_s[device].is_some_and(|told_s| (told_s..row.start_s + row.duration_s).contains(&time_s))
+    };
+    (0..told_s.len()).all(|device| told_s[device].is_some() || own.left_out.contains(&device))
+        && !history.fallbacks.iter().any(is_lost)
+}
+
+/// Whether each stepper had long been in its committed position by the end.
+fn steppers_obey(history: &History, own: &SessionHistory, row: &ExcursionRow) -> bool {
+    let end_s = row.start_s + row.duration_s;
+    history.case.network().steppers().all(|(_, stepper)| {
+        let steps = history.steps.iter().filter(|step| step.device == stepper.id);
+        let last =
+            steps.filter_map(|step| Some((step.time_s.filter(|&time_s| time_s < end_s)?, step.position)));
+        let (since_s, position) =
+            last.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f64::NEG_INFINITY, stepper.position));
+        own.positions.get(&stepper.id).is_none_or(|&goal| goal == position && since_s + SETTLING_S < end_s)
+    })
+}
