@@ -4,7 +4,7 @@ import numpy as np
 
 from .checks import DEVICE_TOLERANCE_MW
 
-REACTIVE_SHARE, STEEPEST, EARLY_S = 0.44, 22, 15
+REACTIVE_SHARE, STEEPEST, DEAD_BAND_PU = 0.44, 22, 0.004
 
 
 def voted(record):
@@ -17,9 +17,7 @@ def voted(record):
 def curves_pass_through_the_proved_point(record):
     net = record.network
     for session, at, power in (one for one in voted(record) if one[2]["slope"]):
-        bus = record.bus_of[net.devices[at]]
-        is_early = record.chosen[session][bus]["time"] < record.issues[session]["time"] + EARLY_S
-        if not abs(miss := power["v_pu"] - record.verdicts[session].voltage[at]) <= (0.004 if is_early else 0.02):
+        if not abs(miss := power["v_pu"] - record.verdicts[session].voltage[at]) <= DEAD_BAND_PU:
             yield f"in session {session} the curve of device {net.devices[at]} misses its voltage by {miss:.4f} pu"
         most_q = max(REACTIVE_SHARE * net.s_max[at], abs(power["q"]))
         if not net.has_curve[at] or not 0 < power["slope"] <= 1.000001 * STEEPEST * net.s_max[at] or power["most_q"] > 1.000001 * most_q:

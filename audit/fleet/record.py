@@ -36,8 +36,9 @@ def holds(change, power, may_shed):
     if change["q"] is None or not change["curve"]:
         return change["q"] is None or not power["slope"]
     (voltages, qs), most = np.array(change["curve"]), max(power["most_q"], abs(power["q"]))
-    wanted = np.clip(power["q"] - power["slope"] * (voltages - power["v_pu"]), -most, most)
-    return np.allclose(qs, wanted, rtol=0, atol=2e-4 * most) and (not power["slope"] or math.isclose(voltages[1], power["v_pu"]))
+    band = power["v_pu"] + np.array([-0.004, 0.004])
+    wanted = np.clip(power["q"] - power["slope"] * (voltages - np.clip(voltages, *band)), -most, most)
+    return np.allclose(qs, wanted, rtol=0, atol=2e-4 * most) and (not power["slope"] or np.allclose(voltages[1:3], band, rtol=1e-9, atol=0))
 
 
 class FleetRecord(Record):

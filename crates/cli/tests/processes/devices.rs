@@ -4,6 +4,7 @@ use crate::host::Host;
 use crate::inverters::{Inverters, Seen, write_case};
 use crate::publish::publish;
 use crate::support::{Bench, assert_says, python, unix_s, wait_until};
+use feederwide_model::tolerance::CURVE_PU;
 use serde_json::{Value, json};
 use std::iter::zip;
 
@@ -64,11 +65,12 @@ impl Rig {
             |a: Option<f64>, b: Option<f64>| a.zip(b).is_some_and(|(a, b)| (a - b).abs() <= SAME_KW);
         let has_reactive = match (seen.curve, told("slope_kvar_per_pu")) {
             (None, None) => is_near(seen.q, told("q_kvar")),
-            (Some([first, middle, same, last]), Some(slope)) => {
-                let slope_share = (first.1 - last.1) / (last.0 - first.0) / slope;
-                (seen.q, seen.response_s, same) == (None, Some(10.0), middle)
-                    && is_near(Some(middle.0), told("v_pu"))
-                    && is_near(Some(middle.1), told("q_kvar"))
+            (Some([first, low, high, last]), Some(slope)) => {
+                let slope_share = (first.1 - last.1) / (last.0 - high.0 + low.0 - first.0) / slope;
+                (seen.q, seen.response_s, high.1) == (None, Some(10.0), low.1)
+                    && is_near(Some(low.0 + CURVE_PU), told("v_pu"))
+                    && is_near(Some(high.0 - CURVE_PU), told("v_pu"))
+                    && is_near(Some(low.1), told("q_kvar"))
                     && (0.9..1.01).contains(&slope_share)
             }
             _ => false,

@@ -30,6 +30,6 @@ pub fn cost_scale(optimum: f64, fixed_load_mw: f64) -> f64 {
 /// that the frozen setpoints give in an exact AC power flow, per unit.
 pub const RESIDUAL_PU: f64 = 0.02;
 
-/// How far from the proved point a volt-var curve may pass, per unit of voltage, if it was voted for before the session
-/// was late. A later vote stands only for [`RESIDUAL_PU`].
+/// How far a device's voltage at the proved point may lie from the middle of its volt-var curve, per unit. The curve is
+/// level that far either way.
 pub const CURVE_PU: f64 = 0.004;

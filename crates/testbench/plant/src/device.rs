@@ -56,6 +56,11 @@ impl Mode {
         if matches!(self, Self::Setpoint(..)) { CURVE_RESPONSE_S } else { FALLBACK_RESPONSE_S }
     }
 
+    /// A voltage that its curve does not answer.
+    pub(crate) fn neutral_pu(self) -> f64 {
+        if let Self::Setpoint(_, setpoint) = self { setpoint.v_pu } else { 1.0 }
+    }
+
     /// What the record is told when a device takes up this mode.
     pub fn observed_at(self, device: DeviceId) -> What {
         match self {

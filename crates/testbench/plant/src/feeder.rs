@@ -97,14 +97,13 @@ impl Feeder {
     pub fn sample(&mut self, time_s: f64, problem: &Problem) {
         self.units.iter_mut().for_each(|unit| unit.advance(time_s));
         let state = problem.power_flow(&self.outputs());
-        if let Some(state) = &state {
-            for (unit, (bus, device, _)) in self.units.iter_mut().zip(problem.devices()) {
-                unit.v_pu = if device.has_curve() {
-                    problem.terminal_voltage(state, bus, device)
-                } else {
-                    state.v[bus].sqrt()
-                };
-            }
+        for (unit, (bus, device, _)) in self.units.iter_mut().zip(problem.devices()) {
+            unit.v_pu = match &state {
+                Some(state) if device.has_curve() => problem.terminal_voltage(state, bus, device),
+                Some(state) => state.v[bus].sqrt(),
+                // Going on with the last voltage would have it absorb for ever, against a high voltage that is long gone.
+                None => unit.mode.neutral_pu(),
+            };
         }
         let at_rest = self.units.iter().all(Unit::is_at_rest);
         let stage = self.stage(time_s, at_rest);

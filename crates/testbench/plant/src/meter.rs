@@ -27,7 +27,7 @@ impl Meter {
         for (_, unit) in self.advance(time_s).iter_mut().filter(|(nth, _)| *nth == device) {
             unit.mode = mode;
             // It has no physics, so it takes each curve to be at its proved point.
-            unit.v_pu = if let Mode::Setpoint(_, setpoint) = mode { setpoint.v_pu } else { 1.0 };
+            unit.v_pu = mode.neutral_pu();
         }
     }
 

@@ -16,9 +16,9 @@ use feederwide_model::{Device, Port, STEEPEST_SLOPE, Site};
 use nalgebra::{DMatrix, DVector};
 use serde::{Deserialize, Serialize};
 
-/// A device with the time constant `τ` and the delay `d` is stable while `(1 + LOOP_GAIN) (1 - exp(-d/τ)) < 2`. With a
-/// response time of 10 s, that allows a delay of 1.4 s.
-const LOOP_GAIN: f64 = 6.0;
+/// A device with the time constant `τ` and the delay `d` is stable while `(1 + gain) (1 - exp(-d/τ)) < 2`. With a response
+/// time of 10 s and a delay of 1 s, that allows a gain of 8.7. On a weak line the AC gain can be twice the linear one.
+const LOOP_GAIN: f64 = 3.0;
 
 /// For each phase of a link: `|N|ᵀ s` towards the source, and `g` away from it. Without curves beyond the link it is
 /// empty, both ways.

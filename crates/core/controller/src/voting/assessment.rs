@@ -23,14 +23,14 @@ pub(crate) struct Basis<'a> {
 }
 
 impl Basis<'_> {
-    /// A [`LATE`] summary says more and asks less of a curve, and a late vote rounds coarse steps safely. Each is worth
+    /// A [`LATE`] summary says more, and a late vote rounds coarse steps safely. Each is worth
     /// a vote even if the solver has settled.
     pub(super) fn differs_when_late(self) -> bool {
         let (site, solver) = (self.site, self.iteration.solver());
         let problem = self.iteration.solved_problem();
         let rounds_anew =
             problem.is_some_and(|problem| problem.has_coarse_steps(&Sensitivity::of(solver, site)));
-        rounds_anew || site.has_curves() || says_more_when_late(solver)
+        rounds_anew || says_more_when_late(solver)
     }
 }
 

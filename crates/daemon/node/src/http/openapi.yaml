@@ -297,8 +297,8 @@ components:
         p_kw: { type: number }
         q_kvar: { type: number }
         cap_kw: { type: number, description: "The most that it may inject, if it is not held at p_kw." }
-        v_pu: { type: number, description: "The voltage at which its volt-var curve, if it has one, gives q_kvar." }
-        slope_kvar_per_pu: { type: number, description: By how much that curve falls for each unit that the voltage rises. }
+        v_pu: { type: number, description: "Its volt-var curve, if it has one, gives q_kvar within 0.004 pu of this voltage." }
+        slope_kvar_per_pu: { type: number, description: By how much that curve falls for each unit that the voltage rises beyond that. }
         most_q_kvar: { type: number, description: "The most reactive power on that curve, either way." }
     Device:
       type: object

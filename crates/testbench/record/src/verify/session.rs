@@ -5,9 +5,7 @@ use super::{Allowances, Breach, Change, Event, History, NEVER, Promise, ROUNDING
 use crate::Kind;
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
-use feederwide_model::{
-    Curve, Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance,
-};
+use feederwide_model::{Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance};
 use std::collections::BTreeMap;
 
 const DEADLINE_S: f64 = tolerance::DEADLINE.as_secs_f64();
@@ -17,9 +15,6 @@ const REPORT_GRACE_S: f64 = 1.0;
 
 /// Allows for the error of the central solver, as a share of the cost scale. Proved sessions leave as much unused.
 const CENTRAL_ACCURACY: f64 = 5e-4;
-
-/// A bus that votes this soon does not think that the session is late. Only a fault can make it so mistaken.
-const SURELY_EARLY_S: f64 = 12.0;
 
 pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (SessionRow, Vec<Breach>) {
     let (source, own) = (history.bus_id(0), &history.sessions[&session]);
@@ -96,7 +91,7 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
-            row.curve_error_pu = self.check_curves(start_s);
+            row.curve_error_pu = self.check_curves();
             row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
             let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
             row.floors = row.seconds.filter(|_| floor_s > 0.0).map(|seconds| seconds / floor_s);
@@ -223,22 +218,18 @@ impl SessionCheck<'_> {
         violations.find(|one| one.tolerances() - 1 > *declared.get(&(one.bus, one.limit)).unwrap_or(&0))
     }
 
-    /// Under the forecast, every device would rest at its proved point. Returns how far the worst curve passes from it.
-    fn check_curves(&mut self, start_s: f64) -> Option<f64> {
+    /// Under the forecast, every device would rest at its proved point. Returns how far the middle of the worst curve is from it.
+    fn check_curves(&mut self) -> Option<f64> {
         let (problem, setpoints) = (self.problem, self.committed_setpoints().ok()?);
         let has_curves = setpoints.iter().any(|setpoint| setpoint.slope != 0.0);
         let state = has_curves.then(|| problem.power_flow(&powers(&setpoints))).flatten();
-        let voted = self.first_where(|event| event.kind == Kind::Converged && event.candidate.is_some());
         let mut worst_pu = None;
         for ((bus, device, range), setpoint) in problem.devices().zip(setpoints) {
             let state = state.as_ref().filter(|_| setpoint.slope != 0.0);
             let error_pu =
                 state.map(|state| (problem.terminal_voltage(state, bus, device) - setpoint.v_pu).abs());
             worst_pu = worst_pu.into_iter().chain(error_pu).reduce(f64::max);
-            let is_early = !self.allowances.faults && voted[bus] < start_s + SURELY_EARLY_S;
-            let allowed_pu =
-                if is_early { tolerance::CURVE_PU } else { tolerance::RESIDUAL_PU + Curve::STEP_PU };
-            let miss_pu = error_pu.filter(|&error| error > allowed_pu);
+            let miss_pu = error_pu.filter(|&error| error > tolerance::CURVE_PU);
             if let Some(fault) = fault_of(setpoint, device, range, miss_pu) {
                 self.breach(Promise::Converged, format!("device {} {fault}", device.id));
             }

@@ -1,8 +1,9 @@
 //! What is proved is what the devices then do, as the plant sees it.
 
 use crate::Verdict::Applied;
-use crate::{endings, passed, script, verdicts, with_plant, with_script};
+use crate::{at_bus, changed, endings, passed, script, verdicts, with_plant, with_script};
 use feederwide_grid::Case;
+use feederwide_grid::generate::{Recipe, generate};
 use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
 use feederwide_sim::{Bug, Finding, Options, trial};
@@ -117,4 +118,24 @@ fn an_excursion_with_the_setpoints_applied_is_a_breach_unless_the_plant_was_dist
     assert_eq!([false, true].map(verifies), [false, true]);
     let findings = trial(&case, &options).unwrap().findings;
     assert!(findings.iter().any(|one| matches!(one, Finding::Broken(breach) if is_found(breach))));
+}
+
+/// A bus that waits for its neighbour votes with the voltage of the session before.
+#[test]
+fn a_curve_rests_at_the_proved_point_although_a_forecast_was_late() {
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu
+                 0,,,,,1.02,1.02
+                 1,0,0.05,0.03,,0.95,1.05
+                 2,1,0.1,0.03,0.05,0.95,1.05";
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,2,solar,70,,-15,150,30";
+    let case = small_case(Some(buses), devices, "1,,100,30,,\n2,0,48,,0,48").with_curves();
+    let case = changed(case, 2..=3, |conditions| conditions.scale_load(1, 4.0));
+    let late = at_bus(1, "session = 2; for_s = 17", "'forecast', delivery = 'late'");
+    assert_limits_hold(&case, &with_script(&late));
+}
+
+#[test]
+fn curves_on_a_very_weak_line_do_not_oscillate() {
+    let recipe = Recipe { buses: 60, depth: 12, sessions: 3, start_hour: 12.0, seed: 2, ..Recipe::default() };
+    assert_limits_hold(&generate(&recipe).unwrap().with_curves(), &Options { seed: 2, ..Options::default() });
 }
