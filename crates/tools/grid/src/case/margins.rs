@@ -5,9 +5,9 @@
 
 use super::Case;
 use crate::{PowerFlow, Problem, Tree};
-use feederwide_model::{Power, Session, StepperKind};
+use feederwide_model::{Power, Session, StepperKind, tolerance};
 
-/// A voltage's margin is this share of `G`, within these bounds.
+/// A voltage's margin is this share of `G`, within these bounds, and the dead band in which the curves do not answer.
 const SHARE_OF_REACH: f64 = 0.035;
 const NARROWEST_PU: f64 = 0.004;
 const WIDEST_PU: f64 = 0.02;
@@ -42,7 +42,7 @@ impl Case {
     /// Otherwise a high source would have all the sun curtailed. Behind a commanded regulator, room can be made.
     fn voltage_margins(&self, tree: &Tree) -> Vec<f64> {
         let wanted = reach(&self.problem(tree, Session(1))).map_or(WIDEST_PU, |reach| SHARE_OF_REACH * reach);
-        let mut margins = vec![wanted.clamp(NARROWEST_PU, WIDEST_PU); tree.buses.len()];
+        let mut margins = vec![wanted.clamp(NARROWEST_PU, WIDEST_PU) + tolerance::CURVE_PU; tree.buses.len()];
         let (first, mut is_regulated) = (self.problem(tree, Session(1)), vec![false; margins.len()]);
         for (bus, parent, _) in first.lines() {
             let mut steppers = first.sites()[bus].steppers().iter();
@@ -101,7 +101,7 @@ mod tests {
             Vec::from_iter(sized.sites()[1..].iter().map(|site| site.softness.voltage.margin))
         };
         let [narrow, middle, wide] = [0.1, 2.0, 50.0].map(|ratings| margins(ratings, 1.1)[0]);
-        assert!((narrow, wide) == (0.004, 0.02) && narrow < middle && middle < wide, "{middle}");
+        assert!((narrow, wide) == (0.008, 0.024) && narrow < middle && middle < wide, "{middle}");
         let high = margins(2.0, case.sites()[0].v_max_pu);
         assert!(high[0] < 0.001 && high.contains(&middle), "{high:?}");
     }
