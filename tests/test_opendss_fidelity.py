@@ -138,18 +138,22 @@ def test_currents_that_differ_by_more_than_can_be_left_are_refused(circuit):
 
 
 @pytest.mark.parametrize(
-    "device, unused",
+    "device, limits",
     [
-        (SOLAR + " kvarmax=100 kvarmaxabs=100", "100 kvar"),
-        (SOLAR + " kvarmaxabs=0", "5000 kvar"),
-        (SOLAR + " %pminnovars=20", "5000 kvar"),
-        (BATTERY + " kvarmax=50 kvarmaxabs=50", "50 kvar"),
-        ("new generator.mill bus1=a kv=12.47 kw=300 maxkvar=20 minkvar=-20", "20 kvar"),
+        (SOLAR + " kvarmax=100 kvarmaxabs=100", {"q_min_kvar": -100, "q_max_kvar": 100}),
+        (SOLAR + " kvarmaxabs=0", {"q_min_kvar": 0}),
+        (BATTERY + " kvarmax=50 kvarmaxabs=30", {"q_min_kvar": -30, "q_max_kvar": 50}),
+        ("new generator.mill bus1=a kv=12.47 kw=300 maxkvar=20 minkvar=-10", {"q_min_kvar": -10, "q_max_kvar": 20}),
     ],
 )
-def test_a_limit_on_reactive_power_is_never_exceeded(circuit, device, unused):
-    case = from_opendss(circuit(LOAD, device))
-    assert case.devices["q_per_p"].tolist() == [0] and has_note(case, "reactive power", unused)
+def test_a_limit_on_reactive_power_is_never_exceeded(circuit, device, limits):
+    devices = from_opendss(circuit(LOAD, device)).devices
+    assert devices.filter(like="_kvar").iloc[0].dropna().to_dict() == limits and devices["q_per_p"].isna().all()
+
+
+def test_a_device_that_needs_real_power_for_its_reactive_power_gets_none(circuit):
+    case = from_opendss(circuit(LOAD, SOLAR + " %pminnovars=20"))
+    assert case.devices["q_per_p"].tolist() == [0] and has_note(case, "reactive power", "5000 kvar")
 
 
 @pytest.mark.parametrize(

@@ -174,7 +174,8 @@ def write_customers(out, customers):
             digits = 6 - int(np.floor(np.log10(max(abs(drawn), 1e-3))))  # the last ones are the noise of OpenDSS's iteration
             power = {"p_kw": round(drawn.real, digits) + 0.0, "q_kvar": round(drawn.imag, digits) + 0.0}
             loads.append(row | power | {"connection": connection, "p_exponent": p_exponent, "q_exponent": q_exponent})
-    write(out, "devices.csv", "device bus connection kind s_max_kva q_per_p cost_p cost_pp cost_qq capacity_kwh soc name", devices)
+    limits = " ".join(column for column in ("q_min_kvar", "q_max_kvar") if any(column in device for device in devices))
+    write(out, "devices.csv", f"device bus connection kind s_max_kva q_per_p {limits} cost_p cost_pp cost_qq capacity_kwh soc name", devices)
     write(out, "sessions.csv", "session energy_price loss_price", [{"session": 1, "energy_price": 70, "loss_price": 50}])
     write(out, "forecast.csv", "session bus device connection p_kw q_kvar p_min_kw p_max_kw p_exponent q_exponent", loads + devices)
 

@@ -104,25 +104,25 @@ def least_inverter_efficiency(engine):
 
 
 def reactive_range(engine, kind, kva):
-    """A case's device has either all the reactive power within its rating, or a fixed power factor. So a limit holds it at 0."""
+    """A case's limits on reactive power hold at any real power, and include 0. A device with other limits is held at 0."""
     if kind == "generator":  # OpenDSS makes up the limits that the file does not give
         given = {key.lower() for key in json.loads(engine.Element.ToJSON())}
-        limits = [abs(number(engine, key)) for key in ("maxkvar", "minkvar") if key in given]
+        least, most = (number(engine, key) if key in given else usual for key, usual in (("minkvar", -kva), ("maxkvar", kva)))
         needs_real_power = False
     else:
-        limits = [number(engine, "kvarMax"), number(engine, "kvarMaxAbs")]
+        least, most = -number(engine, "kvarMaxAbs"), number(engine, "kvarMax")
         stops_with_inverter = engine.Properties.Value("VarFollowInverter") == "Yes" and number(engine, "%CutOut") > 0
         needs_real_power = stops_with_inverter or max(number(engine, "%PMinNoVars"), number(engine, "%PMinkvarMax")) > 0
-    if min(limits, default=kva) >= kva and not needs_real_power:
-        return {}
-    return {"q_per_p": 0, "unused_kvar": min(max(limits), kva)}
+    if needs_real_power or least == most or not least <= 0 <= most:
+        return {"q_per_p": 0, "unused_kvar": min(max(abs(least), abs(most)), kva)}
+    return {column: kvar + 0.0 for column, kvar in (("q_min_kvar", least), ("q_max_kvar", most)) if abs(kvar) < kva}
 
 
 def notes_on_devices(customers):
     """What `describe_device` had to approximate."""
     having = lambda key: {customer.name: customer.device[key] for customer in customers if (customer.device or {}).get(key)}
     if kvar := having("unused_kvar"):
-        yield f"{some(kvar)}: a case has no limit on reactive power but the rating, so it is held at 0, and {sum(kvar.values()):.4g} kvar go unused"
+        yield f"{some(kvar)}: its limits on reactive power depend on its real power or exclude 0, so it is held at 0, and {sum(kvar.values()):.4g} kvar go unused"
     if lossy := {name: share for name, share in having("round_trip").items() if share < 1}:
         yield f"{some(lossy)}: capacity_kwh allows for the losses of discharging, but a simulation omits up to {1 - min(lossy.values()):.0%} of a round trip"
     if kw := having("idling_kw"):

@@ -111,11 +111,11 @@ impl Resolution {
         Curve([rounded(first), second, third, rounded(last)])
     }
 
-    /// Moves `q` to the nearest level that keeps the setpoint in the circle.
+    /// Moves `q` to the nearest level that keeps the setpoint in the circle and the limits.
     fn with_level_q(self, device: &Device, Power { p, q }: Power) -> Power {
         let Some(levels) = self.q.filter(|_| device.q_per_p.is_none()) else { return Power { p, q } };
-        let room = (device.s_max_mva.powi(2) - p * p).max(0.0).sqrt();
-        let (least, most) = levels.within(-room, room).unwrap_or_default();
+        let (least, most) = device.q_range(p);
+        let (least, most) = levels.within(least, most).unwrap_or_default();
         Power { p, q: ((q / levels.step).round() * levels.step).clamp(least, most) }
     }
 }

@@ -111,6 +111,12 @@ pub struct Device {
     pub s_max_mva: f64,
     /// If given, `q = q_per_p * p`. Otherwise `q` is free within the circle.
     pub q_per_p: Option<f64>,
+    /// If `q` is free and the device cannot absorb all that its circle allows, the least `q`; at most 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub q_min_mvar: Option<f64>,
+    /// Likewise the greatest; at least 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub q_max_mvar: Option<f64>,
     /// The linear cost of leaving the preferred injection.
     pub cost_p: f64,
     /// The quadratic cost of leaving the preferred injection; at least 0.
@@ -133,6 +139,8 @@ impl Device {
             kind,
             s_max_mva,
             q_per_p: None,
+            q_min_mvar: None,
+            q_max_mvar: None,
             cost_p: 0.0,
             cost_pp: 0.0,
             cost_qq: 0.0,
@@ -150,6 +158,19 @@ impl Device {
     /// The most real power that its rating allows.
     pub fn most_p(&self) -> f64 {
         self.s_max_mva / self.q_per_p.unwrap_or(0.0).hypot(1.0)
+    }
+
+    /// The least and the greatest `q` of a device whose `q` is free, at the real power `p`. They always enclose 0.
+    pub fn q_range(&self, p: f64) -> (f64, f64) {
+        let room = (self.s_max_mva.powi(2) - p * p).max(0.0).sqrt();
+        let within = |limit: Option<f64>| limit.map_or(room, |limit| limit.abs().min(room));
+        (-within(self.q_min_mvar), within(self.q_max_mvar))
+    }
+
+    /// How far `q` is from what its power factor or its limits on reactive power allow. At most 0 if they allow it.
+    pub fn q_excess(&self, Power { p, q }: Power) -> f64 {
+        let (least, most) = self.q_per_p.map_or(self.q_range(0.0), |ratio| (ratio * p, ratio * p));
+        (least - q).max(q - most)
     }
 
     /// What it injects when it is left to itself: its preferred power, capped, and within its rating.
@@ -176,7 +197,7 @@ impl Device {
     /// The nearest that it can come to `wanted` within `range`, with real power first.
     pub fn nearest(&self, range: DeviceRange, wanted: Power) -> Power {
         let p = wanted.p.min(range.p_max).max(range.p_min);
-        let room = (self.s_max_mva.powi(2) - p * p).max(0.0).sqrt();
-        Power { p, q: self.q_per_p.map_or(wanted.q.min(room).max(-room), |ratio| ratio * p) }
+        let (least, most) = self.q_range(p);
+        Power { p, q: self.q_per_p.map_or(wanted.q.min(most).max(least), |ratio| ratio * p) }
     }
 }

@@ -16,6 +16,8 @@ pub struct DeviceProblem {
     linear: Vector2<f64>,
     p_min: f64,
     p_max: f64,
+    q_min: f64,
+    q_max: f64,
     s_max: f64,
     q_per_p: Option<f64>,
 }
@@ -36,7 +38,8 @@ impl DeviceProblem {
         let reach = device.q_per_p.map_or(s_max, |ratio| s_max / (1.0 + ratio * ratio).sqrt());
         let p_min = range.p_min.max(-reach).min(reach);
         let p_max = range.p_max.min(reach).max(p_min);
-        Self { curvature: own + proximal, linear, p_min, p_max, s_max, q_per_p: device.q_per_p }
+        let (q_min, q_max) = (device.q_min_mvar.unwrap_or(f64::MIN), device.q_max_mvar.unwrap_or(f64::MAX));
+        Self { curvature: own + proximal, linear, p_min, p_max, q_min, q_max, s_max, q_per_p: device.q_per_p }
     }
 
     /// Whether `injection` is within the device's range and circle, up to rounding.
@@ -54,7 +57,7 @@ impl DeviceProblem {
         let half_linear = (self.linear + price) / 2.0;
         match self.q_per_p {
             Some(ratio) => self.best_along(Vector2::new(1.0, ratio), &half_linear),
-            None => self.best_in_circle(&half_linear),
+            None => self.best_within_q_limits(&half_linear),
         }
     }
 
@@ -73,13 +76,26 @@ impl DeviceProblem {
         BestResponse { injection: p * ray, slope }
     }
 
+    /// The problem is convex, so a limit that the best answer without it exceeds holds with equality.
+    fn best_within_q_limits(&self, half_linear: &Vector2<f64>) -> BestResponse {
+        let unlimited = self.best_in_circle(half_linear);
+        let q = unlimited.injection.y.min(self.q_max).max(self.q_min);
+        if q == unlimited.injection.y {
+            return unlimited;
+        }
+        let (free, room) = (half_linear.x / self.curvature.x, self.room_beside(q));
+        let p = free.clamp(-room, room).clamp(self.p_min, self.p_max);
+        let p_slope = if p == free { 0.5 / self.curvature.x } else { 0.0 };
+        BestResponse { injection: Vector2::new(p, q), slope: Matrix2::new(p_slope, 0.0, 0.0, 0.0) }
+    }
+
     fn best_in_circle(&self, half_linear: &Vector2<f64>) -> BestResponse {
         let in_circle = self.best_without_range(half_linear);
         let p = in_circle.injection.x.clamp(self.p_min, self.p_max);
         if p == in_circle.injection.x {
             return in_circle;
         }
-        let room = self.q_room(p);
+        let room = self.room_beside(p);
         let free = half_linear.y / self.curvature.y;
         let q_slope = if free.abs() < room { 0.5 / self.curvature.y } else { 0.0 };
         BestResponse {
@@ -127,16 +143,19 @@ impl DeviceProblem {
             let secant = span / (2.0 * (self.curvature_along(&ray) * span + held_by) + spread);
             0.5 * secant * spread / (spread + held_by) * ray * ray.transpose()
         };
-        let p_span = self.p_max - self.p_min;
+        let (p_span, room) = (self.p_max - self.p_min, self.room_beside(injection.x));
+        let is_inside = |low: f64, at: f64, high: f64| low < at && at < high;
         slope
             + match self.q_per_p {
                 Some(ratio) => hidden_along(Vector2::new(1.0, ratio), p_span),
-                None if self.p_min < injection.x && injection.x < self.p_max => {
+                None if is_inside(self.p_min, injection.x, self.p_max)
+                    && is_inside(self.q_min, injection.y, self.q_max) =>
+                {
                     hidden_along(injection / self.s_max, self.s_max)
                 }
                 None => {
                     hidden_along(Vector2::x(), p_span)
-                        + hidden_along(Vector2::y(), 2.0 * self.q_room(injection.x))
+                        + hidden_along(Vector2::y(), self.q_max.min(room) - self.q_min.max(-room))
                 }
             }
     }
@@ -145,8 +164,9 @@ impl DeviceProblem {
         self.curvature.dot(&ray.component_mul(ray))
     }
 
-    fn q_room(&self, p: f64) -> f64 {
-        (self.s_max * self.s_max - p * p).max(0.0).sqrt()
+    /// What the circle leaves for one of `p` and `q`, given the `other`.
+    fn room_beside(&self, other: f64) -> f64 {
+        (self.s_max * self.s_max - other * other).max(0.0).sqrt()
     }
 }
 
@@ -224,12 +244,15 @@ mod tests {
         fn any_device()(
             s_max_mva in 1e-3..10.0,
             q_per_p in prop::option::of(-0.5..0.5),
+            q_limits in (prop::option::of(-1.0..=0.0), prop::option::of(0.0..=1.0)),
             cost_p in -200.0..200.0,
             wear in prop::sample::select(vec![0.0, 1.0, 80.0]),
             ends in (-1.2..0.5, 0.0..1.5),
         ) -> DeviceProblem {
             let (cost_pp, cost_qq) = (wear / s_max_mva, wear / 30.0 / s_max_mva);
             let device = Device { q_per_p, cost_p, cost_pp, cost_qq, ..Device::new(DeviceId(0), DeviceKind::Battery, s_max_mva) };
+            let [q_min_mvar, q_max_mvar] = [q_limits.0, q_limits.1].map(|share| share.map(|share: f64| share * s_max_mva));
+            let device = Device { q_min_mvar, q_max_mvar, ..device };
             let range = DeviceRange { p_ref: 0.0, p_min: ends.0 * s_max_mva, p_max: (ends.0 + ends.1) * s_max_mva };
             DeviceProblem::new(&device, &range, 0.1, &Vector2::zeros())
         }
@@ -245,6 +268,7 @@ mod tests {
             let net_cost = |x: Vector2<f64>| problem.curvature_along(&x) - (problem.linear + price).dot(&x);
             let (answer, rival) = (problem.best_response(&price).injection, problem.best_response(&other).injection);
             prop_assert!(problem.allows(&answer) && answer.norm() <= problem.s_max + 1e-12);
+            prop_assert!(problem.q_per_p.is_some() || (problem.q_min..=problem.q_max).contains(&answer.y));
             for share in [1.0, 0.01] {
                 prop_assert!(net_cost(answer) <= net_cost(answer.lerp(&rival, share)) + 1e-6 * problem.s_max);
             }

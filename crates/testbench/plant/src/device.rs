@@ -252,6 +252,8 @@ impl Unit {
     /// The nearest that it can come to `wanted`. An empty battery does not discharge, nor a full one charge.
     fn possible(&self, mut wanted: Power) -> Power {
         if self.device.has_curve() {
+            let (least, most) = self.device.q_range(0.0);
+            wanted.q = wanted.q.clamp(least, most);
             let room = (self.device.s_max_mva.powi(2) - wanted.q.powi(2)).max(0.0).sqrt();
             wanted.p = wanted.p.clamp(-room, room);
         }

@@ -200,6 +200,8 @@ fn outside(device: &Device, range: DeviceRange, Power { p, q }: Power) -> f64 {
     if !(p.is_finite() && q.is_finite()) {
         return f64::INFINITY;
     }
-    let off_ratio = device.q_per_p.map_or(f64::NEG_INFINITY, |ratio| (q - ratio * p).abs());
-    (range.p_min - p).max(p - range.p_max).max(p.hypot(q) - device.s_max_mva).max(off_ratio)
+    (range.p_min - p)
+        .max(p - range.p_max)
+        .max(p.hypot(q) - device.s_max_mva)
+        .max(device.q_excess(Power { p, q }))
 }

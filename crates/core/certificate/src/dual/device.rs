@@ -68,8 +68,8 @@ pub fn bound(device: &Device, range: &DeviceRange, estimated: Vec2, smoothing: f
         Quadratic::from(Affine::constant((device.cost_pp * range.p_ref - device.cost_p) * range.p_ref));
     if device.q_per_p.is_none() {
         let least_p = real.low.max(0.0).max(-real.high);
-        let q_max = (p_max * p_max - least_p * least_p).sqrt();
-        let mut reactive = BoxQuadratic { low: -q_max, high: q_max, linear: 0.0, square: device.cost_qq };
+        let (low, high) = device.q_range(least_p);
+        let mut reactive = BoxQuadratic { low, high, linear: 0.0, square: device.cost_qq };
         let multiplier = circle_multiplier(&real, &reactive, estimated, device.s_max_mva);
         real.square += multiplier;
         reactive.square += multiplier;
@@ -108,10 +108,12 @@ mod tests {
     fn devices() -> impl Strategy<Value = (Device, DeviceRange)> {
         let maybe = |most: f64| prop_oneof![Just(0.0), 0.0..most];
         let costs = (-100.0..100.0, maybe(60.0), maybe(5.0));
-        (costs, prop::option::of(-1.0..1.0), -0.7..0.7, maybe(2.0), -1.0..1.0).prop_map(
-            |((cost_p, cost_pp, cost_qq), q_per_p, p_min, width, p_ref)| {
+        let limits = (prop::option::of(maybe(1.0).prop_map(|q: f64| -q)), prop::option::of(maybe(1.0)));
+        (costs, prop::option::of(-1.0..1.0), limits, -0.7..0.7, maybe(2.0), -1.0..1.0).prop_map(
+            |((cost_p, cost_pp, cost_qq), q_per_p, (q_min_mvar, q_max_mvar), p_min, width, p_ref)| {
                 let (id, kind) = (DeviceId(0), DeviceKind::Battery);
                 let device = Device { q_per_p, cost_p, cost_pp, cost_qq, ..Device::new(id, kind, 1.0) };
+                let device = Device { q_min_mvar, q_max_mvar, ..device };
                 (device, DeviceRange { p_ref, p_min, p_max: p_min + width })
             },
         )
@@ -124,6 +126,7 @@ mod tests {
             let p = range.p_min + (p_max - range.p_min) * (f64::from(step) / 2000.0 * FRAC_PI_2).sin();
             let room = (1.0 - p * p).max(0.0).sqrt();
             let free_q = (price.y / (2.0 * device.cost_qq + 1e-300)).clamp(-room, room);
+            let free_q = free_q.clamp(device.q_min_mvar.unwrap_or(-1.0), device.q_max_mvar.unwrap_or(1.0));
             let q = device.q_per_p.map_or(free_q, |ratio| ratio * p);
             device.cost(range.p_ref, Power { p, q }) - price.dot(&Vec2::new(p, q))
         };

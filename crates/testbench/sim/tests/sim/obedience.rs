@@ -67,8 +67,8 @@ fn a_lost_inverter_with_more_sun_than_its_rating_stops_no_session() {
     assert_limits_hold(&small_case(None, &devices, forecast), &losing(0, 2));
 }
 
-/// One inverter of 5 MVA on a three-phase feeder, which has this much sun and this load beside it.
-fn large_plant(q_per_p: &str, sun_kw: f64, load_kw: f64) -> Case {
+/// One inverter of 5 MVA on a three-phase feeder, with these cells on `reactive` power, this much sun, and this load beside it.
+fn large_plant(reactive: &str, sun_kw: f64, load_kw: f64) -> Case {
     let matrix = |[a, b, c, ab, ac, bc]: [f64; 6], times: f64| {
         [a, ab, ac, ab, b, bc, ac, bc, c].map(|z| (times * z).to_string()).join(" ")
     };
@@ -85,8 +85,8 @@ fn large_plant(q_per_p: &str, sun_kw: f64, load_kw: f64) -> Case {
             line(2.0)
         ),
         format!(
-            "device,bus,connection,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,control\n\
-             0,3,123,solar,5000,{q_per_p},-15,2,0.4,curve\n"
+            "device,bus,connection,kind,s_max_kva,q_per_p,q_min_kvar,q_max_kvar,cost_p,cost_pp,cost_qq,control\n\
+             0,3,123,solar,5000,{reactive},-15,2,0.4,curve\n"
         ),
         "session,energy_price,loss_price\n1,70,50\n".to_owned(),
         format!(
@@ -101,7 +101,7 @@ fn large_plant(q_per_p: &str, sun_kw: f64, load_kw: f64) -> Case {
 /// The solver gives up a few kW for much reactive power, and the vote must not undo that.
 #[test]
 fn an_inverter_with_as_much_sun_as_its_rating_stops_no_session() {
-    assert_eq!(endings(&large_plant("", 5000.0, 3000.0), &Options::default()), [Applied]);
+    assert_eq!(endings(&large_plant(",,", 5000.0, 3000.0), &Options::default()), [Applied]);
 }
 
 #[test]
@@ -138,4 +138,21 @@ fn a_curve_rests_at_the_proved_point_although_a_forecast_was_late() {
 fn curves_on_a_very_weak_line_do_not_oscillate() {
     let recipe = Recipe { buses: 60, depth: 12, sessions: 3, start_hour: 12.0, seed: 2, ..Recipe::default() };
     assert_limits_hold(&generate(&recipe).unwrap().with_curves(), &Options { seed: 2, ..Options::default() });
+}
+
+#[test]
+fn limits_on_reactive_power_are_kept_and_used() {
+    let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,q_min_kvar,q_max_kvar\n0,2,solar,70,,-15,150,30,-3,30";
+    let balanced = small_case(None, devices, "1,,3,1,,\n2,0,40,,0,40");
+    let cases = [
+        (balanced.clone().with_curves(), -0.003),
+        (balanced, -0.003),
+        (large_plant(",-600,2200", 4500.0, 300.0), -0.6),
+    ];
+    for (case, least_q) in cases {
+        assert_limits_hold(&case, &Options::default());
+        for row in passed(&case, &Options::default()).record.setpoints {
+            assert!((row.setpoint.q - least_q).abs() < 1e-9, "{row:?}");
+        }
+    }
 }

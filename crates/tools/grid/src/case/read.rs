@@ -212,19 +212,28 @@ pub(super) fn read_line([r, x, i_max]: [Cell; 3], phases: Option<&PhaseSpec>) ->
     }
 }
 
+/// A limit on reactive power, which must lie on this `side` of 0.
+fn read_q_limit(cell: Cell, side: f64, q_per_p: Cell) -> Result<Option<f64>, InputError> {
+    match cell.optional(Cell::number)? {
+        Some(_) if !q_per_p.is_empty() => Err(cell.error("but must be empty, since q_per_p is given")),
+        Some(kvar) if kvar * side < 0.0 => Err(cell.error("but the range of reactive power must include 0")),
+        kvar => Ok(kvar.map(|kvar| kvar / KW_PER_MW)),
+    }
+}
+
 /// Adds the devices to their buses, and returns the charges of those that have one.
 fn read_devices(
     path: &Path,
     buses: &mut Buses,
     referred: &BTreeSet<BusId>,
 ) -> Result<Vec<(DeviceId, Charge)>, InputError> {
-    let mut table: Table<13> =
+    let mut table: Table<15> =
         open(path, &DEVICES.1, &[&OPTIONAL_DEVICE_COLUMNS[..], &[CONNECTION]].concat())?;
     let (mut rows, mut charges) = (HashMap::new(), Vec::new());
     while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, optional @ ..]) =
         table.next_row()?
     {
-        let [fallback, capacity, soc, control, connection] = optional;
+        let [fallback, capacity, soc, control, q_min, q_max, connection] = optional;
         let device = Device {
             id: DeviceId(id.integer()?),
             kind: match kind.text()? {
@@ -235,6 +244,8 @@ fn read_devices(
             },
             s_max_mva: s_max.positive()? / KW_PER_MW,
             q_per_p: q_per_p.optional(Cell::number)?,
+            q_min_mvar: read_q_limit(q_min, -1.0, q_per_p)?,
+            q_max_mvar: read_q_limit(q_max, 1.0, q_per_p)?,
             cost_p: cost_p.number()?,
             cost_pp: cost_pp.non_negative()?,
             cost_qq: cost_qq.non_negative()?,

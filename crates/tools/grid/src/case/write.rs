@@ -7,7 +7,7 @@ use super::{
 use super::{coordinates::COORDINATES, limits::LIMITS, steppers::STEPPERS, switches::SWITCHES};
 use crate::BusSpec;
 use crate::transaction::Transaction;
-use feederwide_model::{ControlMode, KW_PER_MW, PhaseLoad, Power, Session};
+use feederwide_model::{ControlMode, Device, KW_PER_MW, PhaseLoad, Power, Session};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -99,8 +99,17 @@ impl Case {
 
     /// The optional columns go as far as the last one that has a value.
     fn write_devices(&self, folder: &Path) -> io::Result<()> {
-        let has_fallbacks = self.network.devices().iter().any(|(_, device)| device.fallback_mw.is_some());
-        let has_values = [has_fallbacks, self.holds_energy(), self.holds_energy(), self.network.has_curves()];
+        let any = |value: fn(&Device) -> Option<f64>| {
+            self.network.devices().iter().any(|(_, one)| value(one).is_some())
+        };
+        let has_values = [
+            any(|one| one.fallback_mw),
+            self.holds_energy(),
+            self.holds_energy(),
+            self.network.has_curves(),
+            any(|one| one.q_min_mvar),
+            any(|one| one.q_max_mvar),
+        ];
         let needed = has_values.iter().rposition(|&has_value| has_value).map_or(0, |last| last + 1);
         let columns = [&DEVICES.1[..], &OPTIONAL_DEVICE_COLUMNS[..needed]].concat();
         let rows = self.network.devices().iter().enumerate().map(|(index, (bus, device))| {
@@ -114,6 +123,9 @@ impl Case {
                 optional(charge.map(|charge| charge.soc)),
                 if device.control == ControlMode::Curve { "curve" } else { "fixed" }.to_owned(),
             ]);
+            row.extend(
+                [device.q_min_mvar, device.q_max_mvar].map(|limit| limit.map(kilo).unwrap_or_default()),
+            );
             row.truncate(columns.len());
             row.extend(site.wiring.as_ref().map(|wiring| wiring.connections[&device.id].to_string()));
             row

@@ -61,10 +61,10 @@ impl DeviceTerm<'_> {
             let p = least_on_interval(in_p + ratio * ratio * in_q, slopes.re + ratio * slopes.im, low, high);
             return Power { p, q: ratio * p };
         }
-        let room = (self.device.s_max_mva.powi(2) - low.max(-high).max(0.0).powi(2)).max(0.0).sqrt();
+        let (least_q, most_q) = self.device.q_range(low.max(-high).max(0.0));
         Power {
             p: least_on_interval(in_p, slopes.re, low, high),
-            q: least_on_interval(in_q, slopes.im, -room, room),
+            q: least_on_interval(in_q, slopes.im, least_q, most_q),
         }
     }
 
