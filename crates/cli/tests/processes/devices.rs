@@ -328,7 +328,7 @@ fn a_fallback_cap_holds_whenever_a_device_has_no_setpoint() {
 }
 
 #[test]
-fn a_device_that_would_not_keep_its_cap_is_named_and_voids_a_proof_that_counts_on_it() {
+fn a_device_that_would_not_keep_its_cap_is_named_and_proved_without_it() {
     let rig = Rig::new(&[("solar capped at 300", "123"), ("solar capped at 300.1", "704-capped")], 4);
     rig.run_session(1);
     let problem = |device| rig.bus_of(device)["devices"][0]["fallback_problem"].as_str().unwrap().to_owned();
@@ -339,7 +339,7 @@ fn a_device_that_would_not_keep_its_cap_is_named_and_voids_a_proof_that_counts_o
     rig.inverters.set_mood(0, "gone");
     rig.host.give(2);
     wait_until("it is left out", || rig.bus_of(0)["applied"]["left_out"] == json!([0]));
-    assert!(rig.bus_of(0)["proof_void"].as_str().unwrap().contains("is left out, and it cannot keep a cap"));
+    assert_eq!(rig.bus_of(0)["proof_void"], Value::Null);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What a controller asks of its host.
 
+use crate::OtherCap;
 use feederwide_model::{HostId, Overload, Port, Position, Session, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -114,6 +115,9 @@ pub struct Event {
     pub is_unproved: bool,
     /// With `Converged` and `Apply`, the setpoints that the vote is for. A device that it leaves out has none.
     pub setpoints: Vec<Option<Setpoint>>,
+    /// With `Converged`, those of the latter that are not proved at the case's fallback.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_caps: Vec<OtherCap>,
     /// With `Converged`, the position of each stepper that the vote is for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub positions: Vec<Position>,

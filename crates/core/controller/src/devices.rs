@@ -8,8 +8,12 @@
 //! only when the device has surely fallen back, and neither it nor a neighbour applies before that. So the device's
 //! revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
 //!
+//! Only a host can put the case's cap into a device. So the fallback has the cap that was last read back, and else none.
+//!
+//! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
+//!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
-//! answer is rounded before the vote. The certificate gets the range as it was forecast, so the cost is still measured
+//! answer is rounded before the vote. The certificate gets the range without that, so the cost is still measured
 //! against the optimum without any steps.
 //!
 //! Rounding to the nearest step is cheapest, and the tolerances absorb its errors unless a single step moves the voltage
@@ -64,6 +68,15 @@ pub enum DeviceCondition {
     Fixed(Position),
 }
 
+/// A device that is left out, and was not proved at the fallback that its case gives it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OtherCap {
+    /// Its place among its bus's devices.
+    pub device: usize,
+    /// The cap that it was last seen to keep. If none is known, it was proved without one.
+    pub cap_mw: Option<f64>,
+}
+
 /// Whether the devices of some buses get their setpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Driving {
@@ -97,6 +110,8 @@ struct State {
     /// Whether the host has yet to answer this session's probe.
     is_probing: bool,
     is_left_out: bool,
+    /// The most that it injects without a setpoint, if that is known.
+    cap_mw: Option<f64>,
 }
 
 /// One bus's part of a session's problem, as its devices' conditions have shaped it.
@@ -108,6 +123,7 @@ pub(crate) struct Problem {
     pub forecast: Forecast,
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
+    pub other_caps: Vec<OtherCap>,
     /// `None` for a device that gets no setpoint.
     resolutions: Vec<Option<Resolution>>,
 }
@@ -121,8 +137,10 @@ impl Devices {
         }
     }
 
-    /// Leaves out the devices that a former incarnation had left out of its session, and takes up its steppers' courses.
-    pub fn restore(&mut self, left_out: &[bool], courses: &[Course]) {
+    /// Leaves out the devices that a former incarnation had left out of its session, and takes up the caps that it knew
+    /// and its steppers' courses.
+    pub fn restore(&mut self, left_out: &[bool], caps_mw: &[Option<f64>], courses: &[Course]) {
+        self.states.iter_mut().zip(caps_mw).for_each(|(state, &saved)| state.cap_mw = saved);
         self.steppers.iter_mut().zip(courses).for_each(|(stepper, &saved)| stepper.course = saved);
         self.states.iter_mut().zip(left_out).for_each(|(state, &saved)| state.is_left_out = saved);
     }
@@ -147,6 +165,15 @@ impl Devices {
 
     pub fn left_out(&self) -> Vec<bool> {
         self.states.iter().map(|state| state.is_left_out).collect()
+    }
+
+    pub fn caps(&self) -> Vec<Option<f64>> {
+        self.states.iter().map(|state| state.cap_mw).collect()
+    }
+
+    /// Returns whether that is news.
+    pub fn set_cap(&mut self, device: usize, cap_mw: Option<f64>) -> bool {
+        std::mem::replace(&mut self.states[device].cap_mw, cap_mw) != cap_mw
     }
 
     pub fn begin_session(&mut self, unproved: u32) {
@@ -201,17 +228,24 @@ impl Devices {
                 wiring.move_stepper(place, stepper.position());
             }
         }
-        let (mut narrowed, mut resolutions) = (Vec::new(), Vec::new());
+        let (mut narrowed, mut resolutions, mut other_caps) = (Vec::new(), Vec::new(), Vec::new());
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
-            let usable = state.resolution().and_then(|steps| Some((steps, steps.narrow(device, *range)?)));
-            if usable.is_none() {
-                (*device, *range) = device.fixed_at_fallback(*range);
+            let usable = state.resolution().and_then(|resolution| {
+                let (device, range) = resolution.capability.confine(*device, *range)?;
+                Some((resolution, (device, range), resolution.narrow(&device, range)?))
+            });
+            let as_seen = Device { fallback_mw: state.cap_mw, ..*device };
+            let difference = as_seen.fallback(*range).p - device.fallback(*range).p;
+            if usable.is_none() && difference.abs() > tolerance::DEVICE_MW {
+                other_caps.push(OtherCap { device: resolutions.len(), cap_mw: state.cap_mw });
+                *device = as_seen;
             }
-            narrowed.push(usable.map_or(*range, |(_, range)| range));
-            resolutions.push(usable.map(|(resolution, _)| resolution));
+            (*device, *range) = usable.map_or_else(|| device.fixed_at_fallback(*range), |(_, able, _)| able);
+            narrowed.push(usable.map_or(*range, |(.., range)| range));
+            resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
-        Problem { site, forecast, narrowed, resolutions }
+        Problem { site, forecast, narrowed, other_caps, resolutions }
     }
 }
 
@@ -246,6 +280,10 @@ impl Sensitivity {
 }
 
 impl Problem {
+    pub fn leaves_out(&self, device: usize) -> bool {
+        self.resolutions[device].is_none()
+    }
+
     /// The forecast as the solver is to see it.
     pub fn narrowed_forecast(&self) -> Forecast {
         Forecast { ranges: self.narrowed.clone(), ..self.forecast.clone() }

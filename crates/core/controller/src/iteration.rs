@@ -50,6 +50,8 @@ pub(crate) struct Checkpoint<'a> {
     solver: Cow<'a, Solver>,
     /// For each device, whether the session leaves it out.
     left_out: Vec<bool>,
+    /// And its cap, as it was last read back.
+    caps_mw: Vec<Option<f64>>,
     steppers: Vec<Course>,
 }
 
@@ -143,7 +145,7 @@ impl Iteration {
                 (iteration.solver, iteration.resumed) = (saved.solver.into_owned(), Some(saved.session));
             }
             iteration.session = saved.session;
-            iteration.devices.restore(&saved.left_out, &saved.steppers);
+            iteration.devices.restore(&saved.left_out, &saved.caps_mw, &saved.steppers);
             iteration.start_on(site, saved.forecast.into_owned(), now);
         }
         iteration
@@ -158,6 +160,7 @@ impl Iteration {
             forecast,
             solver: Cow::Borrowed(&self.solver),
             left_out: self.devices.left_out(),
+            caps_mw: self.caps(),
             steppers: self.devices.courses(),
         })
     }
@@ -191,6 +194,20 @@ impl Iteration {
     /// Returns whether that has changed the problem.
     pub fn set_device_condition(&mut self, site: &Site, device: usize, condition: DeviceCondition) -> bool {
         self.devices.set_condition(device, condition) && self.pose_again(site)
+    }
+
+    /// Returns whether that changes the checkpoint.
+    pub fn set_device_cap(&mut self, site: &Site, device: usize, cap_mw: Option<f64>) -> bool {
+        let is_news = self.devices.set_cap(device, cap_mw);
+        if is_news && self.problem.as_ref().is_some_and(|problem| problem.leaves_out(device)) {
+            self.pose_again(site);
+        }
+        is_news && self.forecast.is_some()
+    }
+
+    /// For each device, the most that it injects without a setpoint, if that is known.
+    pub fn caps(&self) -> Vec<Option<f64>> {
+        self.devices.caps()
     }
 
     /// Returns whether there is a problem to pose.

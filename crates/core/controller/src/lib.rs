@@ -39,7 +39,7 @@ mod voting;
 
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
-pub use devices::DeviceCondition;
+pub use devices::{DeviceCondition, OtherCap};
 pub use feederwide_agreement::{LONGEST_LEAD, Phase};
 pub use feederwide_link::{
     Address, Counters, Key, LinkKeys, LinkStatus, WIRE_VERSION, addressee, version_of,

@@ -161,6 +161,9 @@ pub struct Applied {
     pub setpoints: Vec<DeviceSetpoint>,
     /// The other devices. The session was solved and proved with each of them at its fallback.
     pub left_out: Vec<DeviceId>,
+    /// Those of them that may keep another cap than they were proved with.
+    #[serde(skip)]
+    pub unsure_caps: Vec<DeviceId>,
     /// The position of each regulator and capacitor that the bus commands, by its number. That is text here,
     /// because serde cannot read a key as a number in a status that is flattened into another.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -191,6 +191,9 @@ impl<T: Tap> Host<T> {
                     out.push(Output::DeviceProblem(id(position), problem))
                 }
                 Supervised::Confirmed(ticket) => self.tell_controller(place, |own| own.on_done(ticket)),
+                Supervised::Cap(position, cap_mw) => {
+                    self.tell_controller(place, |own| own.on_device_cap(now, position, cap_mw))
+                }
                 // A controller that boots later has the devices probed.
                 Supervised::Condition(position, condition) => {
                     self.tell_controller(place, |own| own.on_device_condition(now, position, condition))

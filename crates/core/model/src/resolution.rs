@@ -32,6 +32,54 @@ pub struct Resolution {
     pub q: Option<Levels>,
     /// Whether the device can hold only a fixed `q`, whatever its case says.
     pub lacks_curves: bool,
+    /// What the device can really give, which may be less than its registers take and its case says.
+    pub capability: Capability,
+}
+
+/// The limits that a device publishes, in MW, Mvar and MVA. Each pair encloses 0.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Capability {
+    /// The least real power.
+    pub p_min: f64,
+    /// The greatest.
+    pub p_max: f64,
+    /// The least reactive power.
+    pub q_min: f64,
+    /// The greatest.
+    pub q_max: f64,
+    /// The radius of its circle.
+    pub s_max: f64,
+}
+
+/// No limits.
+impl Default for Capability {
+    fn default() -> Self {
+        Self { p_min: f64::MIN, p_max: f64::MAX, q_min: f64::MIN, q_max: f64::MAX, s_max: f64::MAX }
+    }
+}
+
+impl Capability {
+    /// `device` and its `range` within these limits, unless those leave it nothing.
+    pub fn confine(self, mut device: Device, range: DeviceRange) -> Option<(Device, DeviceRange)> {
+        let (mut p_min, mut p_max) = (range.p_min.max(self.p_min), range.p_max.min(self.p_max));
+        if self.s_max < device.s_max_mva {
+            device.s_max_mva = self.s_max;
+            (p_min, p_max) = (p_min.max(-device.most_p()), p_max.min(device.most_p()));
+        }
+        match device.q_per_p {
+            None => {
+                let (least, most) = device.q_range(0.0);
+                device.q_min_mvar = if self.q_min > least { Some(self.q_min) } else { device.q_min_mvar };
+                device.q_max_mvar = if self.q_max < most { Some(self.q_max) } else { device.q_max_mvar };
+            }
+            Some(0.0) => {}
+            Some(ratio) => {
+                let (one, other) = (self.q_min / ratio, self.q_max / ratio);
+                (p_min, p_max) = (p_min.max(one.min(other)), p_max.min(one.max(other)));
+            }
+        }
+        (p_min <= p_max && device.s_max_mva > 0.0).then_some((device, DeviceRange { p_min, p_max, ..range }))
+    }
 }
 
 impl Levels {
@@ -63,7 +111,7 @@ impl Resolution {
     /// Steps of the same size for both setpoints.
     pub fn uniform(step: f64) -> Self {
         let levels = Some(Levels::unbounded(step));
-        Self { p: levels, q: levels, lacks_curves: false }
+        Self { p: levels, q: levels, ..Self::default() }
     }
 
     /// `range` with both ends moved inwards to the nearest level in the device's circle, unless it holds none.
@@ -85,8 +133,8 @@ impl Resolution {
     /// What the device is told in place of its preferred power, if it [may go uncapped](Device::may_be_uncapped): the
     /// highest level within its rating. The sun then sets its output, so that need not be a level.
     pub fn lifted_cap(self, device: &Device, range: DeviceRange) -> Option<f64> {
-        let (_, highest) =
-            self.p.map_or(Some((0.0, device.most_p())), |levels| levels.within(0.0, device.most_p()))?;
+        let most = device.most_p().min(self.capability.p_max);
+        let (_, highest) = self.p.map_or(Some((0.0, most)), |levels| levels.within(0.0, most))?;
         (device.may_be_uncapped(range) && highest >= range.p_ref).then_some(highest)
     }
 
@@ -150,7 +198,7 @@ mod tests {
     fn a_register_s_own_bounds_count() {
         let levels = Some(Levels { step: 0.5, least: -1.0, most: 2.0 });
         assert_eq!(
-            rounded(Resolution { p: levels, q: levels, lacks_curves: false }, 4.0, (3.0, -3.0)),
+            rounded(Resolution { p: levels, q: levels, ..Resolution::default() }, 4.0, (3.0, -3.0)),
             (2.0, -1.0)
         );
     }

@@ -46,6 +46,8 @@ pub enum Output {
     Confirmed(Ticket),
     /// Tell the controller what it can count on. Until then, that is [`DeviceCondition::Unknown`].
     Condition(usize, DeviceCondition),
+    /// Tell the controller the most that a device injects without a setpoint, or that this is no longer known.
+    Cap(usize, Option<f64>),
     /// Log that a device has begun to have a problem, or is well again.
     Problem(usize, Option<String>),
 }

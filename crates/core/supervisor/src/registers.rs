@@ -66,6 +66,8 @@ pub struct Reading {
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.
     pub lacks_fallback: bool,
+    /// The most that it injects without a setpoint, as its registers show, if they show that.
+    pub cap_mw: Option<f64>,
     /// Why it cannot keep the cap that the case gives it.
     pub fallback_problem: Option<String>,
     /// What it measures, if anything. Only the answer to a [`Request::Read`] need say.

@@ -85,6 +85,8 @@ pub(crate) struct Reporter {
     pub status: DeviceStatus,
     /// What the controller was last told, unless it has asked again since.
     pub told: Option<DeviceCondition>,
+    /// The device's cap, as the controller was last told it.
+    cap_mw: Option<f64>,
     visited_at: Instant,
 }
 
@@ -94,13 +96,22 @@ impl Reporter {
             position,
             status: DeviceStatus { device, ..DeviceStatus::default() },
             told: None,
+            cap_mw: None,
             visited_at: now,
         }
     }
 
     pub fn tell(&mut self, condition: DeviceCondition, out: &mut Vec<Output>) {
         if self.told.replace(condition) != Some(condition) {
+            // The controller may have started since.
+            out.extend(self.cap_mw.map(|cap_mw| Output::Cap(self.position, Some(cap_mw))));
             out.push(Output::Condition(self.position, condition));
+        }
+    }
+
+    pub fn tell_cap(&mut self, cap_mw: Option<f64>, out: &mut Vec<Output>) {
+        if std::mem::replace(&mut self.cap_mw, cap_mw) != cap_mw {
+            out.push(Output::Cap(self.position, cap_mw));
         }
     }
 

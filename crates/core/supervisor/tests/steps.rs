@@ -93,7 +93,7 @@ impl World {
             match output {
                 Output::Request(_, request) => next.request = Some(request),
                 Output::Confirmed(_) => next.licence = GOALS[next.stage],
-                Output::Extend(..) | Output::Condition(..) | Output::Problem(..) => {}
+                Output::Extend(..) | Output::Cap(..) | Output::Condition(..) | Output::Problem(..) => {}
             }
         }
         Some(next)

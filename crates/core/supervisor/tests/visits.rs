@@ -205,7 +205,7 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             Output::Confirmed(ticket) => own.confirmed = Some(ticket),
             Output::Extend(_, until) => own.extended = Some(until),
             Output::Condition(_, condition) => own.condition = condition,
-            Output::Problem(..) => {}
+            Output::Cap(..) | Output::Problem(..) => {}
         }
     }
     asked

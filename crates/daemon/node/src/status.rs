@@ -144,13 +144,14 @@ impl BusStatus {
 
 /// Says so if a device is not known to do what the proof of these setpoints counts on.
 fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
-    let DeviceStatus { device, state, position, problem, fallback_problem, .. } = status;
+    let DeviceStatus { device, state, position, problem, .. } = status;
     if let Some(&committed) = applied.positions.get(&device.to_string()) {
         let is_moving = *state == DeviceState::Unconfirmed && problem.is_none();
         (*position != Some(committed) && !is_moving)
             .then(|| format!("device {device} has not been found in position {committed}"))
     } else if applied.left_out.contains(device) {
-        Some(format!("device {device} is left out, and {}", fallback_problem.as_ref()?))
+        (applied.unsure_caps.contains(device))
+            .then(|| format!("device {device} is left out, and may keep another cap than the proof assumes"))
     } else {
         Some(format!("device {device} may not be following its setpoint: {}", problem.as_ref()?))
     }

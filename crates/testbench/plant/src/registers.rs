@@ -11,6 +11,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, Default)]
 pub struct Registers {
     resolution: Resolution,
+    /// It has been set up with its case's cap.
+    cap_mw: Option<f64>,
     timer_s: i32,
     /// The last setpoint that was written, and the session that committed it.
     written: (Session, Setpoint),
@@ -33,7 +35,7 @@ impl Registers {
     /// A device under local control, whose registers have these steps.
     pub fn new(device: &Device, mut resolution: Resolution) -> Self {
         resolution.q.take_if(|_| device.q_per_p.is_some());
-        Self { resolution, ..Self::default() }
+        Self { resolution, cap_mw: device.fallback_mw.or(Some(device.s_max_mva)), ..Self::default() }
     }
 
     /// A stepper in this position.
@@ -66,8 +68,8 @@ impl Registers {
         let (is_in_force, position) = (self.expiry.is_some(), self.start + self.moved);
         let contents =
             Contents { timer_s: self.timer_s, values, is_in_force, is_whole: is_in_force, position };
-        let Self { resolution, terminals, .. } = *self;
-        Some(Ok(Reading { contents, resolution, terminals, ..Reading::default() }))
+        let Self { resolution, cap_mw, terminals, .. } = *self;
+        Some(Ok(Reading { contents, resolution, cap_mw, terminals, ..Reading::default() }))
     }
 
     /// The real power that is in force in place of the setpoint's, if any.

@@ -35,7 +35,7 @@ const SETPOINTS: Format<9> = (
     "setpoints.csv",
     ["time_s", "session", "device", "p_kw", "q_kvar", "cap_kw", "v_pu", "slope_kvar_per_pu", "most_q_kvar"],
 );
-const ASSUMED: Format<3> = ("assumed.csv", ["session", "bus", "device"]);
+const ASSUMED: Format<4> = ("assumed.csv", ["session", "bus", "device", "fallback_kw"]);
 const EXCEEDED: Format<4> = ("exceeded.csv", ["session", "bus", "limit", "excess"]);
 const CHARGES: Format<3> = ("charges.csv", ["session", "device", "soc"]);
 const POSITIONS: Format<4> = ("positions.csv", ["time_s", "session", "device", "position"]);
@@ -106,8 +106,9 @@ impl Sink for Files {
                 let curve = if self.has_curves { ",,,," } else { "" };
                 writeln!(self.setpoints, "{},,{device},,{curve}", Seconds(time_s))
             }
-            Row::Assumed(AssumedRow { session, bus, device }) => {
-                writeln!(self.optional(ASSUMED)?, "{session},{bus},{}", OrEmpty(device))
+            Row::Assumed(AssumedRow { session, bus, device, fallback_mw }) => {
+                let (device, fallback) = (OrEmpty(device), OrEmpty(fallback_mw.map(Kilo)));
+                writeln!(self.optional(ASSUMED)?, "{session},{bus},{device},{fallback}")
             }
             Row::Exceeded(ExceededRow { session, violation: violation @ Violation { bus, limit, .. } }) => {
                 writeln!(self.optional(EXCEEDED)?, "{session},{bus},{limit},{}", violation.excess())
@@ -248,7 +249,12 @@ pub(crate) fn read_rows(
     while let Some(cells) = setpoints.next_row()? {
         take(SETPOINTS.0, cells[0], setpoint(cells)?)?;
     }
-    read_optional(folder, ASSUMED, |cells| take(ASSUMED.0, cells[0], assumed(cells)?))?;
+    if folder.join(ASSUMED.0).exists() {
+        let mut rows = Table::open_with_optional(&folder.join(ASSUMED.0), ASSUMED.1, &["fallback_kw"])?;
+        while let Some(cells) = rows.next_row()? {
+            take(ASSUMED.0, cells[0], assumed(cells)?)?;
+        }
+    }
     read_optional(folder, EXCEEDED, |cells| take(EXCEEDED.0, cells[0], exceeded(cells)?))?;
     read_optional(folder, POSITIONS, |cells| take(POSITIONS.0, cells[0], position(cells)?)).map(drop)
 }
@@ -287,9 +293,11 @@ fn setpoint([time, session, device, p, q, cap, v, slope, most_q]: [Cell; 9]) -> 
     Ok(Row::Setpoint(SetpointRow { time_s, session, device, setpoint }))
 }
 
-fn assumed([session, bus, device]: [Cell; 3]) -> Result<Row, InputError> {
+fn assumed([session, bus, device, fallback]: [Cell; 4]) -> Result<Row, InputError> {
     let device = device.optional(Cell::integer)?.map(DeviceId);
-    Ok(Row::Assumed(AssumedRow { session: Session(session.integer()?), bus: BusId(bus.integer()?), device }))
+    let (session, bus) = (Session(session.integer()?), BusId(bus.integer()?));
+    let fallback_mw = fallback.optional(Cell::number)?.map(|kw| kw / KW_PER_MW);
+    Ok(Row::Assumed(AssumedRow { session, bus, device, fallback_mw }))
 }
 
 fn exceeded([session, bus, limit, excess]: [Cell; 4]) -> Result<Row, InputError> {

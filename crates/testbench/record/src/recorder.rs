@@ -16,7 +16,7 @@ use crate::{
 };
 use feederwide_controller::{Event, EventKind};
 use feederwide_grid::Network;
-use feederwide_model::{DeviceId, Port, Session, Setpoint};
+use feederwide_model::{Device, DeviceId, Port, Session, Setpoint};
 use std::collections::BTreeMap;
 use std::io;
 
@@ -168,14 +168,21 @@ impl<S: Sink> Recorder<S> {
             self.sink.push(Row::Position(PositionRow { time_s: None, session, device, position }))?;
         }
         if vote.is_provisional {
-            self.sink.push(Row::Assumed(AssumedRow { session, bus, device: None }))?;
+            self.sink.push(Row::Assumed(AssumedRow { session, bus, device: None, fallback_mw: None }))?;
         }
-        for (device, &setpoint) in self.network.devices_at(index).zip(vote.setpoints) {
-            let device = self.network.devices()[device].1.id;
+        for (place, (device, &setpoint)) in self.network.devices_at(index).zip(vote.setpoints).enumerate() {
+            let Device { id: device, s_max_mva, .. } = self.network.devices()[device].1;
             if let Some(setpoint) = setpoint {
                 self.owed.insert((session, device), setpoint);
             } else {
-                self.sink.push(Row::Assumed(AssumedRow { session, bus, device: Some(device) }))?;
+                let other = vote.other_caps.iter().find(|other| other.device == place);
+                let fallback_mw = other.map(|other| other.cap_mw.map_or(s_max_mva, |cap| cap.min(s_max_mva)));
+                self.sink.push(Row::Assumed(AssumedRow {
+                    session,
+                    bus,
+                    device: Some(device),
+                    fallback_mw,
+                }))?;
                 self.note_fallback(|all| all.left_out(device, session))?;
             }
         }

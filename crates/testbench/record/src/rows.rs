@@ -114,6 +114,8 @@ pub struct AssumedRow {
     pub bus: BusId,
     /// The device that it left out. Without one, the bus solved on its provisional forecast.
     pub device: Option<DeviceId>,
+    /// The cap that the device was proved with, in place of the case's.
+    pub fallback_mw: Option<f64>,
 }
 
 /// A row of `exceeded.csv`: a limit that a bus declared to be exceeded, in a committed session.

@@ -2,7 +2,7 @@
 //!
 //! A slow session has a hundred for each bus, so they share their allocations.
 
-use feederwide_controller::Event;
+use feederwide_controller::{Event, OtherCap};
 use feederwide_model::{Port, Position, Setpoint, Violation};
 
 #[derive(Default)]
@@ -14,6 +14,7 @@ pub(crate) struct OpenVotes {
     gap_shares: Vec<(u64, f64)>,
     exceeded: Vec<Violation>,
     positions: Vec<Position>,
+    other_caps: Vec<OtherCap>,
 }
 
 struct Head {
@@ -22,7 +23,7 @@ struct Head {
     is_provisional: bool,
     is_unproved: bool,
     /// Where its part of each list ends, and the next vote's begins.
-    ends: [u32; 4],
+    ends: [u32; 5],
 }
 
 #[derive(Clone, Copy)]
@@ -35,6 +36,7 @@ pub(crate) struct Vote<'a> {
     pub merged: &'a [(Port, u64)],
     pub exceeded: &'a [Violation],
     pub positions: &'a [Position],
+    pub other_caps: &'a [OtherCap],
 }
 
 impl OpenVotes {
@@ -45,8 +47,15 @@ impl OpenVotes {
         self.merged.extend(&event.merged);
         self.exceeded.extend(&event.exceeded);
         self.positions.extend(&event.positions);
+        self.other_caps.extend(&event.other_caps);
         self.gap_shares.extend(event.gap_share.map(|share| (number, share)));
-        let lengths = [self.setpoints.len(), self.merged.len(), self.exceeded.len(), self.positions.len()];
+        let lengths = [
+            self.setpoints.len(),
+            self.merged.len(),
+            self.exceeded.len(),
+            self.positions.len(),
+            self.other_caps.len(),
+        ];
         let ends = lengths.map(|end| end as u32);
         let &Event { is_provisional, is_unproved, .. } = event;
         self.heads.push(Head { number, time_s, is_provisional, is_unproved, ends });
@@ -61,7 +70,7 @@ impl OpenVotes {
 
     fn at(&self, place: usize) -> Vote<'_> {
         let head = &self.heads[place];
-        let starts = self.heads[..place].last().map_or([0; 4], |before| before.ends);
+        let starts = self.heads[..place].last().map_or([0; 5], |before| before.ends);
         let part = |list: usize| starts[list] as usize..head.ends[list] as usize;
         Vote {
             time_s: head.time_s,
@@ -72,6 +81,7 @@ impl OpenVotes {
             merged: &self.merged[part(1)],
             exceeded: &self.exceeded[part(2)],
             positions: &self.positions[part(3)],
+            other_caps: &self.other_caps[part(4)],
         }
     }
 }

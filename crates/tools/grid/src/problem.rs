@@ -2,6 +2,7 @@
 
 use crate::{Conditions, Network, Tree};
 use feederwide_model::{Device, DeviceKind, DeviceRange, Line, PhaseLoad, Power, Site, Wiring, tolerance};
+use std::collections::BTreeMap;
 
 /// What one session asks of one tree.
 ///
@@ -47,6 +48,13 @@ impl<'a> Problem<'a> {
             (devices[index].1, ranges[index]) = devices[index].1.fixed_at_fallback(ranges[index]);
         }
         ReducedProblem { whole: self, devices, ranges }
+    }
+
+    /// The same problem, in which these devices have these caps while they have no setpoint.
+    pub fn with_caps(self, caps_mw: &BTreeMap<usize, f64>) -> ReducedProblem<'a> {
+        let mut changed = self.without([]);
+        caps_mw.iter().for_each(|(&index, &cap_mw)| changed.devices[index].1.fallback_mw = Some(cap_mw));
+        changed
     }
 
     /// The buses.

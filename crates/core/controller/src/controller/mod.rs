@@ -245,6 +245,13 @@ impl Controller {
         }
     }
 
+    /// Takes the most that a device injects without a setpoint, as it was read back. `None` if that is no longer known.
+    pub fn on_device_cap(&mut self, now: Instant, device: usize, cap_mw: Option<f64>) {
+        if self.iteration.set_device_cap(&self.site, device, cap_mw) {
+            self.checkpoint_due = Some(now);
+        }
+    }
+
     /// Takes a reading of the bus's meter, whatever its numbers.
     pub fn on_measurement(&mut self, now: Instant, measurement: Measurement) {
         self.overloads.measure(&self.site, measurement, self.voting.proved_current(&self.site), now);
@@ -414,7 +421,7 @@ impl Controller {
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
             tree: self.voting.agreement.view(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
-            applied: self.voting.applied(&self.site, now),
+            applied: self.voting.applied(&self.site, &self.iteration.caps(), now),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),

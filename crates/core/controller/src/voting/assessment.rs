@@ -80,6 +80,7 @@ pub(super) fn assess(
     };
     let setpoints = || Plan {
         setpoints: problem.setpoints(&injections, &own.estimate, slopes),
+        other_caps: problem.other_caps.clone(),
         positions: problem.site.steppers().iter().map(|stepper| stepper.position).collect(),
         is_provisional,
         exceeded: own.estimate.declared().violations(problem.site.bus),

@@ -10,7 +10,7 @@ pub(crate) use assessment::Basis;
 pub use objection::Hindrance;
 pub(crate) use objection::Objection;
 
-use crate::devices::Driving;
+use crate::devices::{Driving, OtherCap};
 use crate::pace::{Pace, Urgency};
 use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
@@ -36,6 +36,7 @@ pub(crate) struct Plan {
     /// One for each device. A device that is left out has none.
     #[serde(with = "saved_setpoints")]
     setpoints: Vec<Option<Setpoint>>,
+    other_caps: Vec<OtherCap>,
     /// One for each stepper.
     positions: Vec<Position>,
     is_provisional: bool,

@@ -2,7 +2,7 @@
 
 use super::{Hindrance, Objection, Plan, Voting};
 use crate::tree_wide::Parameter;
-use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp};
+use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, OtherCap};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{Commit, CostGap, Reason, VoteId};
 use feederwide_certificate::{Certificate, Obstacle};
@@ -25,7 +25,7 @@ pub(super) fn event(
             session,
             vote,
             used,
-            setpoints: Plan { setpoints, positions, is_provisional, exceeded, .. },
+            setpoints: Plan { setpoints, other_caps, positions, is_provisional, exceeded, .. },
         } => {
             let port_of = |bus| site.neighbours.iter().position(|neighbour| *neighbour == bus);
             let merged = used.iter().filter_map(|&(bus, vote)| Some((port_of(bus)?, number(vote)))).collect();
@@ -34,6 +34,7 @@ pub(super) fn event(
                 gap_share,
                 is_unproved: certificate.is_some_and(|certificate| !certificate.proves_cost()),
                 setpoints,
+                other_caps,
                 positions,
                 is_provisional,
                 exceeded,
@@ -84,12 +85,17 @@ impl Voting {
         })
     }
 
-    pub fn applied(&self, site: &Site, now: Instant) -> Option<Applied> {
+    /// `caps_mw` is what is known now of the devices' caps.
+    pub fn applied(&self, site: &Site, caps_mw: &[Option<f64>], now: Instant) -> Option<Applied> {
         let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
         let exceeded = plan.exceeded.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() });
+        let is_unsure =
+            |one: &&OtherCap| one.cap_mw.is_none() || caps_mw.get(one.device) != Some(&one.cap_mw);
+        let unsure = plan.other_caps.iter().filter(is_unsure).filter_map(|one| site.devices.get(one.device));
         Some(Applied {
+            unsure_caps: unsure.map(|device| device.id).collect(),
             session: session.number(),
             age_s: (now - self.applied_at).as_secs_f64(),
             is_provisional: plan.is_provisional,

@@ -25,8 +25,8 @@ pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (S
     let whole = Problem::new(history.case.network(), history.tree, &real);
     let buses = own.provisional.iter().map(|bus| history.tree.buses.start + bus);
     let assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
-    let posed =
-        Problem::new(history.case.network(), history.tree, &assumed).without(own.left_out.iter().copied());
+    let capped = Problem::new(history.case.network(), history.tree, &assumed).with_caps(&own.other_caps);
+    let posed = capped.problem().without(own.left_out.iter().copied());
     let problem = posed.problem();
     let (optimum, stalled) =
         central::optimum(&problem).map_or_else(|why| (None, Some(why)), |found| (found, None));

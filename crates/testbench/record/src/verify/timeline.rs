@@ -68,6 +68,8 @@ pub struct SessionHistory {
     pub positions: BTreeMap<DeviceId, Position>,
     /// The devices that it left out, by the tree's own indices.
     pub left_out: BTreeSet<usize>,
+    /// The caps that some of those were proved with, in place of the case's.
+    pub other_caps: BTreeMap<usize, f64>,
     /// The buses that solved on their provisional forecasts, likewise.
     pub provisional: BTreeSet<usize>,
     /// The limits that its buses declared to be exceeded, worst first.
@@ -169,19 +171,21 @@ impl<'a> Timeline<'a> {
                 let (history, device) = self.find_device(device)?;
                 history.fallbacks.push((time_s, device));
             }
-            Row::Assumed(AssumedRow { session, bus: id, device: None }) => {
+            Row::Assumed(AssumedRow { session, bus: id, device: None, .. }) => {
                 let (history, bus) = self.find_bus(id)?;
                 if history.case.provisional_at(session, history.tree.buses.start + bus).is_none() {
                     return Err(format!("bus {id} has no provisional forecast for session {session}"));
                 }
                 history.sessions.entry(session).or_default().provisional.insert(bus);
             }
-            Row::Assumed(AssumedRow { session, bus, device: Some(id) }) => {
+            Row::Assumed(AssumedRow { session, bus, device: Some(id), fallback_mw }) => {
                 let (history, device) = self.find_device(id)?;
                 if history.bus_id(history.device(device).1) != bus {
                     return Err(format!("device {id} is not at bus {bus}"));
                 }
-                history.sessions.entry(session).or_default().left_out.insert(device);
+                let own = history.sessions.entry(session).or_default();
+                own.left_out.insert(device);
+                own.other_caps.extend(fallback_mw.map(|cap_mw| (device, cap_mw)));
             }
             Row::Exceeded(ExceededRow { session, violation }) => {
                 let (history, _) = self.find_bus(violation.bus)?;

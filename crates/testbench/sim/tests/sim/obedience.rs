@@ -1,12 +1,15 @@
 //! What is proved is what the devices then do, as the plant sees it.
 
 use crate::Verdict::Applied;
-use crate::{at_bus, changed, endings, passed, script, verdicts, with_plant, with_script};
+use crate::{
+    at_bus, breaches, changed, endings, passed, record_of, script, verdicts, with_plant, with_script,
+};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
+use feederwide_model::{Capability, Resolution};
 use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
-use feederwide_sim::{Bug, Finding, Options, trial};
+use feederwide_sim::{Bug, DeviceOptions, Finding, Options, trial};
 
 fn case_of(files: [&str; 4]) -> Case {
     let folder = tempfile::tempdir().unwrap();
@@ -144,15 +147,64 @@ fn curves_on_a_very_weak_line_do_not_oscillate() {
 fn limits_on_reactive_power_are_kept_and_used() {
     let devices = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,q_min_kvar,q_max_kvar\n0,2,solar,70,,-15,150,30,-3,30";
     let balanced = small_case(None, devices, "1,,3,1,,\n2,0,40,,0,40");
-    let cases = [
-        (balanced.clone().with_curves(), -0.003),
-        (balanced, -0.003),
-        (large_plant(",-600,2200", 4500.0, 300.0), -0.6),
-    ];
-    for (case, least_q) in cases {
+    for case in [balanced.clone().with_curves(), balanced.clone().unbalanced(1), balanced] {
         assert_limits_hold(&case, &Options::default());
         for row in passed(&case, &Options::default()).record.setpoints {
-            assert!((row.setpoint.q - least_q).abs() < 1e-9, "{row:?}");
+            assert!((row.setpoint.q + 0.003).abs() < 1e-9, "{row:?}");
         }
+    }
+}
+
+/// The battery could make room for all the sun, and discharges if the inverter keeps its cap.
+fn with_capped_inverter() -> Case {
+    small_case(None, SOLAR_AND_BATTERY, "1,,30,10,,\n2,,5,1,,\n2,0,50,,0,50\n2,1,0,,-40,40")
+        .with_solar_fallback(0.01)
+}
+
+/// Loses the inverter before the second session, and then restarts its bus with this disk.
+fn losing_it_and_restarting(disk: &str) -> Options {
+    let lost = script("who = { devices = [0] }; session = 1; after_s = 100", "'unreachable'");
+    with_script(
+        &(lost + &at_bus(2, "session = 2; after_s = 100; for_s = 5", &format!("'kill', disk = '{disk}'"))),
+    )
+}
+
+#[test]
+fn a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that() {
+    let caps = |disk| {
+        let assumed = passed(&with_capped_inverter(), &losing_it_and_restarting(disk)).record.assumed;
+        Vec::from_iter(assumed.iter().map(|row| (row.session.0, row.fallback_mw)))
+    };
+    assert_eq!(caps("intact"), [(2, None), (3, None)]);
+    assert_eq!(caps("empty"), [(2, None), (3, Some(0.07))]);
+}
+
+/// The session is proved with all the sun, which the battery takes. But the inverter does keep its cap.
+#[test]
+#[should_panic(expected = "stage: Applied")]
+fn known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved() {
+    let case = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
+    let case = changed(case, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
+    let (summary, _) = with_plant(&case, &losing_it_and_restarting("empty"));
+    assert_eq!(summary.plant.excursions.iter().find(|total| total.stage == Stage::Applied), None);
+}
+
+/// `verify` knows only the case, so it is given one that has the same limits.
+#[test]
+fn a_session_is_solved_and_proved_within_the_limits_that_its_devices_publish() {
+    let capability = Capability { p_min: -0.004, p_max: 0.03, q_min: -0.003, q_max: 0.002, s_max: 0.035 };
+    let resolution = Resolution { capability, ..Resolution::default() };
+    let options =
+        Options { devices: DeviceOptions { resolution, ..DeviceOptions::default() }, ..Options::default() };
+    for (load_kw, sun_kw) in [(1, 40), (95, 40)] {
+        let rows =
+            |[sun, battery]: [&str; 2]| format!("2,,{load_kw},1,,\n2,0,{sun_kw},,0,{sun}\n2,1,0,,{battery}");
+        let record = record_of(&small_case(None, SOLAR_AND_BATTERY, &rows(["40", "-40,40"])), &options);
+        let limited = small_case(None, SOLAR_AND_BATTERY, &rows(["30", "-4,30"])).with_each_bus(|spec| {
+            for device in &mut spec.devices {
+                (device.q_min_mvar, device.q_max_mvar, device.s_max_mva) = (Some(-0.003), Some(0.002), 0.035);
+            }
+        });
+        assert_eq!((breaches(&limited, &record), record.setpoints.len()), (vec![], 6));
     }
 }

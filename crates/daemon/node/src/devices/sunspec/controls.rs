@@ -3,8 +3,9 @@
 use super::Fault;
 use super::control::{Control, DISABLED, ENABLED};
 use super::modbus::{Connection, Register, Snapshot, Writer};
+use super::ratings::PowerLimit;
 use super::volt_var::VoltVar;
-use feederwide_model::{Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
+use feederwide_model::{Capability, Curve, RELEASED_RAMP_SHARE, Resolution, Setpoint};
 use feederwide_supervisor::{Change, Contents, Reading, Values};
 
 /// In per cent of the rating each second.
@@ -26,6 +27,10 @@ pub(super) struct Controls {
     pub cap_problem: Option<CapProblem>,
     /// The writes that undo what this driver set up for an earlier case.
     pub leftovers: Snapshot,
+    pub capability: Capability,
+    pub power_limit: Option<PowerLimit>,
+    /// Whether that is none of this driver's, so that it also holds under a setpoint.
+    pub is_limit_foreign: bool,
 }
 
 /// Why a device would not keep the cap that the case gives it.
@@ -77,9 +82,20 @@ impl Controls {
         let fixed = self.reactive.as_ref().map(|control| control.levels);
         let curved = self.volt_var.as_ref().map(|curves| curves.levels);
         let (p, q) = (Some(self.real.levels), fixed.or(curved));
+        let (mut capability, mut cap_mw) =
+            (self.capability, self.capability.p_max.min(self.capability.s_max));
+        if let Some(limit) = &self.power_limit {
+            cap_mw = limit.at_rest(device).await?.map_or(cap_mw, |limit| limit.min(cap_mw));
+            if self.is_limit_foreign
+                && let Some(limit) = limit.now(device).await?
+            {
+                capability.p_max = capability.p_max.min(limit);
+            }
+        }
         Ok(Reading {
+            cap_mw: Some(cap_mw),
             contents: Contents { timer_s: real.timer_s, values, is_in_force, is_whole, position: 0 },
-            resolution: Resolution { p, q, lacks_curves: curved.is_none() },
+            resolution: Resolution { p, q, lacks_curves: curved.is_none(), capability },
             lacks_fallback,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
             ..Reading::default()

@@ -11,6 +11,7 @@
 use super::control::{Control, DISABLED, ENABLED, absolute, limit, per_cent};
 use super::controls::{CapProblem, Controls, FREE_RAMP};
 use super::modbus::{Connection, Register, Snapshot};
+use super::ratings::{self, PowerLimit};
 use super::volt_var::VoltVar;
 use super::{Fault, Target};
 use feederwide_model::{ControlMode, Device, DeviceKind, KW_PER_MW, tolerance};
@@ -58,7 +59,9 @@ async fn controls_704(
     let at = found.models.m704;
     let watts = watts_704(model, at);
     let needs_limit = watts.is_none() || device.fallback_mw.is_some();
-    let ratings = if needs_limit || device.has_curve() { read::<Model702>(found).await? } else { None };
+    let ratings = read::<Model702>(found).await?;
+    let capability = ratings.as_ref().map(|model| ratings::of_702(model, device.kind)).unwrap_or_default();
+    let power_limit = ratings.as_ref().and_then(|ratings| PowerLimit::of(model, at, ratings));
     let mut limit =
         ratings.as_ref().filter(|_| needs_limit).and_then(|ratings| limit_704(model, at, ratings));
     let curves = if device.has_curve() { read::<Model705>(found).await? } else { None };
@@ -72,7 +75,8 @@ async fn controls_704(
     let reactive = || vars_704(model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
     let separate_cap = limit.filter(|limit| limit.cap.is_some());
     let mut leftovers = if volt_var.is_none() { former_curve(found, model).await } else { Vec::new() };
-    if separate_cap.is_none() && watts_704(model, at).is_some() {
+    let is_limit_idle = separate_cap.is_none() && watts_704(model, at).is_some();
+    if is_limit_idle {
         leftovers.extend(former_cap(model, at));
     }
     Ok(Controls {
@@ -84,6 +88,9 @@ async fn controls_704(
         separate_cap,
         cap_problem,
         leftovers,
+        capability,
+        power_limit,
+        is_limit_foreign: is_limit_idle && former_cap(model, at).is_empty(),
     })
 }
 
@@ -105,6 +112,9 @@ async fn controls_123(found: &AsyncDevice<Connection>, device: &Device) -> Resul
         separate_cap: None,
         cap_problem: device.fallback_mw.map(|_| CapProblem::Unsupported),
         leftovers: Vec::new(),
+        capability: ratings::of_121(&ratings),
+        power_limit: None,
+        is_limit_foreign: false,
     })
 }
 

@@ -19,6 +19,7 @@ mod fuse;
 mod gateway;
 mod measuring;
 mod modbus;
+mod ratings;
 mod stepper;
 #[cfg(test)]
 mod tests;

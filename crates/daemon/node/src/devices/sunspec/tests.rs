@@ -1,7 +1,9 @@
 //! The driver against devices of models 704, 702 and 705 that are nothing but their registers.
 
 use super::*;
-use feederwide_model::{ControlMode, DeviceId, DeviceKind, Instant, Power, Session, Setpoint, UnixTime};
+use feederwide_model::{
+    Capability, ControlMode, DeviceId, DeviceKind, Instant, Power, Session, Setpoint, UnixTime,
+};
 use feederwide_supervisor::Change;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -463,4 +465,37 @@ async fn known_issue_a_device_that_takes_one_switch_at_a_time_can_be_left_with_r
     let [real, reactive] = [at(CONTROLS, Model704::W_SET_ENA), at(CONTROLS, Model704::VAR_SET_ENA)];
     let is_whole = rig.served().history.iter().all(|words| words[real] == words[reactive]);
     assert!(is_whole, "a kill could leave half a setpoint");
+}
+
+#[tokio::test]
+async fn a_reading_has_the_limits_of_model_702_and_an_installer_s_limit() {
+    let mut rig = Rig::new().await;
+    for (address, value) in [
+        (at(RATINGS, Model702::VAR_SF), 2),
+        (at(RATINGS, Model702::VAR_MAX_ABS), 44),
+        (at(RATINGS, Model702::VAR_MAX_INJ), 50),
+        (at(RATINGS, Model702::VAR_MAX_INJ_RTG), 30),
+        (at(RATINGS, Model702::W_MAX), 8000),
+        (at(RATINGS, Model702::W_CHA_RTE_MAX), 6000),
+    ] {
+        rig.served().words[address] = value;
+    }
+    let battery = Device { kind: DeviceKind::Battery, ..DEVICE };
+    let expected = Capability { p_min: -0.006, p_max: 0.008, q_min: -0.0044, q_max: 0.003, s_max: 0.01 };
+    assert_eq!(rig.unit(battery, 1).read().await.unwrap().resolution.capability, expected);
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)] = 1;
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] = 50;
+    let reading = rig.unit(battery, 1).read().await.unwrap();
+    assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(0.004)));
+}
+
+#[tokio::test]
+async fn a_reading_has_the_case_s_cap_only_once_that_is_in_the_device() {
+    let mut rig = Rig::new().await;
+    rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..DEVICE }, 1);
+    assert_eq!(unit.read().await.unwrap().cap_mw, Some(0.01));
+    for change in [Change::Fallback, hold(), Change::Release] {
+        assert_eq!(unit.visit(change).await.cap_mw, Some(0.002));
+    }
 }

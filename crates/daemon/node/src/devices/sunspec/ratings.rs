@@ -1,0 +1,100 @@
+//! What a device says that it can do. It stores a setpoint beyond that without complaint, and gives what it can.
+
+use super::Fault;
+use super::control::{ENABLED, WATTS_PER_MEGAWATT, limit};
+use super::modbus::{Connection, Register};
+use feederwide_model::{Capability, DeviceKind};
+use sunspec::ModelAddr;
+use sunspec::models::{model121::Model121, model702::Model702, model704::Model704};
+
+/// The least of a rating and its setting, in MW, Mvar or MVA. Without either there is no bound.
+fn least(values: [Option<u16>; 2], factor: Option<i16>) -> f64 {
+    let watts = values.into_iter().flatten().min().zip(factor.filter(|factor| (-10..=10).contains(factor)));
+    watts.map_or(f64::MAX, |(value, factor)| {
+        f64::from(value) * 10_f64.powi(factor.into()) / WATTS_PER_MEGAWATT
+    })
+}
+
+pub(super) fn of_702(model: &Model702, kind: DeviceKind) -> Capability {
+    let mut p_max = least([model.w_max, model.w_max_rtg], model.w_sf);
+    let mut most_taken = f64::MAX;
+    if kind == DeviceKind::Battery {
+        let charge = [model.w_cha_rte_max, model.w_cha_rte_max_rtg];
+        most_taken = if charge == [None; 2] { p_max } else { least(charge, model.w_sf) };
+        p_max = p_max.min(least([model.w_dis_cha_rte_max, model.w_dis_cha_rte_max_rtg], model.w_sf));
+    }
+    Capability {
+        p_min: -most_taken,
+        p_max,
+        q_min: -least([model.var_max_abs, model.var_max_abs_rtg], model.var_sf),
+        q_max: least([model.var_max_inj, model.var_max_inj_rtg], model.var_sf),
+        s_max: least([model.va_max, model.va_max_rtg], model.va_sf),
+    }
+}
+
+/// Only a solar inverter is driven by this, and that works in the first and the fourth quadrant.
+pub(super) fn of_121(model: &Model121) -> Capability {
+    let vars = |most: Option<i16>| least([most.map(i16::unsigned_abs), None], model.v_ar_max_sf);
+    Capability {
+        p_min: f64::MIN,
+        p_max: least([Some(model.w_max), None], Some(model.w_max_sf)),
+        q_min: -vars(model.v_ar_max_q4),
+        q_max: vars(model.v_ar_max_q1),
+        s_max: least([model.va_max, None], model.va_max_sf),
+    }
+}
+
+/// `WMaxLimPct` of model 704, whoever has set it.
+pub(super) struct PowerLimit {
+    enable: Register,
+    value: Register,
+    step_mw: f64,
+    timer: Option<Register>,
+    /// What the switch and the value become when the timer runs out.
+    reversion: Option<[Register; 2]>,
+}
+
+impl PowerLimit {
+    pub fn of(model: &Model704, at: ModelAddr<Model704>, ratings: &Model702) -> Option<Self> {
+        model.w_max_lim_pct_ena.and(model.w_max_lim_pct)?;
+        let w_max = least([ratings.w_max.or(ratings.w_max_rtg), None], ratings.w_sf) * WATTS_PER_MEGAWATT;
+        Some(Self {
+            enable: Register::of("WMaxLimPctEna", at, Model704::W_MAX_LIM_PCT_ENA),
+            value: Register::of("WMaxLimPct", at, Model704::W_MAX_LIM_PCT),
+            step_mw: limit(model.w_max_lim_pct_sf?, w_max)?.step,
+            timer: (model.w_max_lim_pct_rvrt_tms)
+                .map(|_| Register::of("WMaxLimPctRvrtTms", at, Model704::W_MAX_LIM_PCT_RVRT_TMS)),
+            reversion: model.w_max_lim_pct_ena_rvrt.and(model.w_max_lim_pct_rvrt).map(|_| {
+                [
+                    Register::of("WMaxLimPctEnaRvrt", at, Model704::W_MAX_LIM_PCT_ENA_RVRT),
+                    Register::of("WMaxLimPctRvrt", at, Model704::W_MAX_LIM_PCT_RVRT),
+                ]
+            }),
+        })
+    }
+
+    /// The limit that is in force now, in MW.
+    pub async fn now(&self, device: &Connection) -> Result<Option<f64>, Fault> {
+        self.if_enabled([self.enable, self.value], device).await
+    }
+
+    /// The one that is in force once nobody renews it.
+    pub async fn at_rest(&self, device: &Connection) -> Result<Option<f64>, Fault> {
+        let Some(now) = self.now(device).await? else { return Ok(None) };
+        match (self.timer, self.reversion) {
+            (None, _) => Ok(Some(now)),
+            (Some(timer), _) if device.read(timer).await? == 0 => Ok(Some(now)),
+            (Some(_), Some(reversion)) => self.if_enabled(reversion, device).await,
+            (Some(_), None) => Ok(None),
+        }
+    }
+
+    async fn if_enabled(
+        &self,
+        [enable, value]: [Register; 2],
+        device: &Connection,
+    ) -> Result<Option<f64>, Fault> {
+        let is_enabled = device.read(enable).await? == ENABLED;
+        Ok(is_enabled.then_some(f64::from(device.read(value).await?) * self.step_mw))
+    }
+}

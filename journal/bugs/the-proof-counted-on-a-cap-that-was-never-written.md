@@ -1,0 +1,15 @@
+# The proof counted on a cap that was never written
+
+D2.
+
+**How it showed.** An inverter with a `fallback_kw` of 10 and 30 kW of sun refused all writes, had never answered, or had no registers for a cap. Sessions left it out, counted on 10 kW and gave the room to a battery: 0.031 pu over the limit.
+
+**Cause.** The fallback always had the case's cap, though only the node can put that into the device.
+
+**Fix.** Each reading says what the registers would cap the device at without a setpoint, `WMax` included. The controller saves that with its iterate, and poses a device that it leaves out with that cap, or with none
+if it knows of none. The vote and `assumed.csv` say which was used, so `verify` judges the same problem. The saved records changed.
+
+**Left open.** If nothing is known, the device may have all its sun or keep its cap, and the proof is only for the first. The status then has `proof_void`. To prove both would take two certificates in each vote, and to fail
+such sessions would let one inverter that has never answered stop its tree. `known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved` shows it.
+
+**Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` in the simulator, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.

@@ -1,0 +1,14 @@
+# The proof ignored the limits that a device publishes
+
+D3.
+
+**How it showed.** An inverter that can absorb 17.6 kvar was told 29.9, and a battery that an installer had limited to 10 kW was told 37.7. Both stored the value and showed `following`, with the voltage 0.013 and 0.061 pu beyond its limit.
+
+**Cause.** The driver took the width of a register for the range of the device, and a device had no range of reactive power but its circle.
+
+**Fix.** The driver reads the limits in model 702 or 121, and any `WMaxLimPct` that is not its own. The controller confines the device and its range to them before it solves and proves.
+A device now has a range of reactive power, in the solver, both certificates, the central solver and the case format.
+
+**Cost.** One more request in each reading of a device that did not need model 702.
+
+**Tests.** `obedience::a_session_is_solved_and_proved_within_the_limits_that_its_devices_publish` in the simulator, and `a_reading_has_the_limits_of_model_702_and_an_installer_s_limit` for the driver.
