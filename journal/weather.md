@@ -23,7 +23,7 @@ leaves cast while they still had the voltages of the session before.
 | The estimate as it is | Off by up to 0.012 pu |
 | Let the commit carry the proved voltage outwards | Not built. It would be exact and cost no time. But each vote would have to save an affine map for each neighbour, in both certificates, and a bus behind one that has lost its vote would get no voltage |
 | Have the votes prove the estimate to 0.003 pu, where they otherwise prove 0.02 | It is then part of the vote, and survives whatever the vote does. But it cost the IEEE 8500 four seconds |
-| The same, but only for votes in the first 15 s | Chosen. By then the estimates are good without a proof |
+| The same, but only for votes in the first 15 s | Chosen at first. But [a late vote can be far off](bugs/committed-curves-came-to-rest-beyond-a-limit.md), so now all are proved, and curves have a dead band |
 
 Each cell has the worst `curve_error_pu` of `verify`, and then the mean time until the warm sessions were applied:
 
