@@ -8,7 +8,7 @@ use feederwide_model::{BusId, Instant};
 use feederwide_node::{Bundle, Keys, Part};
 use std::sync::LazyLock;
 
-const CONFIG: &str = "version = 2
+const CONFIG: &str = "version = 3
 name = 'a'
 solver = 'curvature'
 data_dir = 'data'

@@ -95,7 +95,7 @@ impl BenchConfig {
 mod tests {
     use super::*;
 
-    const PLAIN: &str = "version = 2\n\n[devices]\ndriver = \"advisory\"\n";
+    const PLAIN: &str = "version = 3\n\n[devices]\ndriver = \"advisory\"\n";
 
     #[test]
     fn what_is_added_can_be_taken_out_again() {

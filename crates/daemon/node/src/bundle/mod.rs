@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 /// The version of the bundle format that this build reads and writes.
-pub const BUNDLE_VERSION: u32 = 2;
+pub const BUNDLE_VERSION: u32 = 3;
 
 /// The file of a bundle that holds its settings.
 pub const CONFIG_FILE: &str = "node.toml";
@@ -319,7 +319,7 @@ fn check_site(site: &Site) -> Result<()> {
 impl Bundle {
     /// A bundle with the default settings, and no keys.
     pub(crate) fn for_test(part: Part) -> Self {
-        let settings = "version = 2
+        let settings = "version = 3
             name = 'test'
             data_dir = 'data'
             links.listen = '127.0.0.1:0'
