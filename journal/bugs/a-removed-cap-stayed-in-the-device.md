@@ -7,6 +7,7 @@ D5.
 **Cause.** The cap's switch was never switched off, and without a cap in the case the driver did not look at it. The same held for the fallback curve and the slow ramp.
 
 **Fix.** The driver knows its own cap and curve by how they revert, and switches off those that the case no longer has. Until then no setpoint counts as whole. An installer's limit is left alone.
+Likewise, a reactive setpoint is released although the case has since fixed the power factor.
 
 **Cost.** One more request in each reading of a device that has model 705 and no curve.
 

@@ -445,7 +445,8 @@ fn a_device_that_had_lapsed_and_has_been_given_its_setpoint_again_is_really_rele
         .for_each(|(lost, _)| own.supervisor.on_answer(0, Err(Failure::silence(lost))));
     loop {
         (bench.now, own.now) = (bench.now + TICK, own.now + TICK);
-        own.confirmed_at = own.now;
+        // As for a host that needs nobody to confirm its lease.
+        own.confirmed_at = own.now + TICK;
         let Some(request) = poll(&mut own) else { continue };
         own.supervisor.on_answer(0, bench.device.serve(bench.now, request).unwrap());
         if matches!(request, Request::Write { change: Change::Hold(..), .. }) {

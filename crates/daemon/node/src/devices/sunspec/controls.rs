@@ -18,7 +18,7 @@ pub(super) struct Controls {
     /// A device with a fixed power factor has none, nor has one with a `volt_var`.
     pub reactive: Option<Control>,
     pub volt_var: Option<VoltVar>,
-    /// The control whose place `volt_var` has taken. It may still hold a setpoint from before, so it is released too.
+    /// The control whose place `volt_var` or a fixed power factor has taken. It may still hold a setpoint from before, so it is released too.
     pub displaced: Option<Control>,
     /// How fast real power may rise. It is slowed while the device is released, so that it does not jump to full power.
     pub ramp: Option<Register>,

@@ -73,6 +73,7 @@ async fn controls_704(
     let cap_problem = device.fallback_mw.and_then(|cap_mw| add_cap(limit.as_mut(), model, at, cap_mw).err());
     let real = watts.or_else(|| limit.take_if(|_| device.kind == DeviceKind::Solar));
     let reactive = || vars_704(model, at).ok_or(Fault::Lacks("VarSet with a revert timer in model 704"));
+    let had_free_q = device.q_per_p.is_some() && model.var_set_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
     let separate_cap = limit.filter(|limit| limit.cap.is_some());
     let mut leftovers = if volt_var.is_none() { former_curve(found, model).await } else { Vec::new() };
     let is_limit_idle = separate_cap.is_none() && watts_704(model, at).is_some();
@@ -82,7 +83,7 @@ async fn controls_704(
     Ok(Controls {
         real: real.ok_or(Fault::Lacks("a real-power control with a revert timer in model 704"))?,
         reactive: (device.q_per_p.is_none() && volt_var.is_none()).then(reactive).transpose()?,
-        displaced: volt_var.as_ref().and_then(|_| vars_704(model, at)),
+        displaced: vars_704(model, at).filter(|_| volt_var.is_some() || had_free_q),
         volt_var,
         ramp: has_ramp.then(|| Register::of("WRmp", at, Model704::W_RMP)),
         separate_cap,

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 pub(super) const REQUEST_TIME: Duration = Duration::from_secs(20);
 
 /// For the connections of one request.
-const ATTEMPTS: u32 = 4;
+const ATTEMPTS: u32 = 5;
 
 /// A gateway may take this long to notice that a connection has ended.
 const CLOSING_TIME: Duration = Duration::from_millis(50);
@@ -139,7 +139,7 @@ impl Route {
                 }
                 Err(fault) => (Err(fault), true),
             };
-            if outcome.is_ok() || !was_cut || attempts == ATTEMPTS || !self.make_room(began).await {
+            if outcome.is_ok() || !was_cut || attempts == ATTEMPTS || !self.make_room(began, attempts).await {
                 self.has_failed = outcome.is_err();
                 return outcome;
             }
@@ -222,7 +222,8 @@ impl Route {
     }
 
     /// A connection that `began` then was refused or cut. Returns whether the gateway is alive, and so worth another try.
-    async fn make_room(&self, began: Instant) -> bool {
+    /// One cut says nothing of its width, since it may have dropped all its connections.
+    async fn make_room(&self, began: Instant, attempts: u32) -> bool {
         let state = &self.gateway.state;
         let is_alive = |state: &State| state.answered_at + 4 * CLOSING_TIME >= began;
         let others = state.borrow().open;
@@ -236,7 +237,7 @@ impl Route {
         state.send_modify(|state| {
             if !is_alive {
                 state.narrowed = Default::default();
-            } else if others > 0 && !self.has_failed {
+            } else if attempts > 1 && others > 0 && !self.has_failed {
                 let width = state.width().map_or(others, |width| width.min(others));
                 state.narrowed = (width, clock::now() + NARROWED_FOR);
             }

@@ -336,6 +336,14 @@ async fn a_cap_and_a_curve_that_the_case_no_longer_has_are_switched_off() {
 }
 
 #[tokio::test]
+async fn reactive_power_is_released_although_the_case_now_fixes_the_power_factor() {
+    let mut rig = Rig::new().await;
+    rig.unit(DEVICE, 1).visit(hold()).await;
+    rig.unit(Device { q_per_p: Some(0.0), ..DEVICE }, 1).visit(Change::Release).await;
+    assert_eq!(rig.word(Model704::VAR_SET_ENA), 0);
+}
+
+#[tokio::test]
 async fn an_installer_s_limit_is_left_alone() {
     let mut rig = Rig::new().await;
     rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_ENA)] = 1;
