@@ -129,12 +129,16 @@ fn a_node_that_is_cut_off_keeps_its_setpoint_up_until_a_replacement_claims_the_d
     rig.run_session(2, ALL);
 }
 
-/// The former's lease is still live when its replacement, which has lost the setpoints, releases the device.
+/// The former's lease is still live when its replacement, whose site has changed, releases the device.
 #[test]
 fn a_former_node_does_not_undo_its_replacement_s_release_in_the_rest_of_its_lease() {
     let (mut rig, route) = Chain::relayed("revert_s = 4\nwrite_delay_s = 2");
     rig.run_session(1, ALL);
-    let former = rig.replace(&route);
+    let mut part: Value = serde_json::from_str(&rig.hosts[1].read("sites.json")).unwrap();
+    part["sites"][0]["v_max_pu"] = 1.234.into();
+    let former = rig.put_in_place(rig.hosts[1].copy(102), &route);
+    rig.hosts[1].write("sites.json", &part.to_string());
+    rig.hosts[1].start();
     wait_until("it is released", || rig.sessions()[0].is_none());
     let renewals = rig.first_inverter().renewals;
     wait_until("the former has tried", || device_of(&former)["failures"].as_u64() >= Some(2));

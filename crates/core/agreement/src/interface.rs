@@ -231,7 +231,8 @@ pub enum Phase {
     Voted,
     /// The session is committed; its devices are under local control until they can apply it.
     Released,
-    /// The session is committed, but this bus has lost what it voted for. Its devices stay under local control.
+    /// The session is committed, but this bus has lost what it voted for. Its devices keep any setpoints that they have of
+    /// that session, and are otherwise under local control.
     LocalControl,
     /// Applying the session.
     Applied,

@@ -30,6 +30,8 @@ pub struct Message<S, O> {
     pub verdict: Option<Verdict>,
     /// The sender's devices follow no session older than this, and never will again.
     pub released: SessionId,
+    /// Whether every bus on the sender's side has released for the commit in `outcomes`, and sees the tree that made it.
+    pub is_side_released: bool,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
     pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
@@ -109,6 +111,7 @@ impl<S, O> Default for Message<S, O> {
             chosen: None,
             verdict: None,
             released: SessionId(0),
+            is_side_released: false,
             blocker: None,
             offered_vote: None,
         }

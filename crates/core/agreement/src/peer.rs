@@ -32,6 +32,8 @@ pub(crate) struct Peer<P: Payload> {
     /// The newest session in which it has sent an offered vote.
     pub voted: SessionId,
     pub released: SessionId,
+    /// The newest commit that every bus on its side is known to have released for.
+    pub side_released: SessionId,
     pub blocker: Option<Reason<P::Obstacle>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<P::Summary>>,
@@ -62,6 +64,7 @@ impl<P: Payload> Peer<P> {
             session: SessionId(0),
             voted: SessionId(0),
             released: SessionId(0),
+            side_released: SessionId(0),
             blocker: None,
             offered_vote: None,
             verdict: None,

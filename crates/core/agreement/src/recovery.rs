@@ -22,7 +22,7 @@ use feederwide_model::{Fingerprint, Instant, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// One side's answer to a bus that is catching up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryReply {
     /// The newest session in which this side has voted, or has had a vote from the asking bus, or cannot rule that out.
     pub voted: SessionId,
@@ -36,6 +36,10 @@ pub struct RecoveryReply {
     pub border: SessionId,
     /// If either rests on a bus that has found no survivor: the tree in which that bus looked for one.
     pub searched: Option<Fingerprint>,
+    /// The newest commit that the asking bus is known to have released for.
+    pub released: SessionId,
+    /// The same for all the buses on its side, which may have restarted with it.
+    pub side_released: SessionId,
 }
 
 impl RecoveryReply {
@@ -56,7 +60,7 @@ impl RecoveryReply {
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         let (voted, unknown_up_to) =
             from_survivor.map_or((on_disks, None), |reply| (reply.voted, reply.unknown_up_to));
-        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId::MAX, searched: None }
+        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId::MAX, ..Self::default() }
     }
 }
 
@@ -148,7 +152,7 @@ impl Watermark {
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted.max(unknown)),
             border: self.border.max(unknown),
-            searched: None,
+            ..RecoveryReply::default()
         }
     }
 }

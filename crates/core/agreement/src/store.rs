@@ -43,7 +43,7 @@ pub struct CommitRecord<S, V, O> {
     pub tree: Option<Fingerprint>,
     /// This bus's vote in that commit, if it knows which and still has it.
     pub chosen: Option<Vote<S, V>>,
-    /// The newest session whose setpoints the devices have confirmed.
+    /// The newest session that this bus and its neighbours have made way for. It is saved before the devices get it.
     pub applied: SessionId,
     /// The newest failure that this bus has reported.
     pub failure: Option<Failure<O>>,

@@ -3,11 +3,15 @@
 //! Two neighbours cannot switch at one instant over a lossy link. So each first *releases* its old setpoints,
 //! and applies the new ones only when every neighbour has said that it has released too. In between, a bus
 //! applies no session at all, and neighbours never apply different ones.
+//!
+//! A bus that has released for a session once never needs to again: whatever its devices hold is of that session or a
+//! later one. So a restarted bus leaves them as they are, if its disk or a neighbour says that it has. All the buses of a
+//! machine can lose their disks together, and so each link also tells when the whole side behind it has released.
 
 use crate::{Commit, Event, Order, Output, Payload, Receipt, Vote};
 use feederwide_model::SessionId;
 
-/// How far the devices have got. Both sessions only ever rise.
+/// How far the devices have got. The sessions only ever rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Switch {
     /// The devices have confirmed that they follow nothing older than this.
@@ -16,13 +20,32 @@ pub(crate) struct Switch {
     releasing: bool,
     /// This incarnation has told the devices to follow this session.
     ordered: SessionId,
+    /// They have confirmed this one, or a former incarnation has applied it.
+    confirmed: SessionId,
+    /// By the neighbours' account, a former incarnation has released for this.
+    recalled: SessionId,
 }
 
 impl Switch {
     /// Devices carry on through a restart, so they need no release for what they had `applied`. But the disk may be
     /// old, so that session is not taken to be in force until this incarnation has ordered it again.
     pub fn restore(applied: SessionId) -> Self {
-        Self { released: applied, releasing: false, ordered: SessionId(0) }
+        let never = SessionId(0);
+        Self { released: applied, releasing: false, ordered: never, confirmed: applied, recalled: never }
+    }
+
+    /// A neighbour knows that a former incarnation has released for `session`.
+    pub fn recall(&mut self, session: SessionId) {
+        self.recalled = self.recalled.max(session);
+    }
+
+    /// Takes that in place of a release for `commit`, if it will do. Returns whether it has.
+    pub fn inherit(&mut self, commit: Commit) -> bool {
+        let will_do = self.recalled == commit.session && self.released < commit.session && !self.releasing;
+        if will_do {
+            self.released = commit.session;
+        }
+        will_do
     }
 
     pub fn released(&self) -> SessionId {
@@ -51,29 +74,33 @@ impl Switch {
         self.releasing = false;
     }
 
-    /// Applies this bus's `vote` in `commit`, if it and all its `neighbours` have released.
+    /// Whether `commit` is yet to be applied, and this bus and all its `neighbours` have released for it.
+    pub fn is_due(&self, commit: Commit, neighbours: impl Iterator<Item = SessionId>) -> bool {
+        self.ordered < commit.session
+            && neighbours.chain([self.released]).all(|released| released == commit.session)
+    }
+
+    /// Applies this bus's `vote` in a `commit` that [is due](Self::is_due).
     pub fn apply<P: Payload>(
         &mut self,
         commit: Commit,
         vote: &Vote<P::Summary, P::Setpoints>,
-        mut neighbours: impl Iterator<Item = SessionId>,
         out: &mut Vec<Output<P>>,
     ) {
         let session = commit.session;
         assert_eq!(vote.session, session, "a bus applies its vote in the committed session");
-        assert!(self.ordered <= self.released, "devices follow no session that they have not made way for");
-        if self.released == session
-            && self.ordered < session
-            && neighbours.all(|released| released == session)
-        {
-            self.ordered = session;
-            out.push(Output::Report(Event::Applied {
-                commit,
-                vote: vote.id,
-                setpoints: vote.setpoints.clone(),
-            }));
-            let order = Order::Apply { session, setpoints: vote.setpoints.clone() };
-            out.push(Output::Command { receipt: Receipt::Applied(session), order });
-        }
+        assert_eq!(self.released, session, "devices follow no session that they have not made way for");
+        self.ordered = session;
+        out.push(Output::Report(Event::Applied { commit, vote: vote.id, setpoints: vote.setpoints.clone() }));
+        let order = Order::Apply { session, setpoints: vote.setpoints.clone() };
+        out.push(Output::Command { receipt: Receipt::Applied(session), order });
+    }
+
+    pub fn on_applied(&mut self, session: SessionId) {
+        self.confirmed = self.confirmed.max(session);
+    }
+
+    pub fn confirmed(&self) -> SessionId {
+        self.confirmed
     }
 }

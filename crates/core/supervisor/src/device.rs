@@ -305,7 +305,15 @@ impl DeviceVisits {
         self.own_until = if is_own { turn.now + self.timing.revert } else { turn.now };
         let is_met = self.follows(reading) || (self.goal == Goal::Release && !is_in_force);
         match self.goal {
+            Goal::Keep(_) if is_met && self.mark_s == Some(timer_s) => self.progress = Progress::Held,
             _ if is_met => {}
+            // It has changed under our mark, so this is a late write. No order may come to put that right.
+            Goal::Keep(_) | Goal::Leave if is_in_force && self.progress == Progress::Held => {
+                (self.goal, self.progress) = (Goal::Release, Progress::Met)
+            }
+            Goal::Keep(_) | Goal::Leave if !is_in_force && self.mark_s == Some(timer_s) => {
+                (self.goal, self.progress) = (Goal::Leave, Progress::Held)
+            }
             // A mark that was cut short leaves the timers unequal. It is judged, and renewed, only once ours is complete.
             Goal::Keep(_) if is_in_force && !is_whole && self.mark_s != Some(timer_s) => {}
             Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,

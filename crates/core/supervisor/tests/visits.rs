@@ -235,6 +235,24 @@ fn a_successor_keeps_the_setpoint_up_and_waits_out_the_former_s_writes() {
     assert_eq!(bench.release(&mut Incarnation::new()), DeviceTiming::default().write_delay.as_secs_f64());
 }
 
+/// A successor that has lost its vote gives no order until the next commit.
+#[test]
+fn a_late_write_is_undone_although_there_is_no_order() {
+    for was_released in [false, true] {
+        let ((mut bench, mut former), mut successor) = (Bench::following(), Incarnation::new());
+        if was_released {
+            bench.release(&mut former);
+        }
+        bench.run(&mut successor, 10.0);
+        let timer_s = bench.device.serve(bench.now, Request::Read).unwrap().unwrap().contents.timer_s;
+        let (change, until) = (Change::Hold(Session(7), setpoint(7), None), Instant::NEVER);
+        bench.device.serve(bench.now, Request::Write { change, timer_s, until });
+        bench.modes.clear();
+        bench.run(&mut successor, 2.0);
+        assert_eq!(bench.modes, [holding(7), Mode::Local]);
+    }
+}
+
 #[test]
 fn a_holder_whose_clock_stood_still_leaves_its_successor_s_device_alone_whatever_it_had_in_hand() {
     let in_hand: [fn(&mut Bench, &mut Incarnation); 3] = [

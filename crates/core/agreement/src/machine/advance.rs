@@ -116,7 +116,9 @@ impl<P: Payload> Agreement<P> {
         match receipt {
             Receipt::Saved => match self.saving.take() {
                 Some(Record::Vote(vote)) => self.cast(now, vote, out),
-                Some(Record::Commit(commit_record)) => self.saved_commit = commit_record.commit,
+                Some(Record::Commit(saved)) => {
+                    (self.saved_commit, self.saved_applied) = (saved.commit, saved.applied)
+                }
                 None => {}
             },
             Receipt::Released(commit) => {
@@ -125,10 +127,7 @@ impl<P: Payload> Agreement<P> {
                 let chosen = self.applicable_vote().filter(|vote| vote.session == commit.session);
                 out.push(Output::Report(Event::Released { commit, vote: chosen.map(|vote| vote.id) }));
             }
-            Receipt::Applied(session) => {
-                self.commit_record_unsaved |= session > self.commit_record.applied;
-                self.commit_record.applied = self.commit_record.applied.max(session);
-            }
+            Receipt::Applied(session) => self.switch.on_applied(session),
         }
     }
 
@@ -317,14 +316,24 @@ impl<P: Payload> Agreement<P> {
         let Some(commit) = self.saved_commit.filter(|&saved| Some(saved) == self.outcomes.commit) else {
             return;
         };
+        // Setpoints that were proved for another site must go, whatever was released before.
+        let has_other_footing = self.commit_record.chosen.is_some() && self.applicable_vote().is_none();
+        if self.sees_tree_of_commit() && !has_other_footing && self.switch.inherit(commit) {
+            self.open_sessions.close(commit.session);
+        }
         self.switch.release(commit, out);
         // A former incarnation may have applied a newer commit that has since been forgotten. Only the tree that made
         // this one can say that it made no other.
         let known =
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
         let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.footing == self.votes.footing());
-        if let Some(vote) = chosen.filter(|_| watermark.hides_no_commit(&known)) {
-            self.switch.apply(commit, vote, self.peers.iter().map(|peer| peer.released), out);
+        let is_due = self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));
+        let Some(vote) = chosen.filter(|_| is_due && watermark.hides_no_commit(&known)) else { return };
+        // Saved first, or a bus that is killed just after its order would release the very setpoints that it gave.
+        if self.saved_applied >= commit.session {
+            self.switch.apply(commit, vote, out);
+        } else if self.commit_record.applied < commit.session {
+            (self.commit_record.applied, self.commit_record_unsaved) = (commit.session, true);
         }
     }
 }

@@ -114,10 +114,10 @@ impl<P: Payload> Agreement<P> {
         let unproved = if self.shares_past_with(message.versions) { SessionId(0) } else { self.session };
         let reply =
             message.recovery_reply.map(|reply| RecoveryReply { voted: reply.voted.max(unproved), ..reply });
+        self.hear_releases(port, &message);
         let (catching_up, peer) = (self.watermark.is_none(), &mut self.peers[port]);
         peer.note_incarnation(message.caught_up, self.session);
         peer.session = peer.session.max(message.session);
-        peer.released = peer.released.max(message.released);
         peer.blocker = message.blocker;
         peer.verdict = message.verdict;
         if catching_up && message.subtree.is_some() {
@@ -139,6 +139,19 @@ impl<P: Payload> Agreement<P> {
         }
         if message.caught_up {
             self.hear_offered_vote(port, message.offered_vote.filter(|_| is_current));
+        }
+    }
+
+    fn hear_releases(&mut self, port: Port, message: &Message<P::Summary, P::Obstacle>) {
+        let peer = &mut self.peers[port];
+        peer.released = peer.released.max(message.released);
+        if message.is_side_released {
+            peer.side_released = peer.side_released.max(message.outcomes.committed());
+        }
+        let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
+        self.switch.recall(reply.released);
+        for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
+            other.side_released = other.side_released.max(reply.side_released);
         }
     }
 

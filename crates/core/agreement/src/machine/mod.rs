@@ -79,6 +79,8 @@ pub struct Agreement<P: Payload> {
     commit_record_unsaved: bool,
     /// The newest commit that is durable here.
     saved_commit: Option<Commit>,
+    /// Likewise the newest session that is to be applied.
+    saved_applied: SessionId,
     saving: Option<Record<P::Summary, P::Setpoints, P::Obstacle>>,
     receipts: Vec<Receipt>,
 
@@ -135,6 +137,7 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
+            saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,
             commit_record,
             commit_record_unsaved: false,

@@ -39,10 +39,10 @@ impl<P: Payload> Agreement<P> {
         Some((self.commit_record.commit?, &vote.setpoints))
     }
 
-    /// Whether the newest session has ended here. An apply has, once the devices have confirmed it and that is being saved.
+    /// Whether the newest session has ended here. An apply has, once the devices have confirmed it.
     pub fn is_between_sessions(&self) -> bool {
         match self.phase() {
-            Phase::Applied => self.commit_record.applied == self.session && !self.commit_record_unsaved,
+            Phase::Applied => self.switch.confirmed() == self.session,
             phase => matches!(phase, Phase::Idle | Phase::LocalControl | Phase::Failed),
         }
     }
@@ -64,7 +64,7 @@ impl<P: Payload> Agreement<P> {
             Phase::Idle
         } else if self.switch.applying() == Some(session) {
             Phase::Applied
-        } else if self.commit_record.applied == session {
+        } else if self.switch.confirmed() == session {
             Phase::Idle
         } else if self.outcomes.committed() == session {
             if self.applicable_vote().is_some() { Phase::Released } else { Phase::LocalControl }

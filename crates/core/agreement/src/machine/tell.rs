@@ -113,6 +113,7 @@ impl<P: Payload> Agreement<P> {
             chosen: self.chosen(port),
             verdict: self.verdict(port),
             released: self.switch.released(),
+            is_side_released: self.is_side_released(port),
             blocker: None,
             offered_vote: None,
         }
@@ -135,7 +136,18 @@ impl<P: Payload> Agreement<P> {
         Some(VoteRef { onward: cited.onward.filter(|_| peer.restarted_in >= own.session), ..cited })
     }
 
+    fn is_side_released(&self, port: Port) -> bool {
+        let sides = self.peers_except(Some(port)).map(|peer| peer.side_released);
+        self.sees_tree_of_commit()
+            && sides.chain([self.switch.released()]).all(|released| released == self.outcomes.committed())
+    }
+
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
+        let Peer { released, side_released, .. } = self.peers[port];
+        RecoveryReply { released: released.max(side_released), side_released, ..self.reply_on_votes(port) }
+    }
+
+    fn reply_on_votes(&self, port: Port) -> RecoveryReply {
         let Some(watermark) = self.watermark else {
             let replies = self.peers_except(Some(port)).filter_map(|peer| peer.recovery_reply);
             let border = self.peers_except(Some(port)).map(Peer::border_watermark).max().unwrap_or_default();

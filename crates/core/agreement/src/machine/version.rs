@@ -53,6 +53,11 @@ impl<P: Payload> Agreement<P> {
         self.is_caught_up() && self.version == Some(self.view)
     }
 
+    /// Whether it is still the one that made the newest commit.
+    pub(super) fn sees_tree_of_commit(&self) -> bool {
+        self.is_caught_up() && self.commit_record.commit.and(self.commit_record.tree) == Some(self.view)
+    }
+
     /// What rule 2 has against a vote in the current session.
     pub(super) fn version_blocker(&self) -> Option<Reason<P::Obstacle>> {
         let is_named = self.version.is_some_and(|version| self.forecasts.name(self.session, version));

@@ -311,6 +311,10 @@ impl Bus {
                     history.check_order(scenario, self.index, *session, setpoints);
                     self.following = Some(*session);
                 }
+                if let Receipt::Released(commit) = receipt {
+                    let is_dropped = self.following == Some(commit.session);
+                    history.demand(!is_dropped || scenario.may_forget_release(commit.session), Promise::Kept);
+                }
                 self.orders.push_back((receipt, order));
             }
             Output::Report(event) if self.is_durable(&event) => {

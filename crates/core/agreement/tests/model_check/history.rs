@@ -18,6 +18,8 @@ pub enum Promise {
     Aligned,
     /// 3: a failed session is never committed, nor a commit made after the deadline.
     FailedForGood,
+    /// 3: no bus drops the setpoints of a session for that same session.
+    Kept,
     /// 3: every bus that is caught up when a forecast is issued puts it on record, and answers for it by the deadline.
     Answered,
     /// 4: nothing from an older session enters a newer one, and no bus goes back to an older one.

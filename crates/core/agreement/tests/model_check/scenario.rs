@@ -162,6 +162,14 @@ impl Scenario {
         self.networks.len() > 1
     }
 
+    /// Whether a bus may have to release for `session` again: in a changed tree, or if its disk can miss a
+    /// release that no survivor has heard of.
+    pub fn may_forget_release(&self, session: SessionId) -> bool {
+        let most_restarted = usize::from(self.restarts) + buses_in(self.shard).count().saturating_sub(1);
+        let is_known = session <= SessionId(self.history) && most_restarted < self.buses();
+        self.has_change() || ((self.lossy_disks || self.second_copy) && !is_known)
+    }
+
     /// The network that the forecast of `session` is for.
     pub fn named_in(&self, session: SessionId) -> &'static Network {
         let fresh = self.history + self.sessions + 1;

@@ -65,6 +65,33 @@ fn a_forgotten_session_stays_so_when_the_tree_changes_and_changes_back() {
     assert_second_commit_is_not_disowned(&chain(3, 4), &faults);
 }
 
+fn assert_nothing_is_dropped(options: &Options) {
+    let record = passed(&chain(8, 3), options).record;
+    let applied_s = |bus| in_second_session(&record, Kind::Apply).find(|row| row.bus == bus).unwrap().time_s;
+    assert!(in_second_session(&record, Kind::Release).all(|row| row.time_s <= applied_s(row.bus)));
+    assert_eq!(record.fallbacks, []);
+}
+
+#[test]
+fn buses_that_lose_their_disks_together_leave_their_setpoints_in_force() {
+    for buses in ["3", "5, 6, 7", "0, 1, 2, 3, 4, 5, 6"] {
+        assert_nothing_is_dropped(&with_script(&at_bus(
+            buses,
+            "session = 2; after_s = 100; for_s = 2",
+            WIPE,
+        )));
+    }
+}
+
+#[test]
+fn a_bus_that_is_killed_as_it_applies_leaves_its_setpoints_in_force() {
+    for bus in 0..8 {
+        let unheard = at_bus(bus, "session = 2; on = 'release'; for_s = 1", "'cut', direction = 'out'");
+        let killed = at_bus(bus, "session = 2; on = 'apply'; for_s = 2", "'kill', disk = 'power_loss'");
+        assert_nothing_is_dropped(&with_script(&(unheard + &killed)));
+    }
+}
+
 /// Only the paused bus 3 recalls the commit. The others have saved an old bundle's tree as theirs.
 #[test]
 fn a_commit_that_is_set_aside_does_not_look_passed_over() {
