@@ -68,7 +68,8 @@ class Kinks:
 
     def cost(self, v, l, tolerances):
         moved = tolerances * TOLERANCES[self.limit] * (self.edge if self.limit == "i_max" else self.sign)
-        return self.slope @ np.maximum(0, self.sign * (self.squares(v, l) - (self.edge + moved) ** 2))
+        squares = self.squares(v, l)
+        return self.slope @ np.where(self.sign * (squares - (self.edge + moved) ** 2) > 0, self.sign * (squares - self.edge**2), 0)
 
 
 class BalancedProblem(Problem):
@@ -96,7 +97,7 @@ class BalancedProblem(Problem):
         return None
 
     def cost(self, p, q, v, l, tolerances):
-        """With each limit moved outwards by so many tolerances. A margin has none."""
+        """A limit counts as kept to so many tolerances. A margin has none."""
         limits = sum(kinks.cost(v, l, 0 if kinks.is_margin else tolerances) for kinks in self.net.kinks())
         return self.cost_but_for_losses(p, q) + (self.energy_price + self.loss_price) * (self.net.r @ l) + limits
 

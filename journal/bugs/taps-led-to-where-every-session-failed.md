@@ -17,5 +17,7 @@ That tree now commits 38 of 40.
 **What failed.** Barring only the step that had led there: the other steppers moved at once, and one session in four committed. Retreating before the second try: an outage
 had not yet paused the tree, and cost the aim.
 
+`--strained --curves` seed 7101136 is not mended. It only just keeps its limits, and even a cold start at 25 s did not prove its cost.
+
 **Tests.** `unproved_sessions_lead_back_from_the_positions_that_cause_them`, `a_further_try_follows_the_retreat_from_an_aim_that_cannot_be_proved`
 and `a_balanced_tree_has_a_second_try_too`.

@@ -50,18 +50,17 @@ impl DeclaredLimit {
             return (value > 0.0).then_some(Parabola { centre: likely, value, slope: 0.0, curvature: 0.0 });
         }
         let LimitCost { kind, margin, limit } = self.cost;
-        let above = |Kink { at, slope }, tolerances: f64, rounding: f64| {
-            let start = kind.beyond(at, tolerances * kind.tolerance()).powi(2);
+        let above = |Kink { at, slope }, rounding: f64| {
             let least = (kind.beyond(at, rounding * kind.tolerance()).powi(2) - at * at).abs();
-            let e = kind.sign() * (likely - start);
+            let e = kind.sign() * (likely - at * at);
             let a = e.abs().max(least).max(1e-18);
             let curvature = slope / (4.0 * a);
             let (value, slope) = (curvature * (e + a).powi(2), kind.sign() * 2.0 * curvature * (e + a));
             Parabola { centre: likely, value, slope, curvature }
         };
         let is_exceeded = matches!(self.reach, Reach::Beyond(_)) && limit.slope.is_finite();
-        let of_excess = is_exceeded.then(|| above(limit, USABLE, KINK_ROUNDING));
-        margin.map(|edge| above(edge, 0.0, NEAR_EDGE)).into_iter().chain(of_excess).reduce(Add::add)
+        let of_excess = is_exceeded.then(|| above(limit, KINK_ROUNDING));
+        margin.map(|edge| above(edge, NEAR_EDGE)).into_iter().chain(of_excess).reduce(Add::add)
     }
 }
 

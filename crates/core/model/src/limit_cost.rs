@@ -151,12 +151,14 @@ impl LimitCost {
         self.margin.into_iter().chain([self.limit]).filter(|kink| kink.slope.is_finite())
     }
 
-    /// What `magnitude` costs an hour, if the limit itself counts as kept to so many `tolerances`. A margin has none.
-    /// It leaves out the infinite cost beyond [`farthest`](Self::farthest).
+    /// What `magnitude` costs an hour, if the limit itself counts as kept to so many `tolerances`. Any further, the whole
+    /// excess is paid for. It leaves out the infinite cost beyond [`farthest`](Self::farthest).
     pub fn of(&self, magnitude: f64, tolerances: f64) -> f64 {
-        let at = self.kind.beyond(self.limit.at, tolerances * self.kind.tolerance());
-        let beyond = |Kink { at, slope }| slope * (self.kind.sign() * (magnitude.powi(2) - at * at)).max(0.0);
-        Self { limit: Kink { at, ..self.limit }, ..*self }.priced_kinks().map(beyond).sum()
+        let Self { kind, margin, limit } = *self;
+        let is_exceeded =
+            limit.slope.is_finite() && kind.excess(limit.at, magnitude) > tolerances * kind.tolerance();
+        let beyond = |Kink { at, slope }| slope * (kind.sign() * (magnitude.powi(2) - at * at)).max(0.0);
+        margin.into_iter().chain(is_exceeded.then_some(limit)).map(beyond).sum()
     }
 
     /// A straight line that is nowhere above the cost, as a single kink that goes on below zero: `cost(x) >= ± slope

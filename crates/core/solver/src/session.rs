@@ -246,6 +246,11 @@ impl Solver {
         of_any_kind!(&self.iterate, iterate => iterate.scales.impedance)
     }
 
+    /// The tolerated share of what the tree's setpoints are estimated to cost in money, without the prices of any limits.
+    pub fn money_tolerance(&self) -> f64 {
+        of_any_kind!(&self.iterate, iterate => iterate.scales.cost_tolerance())
+    }
+
     /// How far the last step moved this bus: its voltage in per unit, or its flow as a share of its size.
     pub fn residual(&self) -> f64 {
         of_any_kind!(&self.iterate, iterate => iterate.residual)

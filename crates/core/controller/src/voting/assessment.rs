@@ -6,8 +6,12 @@ use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
-use feederwide_certificate::{Certificate, LATE, Summary};
-use feederwide_model::{Limit, Policy, Reach, Site};
+use feederwide_certificate::{Certificate, LATE, Obstacle, Summary};
+use feederwide_model::{Limit, Policy, Reach, Site, tolerance};
+use feederwide_solver::Solver;
+
+/// Where a priced cost is more than this many times the money in it, 1% of the money is too fine to wait for.
+const MOST_INFLATION: f64 = 10.0;
 
 /// What a bus's next vote rests on.
 #[derive(Clone, Copy)]
@@ -23,14 +27,14 @@ pub(crate) struct Basis<'a> {
 }
 
 impl Basis<'_> {
-    /// A [`LATE`] summary says more, and a late vote rounds coarse steps safely. Each is worth
-    /// a vote even if the solver has settled.
+    /// A [`LATE`] summary says more, and a late vote rounds coarse steps safely. Each is worth a vote even if the solver
+    /// has settled. So is the end of waiting to [save money](may_save_money).
     pub(super) fn differs_when_late(self) -> bool {
         let (site, solver) = (self.site, self.iteration.solver());
         let problem = self.iteration.solved_problem();
         let rounds_anew =
             problem.is_some_and(|problem| problem.has_coarse_steps(&Sensitivity::of(solver, site)));
-        rounds_anew || says_more_when_late(solver)
+        rounds_anew || self.policy == Policy::BestEffort || says_more_when_late(solver)
     }
 }
 
@@ -73,9 +77,12 @@ pub(super) fn assess(
     };
     let verdict = match request.towards {
         Some(port) => own.summarise(port).map(|summary| Some((Premises { digest, driving }, summary))),
-        None => own.conclude().map(|proved| {
+        None => own.conclude().and_then(|proved| {
+            if policy == Policy::BestEffort && request.age < LATE && may_save_money(proved, solver) {
+                return Err(Obstacle::CostGap);
+            }
             *certificate = Some(proved);
-            None
+            Ok(None)
         }),
     };
     let setpoints = || Plan {
@@ -98,4 +105,11 @@ pub(super) fn assess(
         }
         _ => Assessment::Blocked(obstacle),
     }
+}
+
+/// The price of an excess that nothing can cure is in both the cost and its bound, and so widens their 1%. This says
+/// whether a gap is within it only for that reason.
+fn may_save_money(proved: Certificate, solver: &Solver) -> bool {
+    let (gap, of_money) = (proved.cost - proved.bound, solver.money_tolerance());
+    gap > of_money && tolerance::COST_SHARE * proved.bound.abs() <= MOST_INFLATION * of_money
 }

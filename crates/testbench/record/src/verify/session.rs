@@ -192,6 +192,7 @@ impl SessionCheck<'_> {
         } else if let Some(violation) = self.undeclared_excess(&powers(&setpoints)) {
             self.breach(Promise::Converged, format!("{violation}, which is more than was declared"));
         }
+        self.check_against_fallbacks(assessment.cost);
         let (cost, least) = (assessment.cost, optimum?.cost);
         let gap = if self.own.is_unproved {
             problem.cost_gap(cost, least)
@@ -202,6 +203,19 @@ impl SessionCheck<'_> {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over the optimum", 100.0 * gap));
         }
         Some(gap)
+    }
+
+    /// Whatever gap an unproved commit admits, it must not cost more than giving no setpoints at all.
+    fn check_against_fallbacks(&mut self, cost: f64) {
+        if !self.own.is_unproved {
+            return;
+        }
+        let fallbacks = self.problem.devices().map(|(_, device, range)| device.fallback(range));
+        let idle = self.problem.assess(&Vec::from_iter(fallbacks));
+        let gap = self.problem.cost_gap(cost, idle.cost + idle.forgiven);
+        if idle.is_feasible() && idle.worst_excess <= 0.0 && gap > tolerance::COST_SHARE {
+            self.breach(Promise::Cost, format!("the cost is {:.2}% over that of the fallbacks", 100.0 * gap));
+        }
     }
 
     fn money(&self) -> Option<f64> {

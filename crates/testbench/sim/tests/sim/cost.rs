@@ -3,9 +3,10 @@
 use crate::{changed, passed, problem_of};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::Power;
+use feederwide_model::{Policy, Power};
 use feederwide_record::{Allowances, Promise, Record, verify};
 use feederwide_sim::{Options, Trial, Verdict};
+use std::collections::BTreeMap;
 
 fn noon(buses: usize, sessions: usize, seed: u64) -> Case {
     generate(&Recipe { buses, depth: buses / 5, sessions, start_hour: 12.0, seed, ..Recipe::default() })
@@ -83,4 +84,70 @@ fn the_floor_is_a_last_resort_and_is_marked() {
     record.events.iter_mut().for_each(|row| row.is_unproved = false);
     let breaches = verify(&case, &record, &Allowances::default()).unwrap().breaches;
     assert!(matches!(&breaches[..], [only] if only.promise == Promise::Cost), "{breaches:?}");
+}
+
+/// Five customers without devices draw twice what their lines are rated for.
+fn with_overloaded_services(seed: u64) -> Case {
+    let case = noon(300, 3, seed);
+    let problem = problem_of(&case, 1);
+    let l = problem.power_flow(&problem.preferred_setpoints()).unwrap().l;
+    let lone = case
+        .sites()
+        .iter()
+        .zip(l)
+        .filter(|(site, l)| site.neighbours.len() == 1 && site.devices.is_empty() && *l > 0.0);
+    let ratings: BTreeMap<_, _> = lone.take(5).map(|(site, l)| (site.bus, l.sqrt() / 2.0)).collect();
+    case.with_each_bus(|spec| {
+        if let Some(((_, line), &rating)) = spec.feed.as_mut().zip(ratings.get(&spec.bus)) {
+            line.i_max_pu = Some(rating);
+        }
+    })
+}
+
+#[test]
+fn an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money() {
+    for seed in 1..=3 {
+        let case = with_overloaded_services(seed);
+        let Trial { record, .. } =
+            passed(&case, &Options { policy: Policy::BestEffort, ..Options::default() });
+        let allowances = Allowances { best_effort: true, ..Allowances::default() };
+        let priced = case.clone().under(Policy::BestEffort);
+        for row in verify(&case, &record, &allowances).unwrap().sessions {
+            let problem = problem_of(&priced, row.session.0);
+            let optimum = feederwide_central::optimum(&problem).unwrap().unwrap();
+            let least = problem.cost(&optimum.setpoints, &problem.power_flow(&optimum.setpoints).unwrap());
+            assert!(row.money.unwrap() <= 1.01 * least && !row.unproved, "seed {seed}: {least}, {row:?}");
+            assert!(optimum.physical.forgiven < 1e-3 * least, "{:?}", optimum.physical);
+        }
+    }
+}
+
+#[test]
+fn an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught() {
+    let case = breaking_even();
+    let mut record = passed(&case, &Options::default()).record;
+    record.events.iter_mut().for_each(|row| row.gap_share = None);
+    let breaches = |record: &Record| verify(&case, record, &Allowances::default()).unwrap().breaches;
+    assert_eq!(breaches(&record), []);
+    let problem = problem_of(&case, 1);
+    for (_, device, range) in problem.devices() {
+        let told = record.setpoints.iter_mut().filter(|row| row.device == device.id);
+        told.for_each(|row| row.setpoint = device.nearest(range, Power { p: range.p_min, q: 0.0 }).into());
+    }
+    assert!(matches!(&breaches(&record)[..], [only] if only.detail.contains("over that of the fallbacks")));
+}
+
+#[test]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_a_feasible_unbalanced_session_cannot_prove_its_cost() {
+    assert_within_one_percent(&noon(60, 1, 2).unbalanced(2), 2);
+}
+
+#[test]
+#[ignore = "it takes a minute"]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_a_deep_tree_cannot_prove_its_cost_with_a_margin_that_takes_in_its_source() {
+    let recipe =
+        Recipe { buses: 2000, depth: 150, sessions: 2, start_hour: 12.0, seed: 2, ..Recipe::default() };
+    assert_within_one_percent(&generate(&recipe).unwrap().with_margins(0.033, 0.1), 2);
 }

@@ -1,0 +1,19 @@
+# Best effort hid cost behind its excesses
+
+The rest of C4, and K36.
+
+**How it showed.** With five of 2,000 service lines overloaded by fixed loads, a commit cost 1.4% more money than the priced optimum's own setpoints.
+Those cost only 0.3% more than with sound ratings. So the optimum does not pay it: the price of an excess that nothing can cure had widened the 1%.
+The first tolerance of each excess was also free for the commit, but not for the optimum.
+
+**Fix.** A limit that is exceeded by more than its tolerance is paid for in full, in the votes, in `verify` and in the audit. For up to 15 s, the centre also waits
+until the gap is within 1% of the money alone. That commit is now within 0.1% of the optimum's money, and 0.2 s later. A tree that is too deep to decide by 15 s gains nothing from the wait.
+
+**Cost.** Of 2,625 sessions on strained networks, 338 are committed as unproved, against 294. One is the sagging unbalanced feeder of the tests, where 1.2% is proved and the
+truth is 0.1%. A sharper parabola did not help.
+
+**No ceiling on an unproved gap.** A commit at 5,353% over an inexact relaxation suggested one. But of 1,200 unproved commits on strained networks, none cost more than the devices'
+fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. The votes cannot compare the two without a second power flow, so `verify` does,
+and every sweep with it. 2,000 strained seeds with faults found none.
+
+**Tests.** `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.
