@@ -1,7 +1,9 @@
 //! Unbalanced feeders, whose regulators and capacitors move between sessions.
 
 use crate::{checked, clean_sweep, problem_of, sunny};
+use feederwide_grid::generate::{Recipe, generate};
 use feederwide_sim::{Options, Verdict, small_scenario};
+use std::time::Duration;
 
 /// The cost bound can fail where prices are far below zero. Nothing else may stop a feasible session.
 #[test]
@@ -35,4 +37,15 @@ fn nor_does_one_whose_loads_depend_on_their_voltages() {
         (case.unbalanced(seed).with_voltage_dependent_loads(seed), options)
     });
     assert!(totals.applied > 40);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+#[should_panic(expected = "a warm session failed")]
+fn known_issue_a_large_feeder_with_transformers_anywhere_misses_its_deadline() {
+    let recipe = Recipe { buses: 12_000, depth: 300, sessions: 3, seed: 6103, ..Recipe::default() };
+    let case = generate(&recipe).unwrap().unbalanced_anywhere(6103).with_voltage_dependent_loads(6103);
+    let options = Options { seed: 6103, period: Duration::from_secs(62), ..Options::default() };
+    let verdicts = crate::verdicts(&crate::unchecked(&case, &options).1.sessions);
+    assert_eq!(verdicts[1..], [Verdict::Applied; 2], "a warm session failed");
 }

@@ -43,11 +43,21 @@ struct Place {
 
 impl Case {
     /// A feeder of the same shape, loads and devices, with about the same voltage drops, but unbalanced at random.
-    pub fn unbalanced(mut self, seed: u64) -> Self {
+    pub fn unbalanced(self, seed: u64) -> Self {
+        self.unbalanced_within(seed, SMALL_TREE_BUSES, LATERAL_BUSES)
+    }
+
+    /// The same, but even a large tree has regulators and transformers anywhere, and long laterals.
+    pub fn unbalanced_anywhere(self, seed: u64) -> Self {
+        self.unbalanced_within(seed, f64::INFINITY, f64::INFINITY)
+    }
+
+    fn unbalanced_within(mut self, seed: u64, small_tree_buses: f64, lateral_buses: f64) -> Self {
         let (mut sampler, mut specs) = (Sampler::new(seed, 0), self.network.specs());
         let buses_below = self.network.sum_below(vec![1.0; specs.len()]);
-        let places: Vec<_> =
-            (0..specs.len()).map(|bus| self.place(bus, &buses_below, &mut sampler)).collect();
+        let places: Vec<_> = (0..specs.len())
+            .map(|bus| self.place(bus, &buses_below, [small_tree_buses, lateral_buses], &mut sampler))
+            .collect();
         for bus in 0..specs.len() {
             let parent = self.parent(bus).and_then(|parent| specs[parent].phases.as_ref());
             let (phases, ratio) = parent.map_or((digits("123"), Vec::new()), |parent| {
@@ -66,10 +76,16 @@ impl Case {
         Self { network: Network::new(specs).expect("every phase is fed"), ..self }
     }
 
-    fn place(&self, bus: usize, buses_below: &[f64], sampler: &mut Sampler) -> Place {
+    fn place(
+        &self,
+        bus: usize,
+        buses_below: &[f64],
+        [small_tree_buses, lateral_buses]: [f64; 2],
+        sampler: &mut Sampler,
+    ) -> Place {
         let tree_buses = self.network.trees()[self.network.tree_of(bus)].buses.len() as f64;
-        let is_small = tree_buses <= SMALL_TREE_BUSES;
-        let is_lateral = buses_below[bus] < LATERAL_BUSES.min(LATERAL_SHARE * tree_buses);
+        let is_small = tree_buses <= small_tree_buses;
+        let is_lateral = buses_below[bus] < lateral_buses.min(LATERAL_SHARE * tree_buses);
         let is_service = |bus: usize| buses_below[bus] <= SERVICE_BUSES;
         Place {
             is_lateral,
