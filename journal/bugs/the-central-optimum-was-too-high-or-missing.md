@@ -9,10 +9,13 @@ have passed a commit that is 2% over. With `sweep --unbalanced` seed 20201066 th
 factorisation that fails whatever the length of the step. And `verify` made any stall an error, while it skipped in silence the cost of a commit
 for which the central solver found nothing feasible.
 
-**Fix.** The weight falls while long steps go downhill within the limits, and such a step never ends the rounds. A stalled program is tried
+**Fix.** Once the rounds have ended, further ones follow with ever less weight, while that leads downhill. A stalled program is tried
 again with more regularisation. Without an optimum, `verify`, `sweep` and the report judge the other promises, and name the commits whose cost they skipped.
 
 The optimum of an unbalanced feeder is still a local one. The commit's own certificate is against the global one, so this only bears on the check.
 
-**Tests.** `an_unbalanced_descent_in_slowly_shrinking_steps_is_followed_to_its_end`, `the_central_solver_gets_past_a_first_factorisation_that_fails`
+**What failed.** Lowering the weight within the rounds themselves. On a sagging feeder with best effort they then never settled, and ended 18% too high.
+
+**Tests.** `an_unbalanced_optimum_settles_although_its_excesses_have_prices`,
+`an_unbalanced_descent_in_slowly_shrinking_steps_is_followed_to_its_end`, `the_central_solver_gets_past_a_first_factorisation_that_fails`
 and `verify_says_when_it_has_no_optimum_for_a_commit`.

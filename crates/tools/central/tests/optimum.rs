@@ -128,3 +128,13 @@ fn an_unbalanced_descent_in_slowly_shrinking_steps_is_followed_to_its_end() {
     let found = optimum(&case.problem(&case.network().trees()[0], Session(1))).unwrap().unwrap();
     assert!(found.physical.within_limits() && found.cost <= 0.28043, "{found:?}");
 }
+
+/// Setpoints have been found at a priced cost of 30,303.
+#[test]
+fn an_unbalanced_optimum_settles_although_its_excesses_have_prices() {
+    let recipe = Recipe { buses: 60, depth: 15, sessions: 2, start_hour: 19.0, seed: 7, ..Recipe::default() };
+    let mut case = generate(&recipe).unwrap().unbalanced(7).under(feederwide_model::Policy::BestEffort);
+    (0..60).for_each(|bus| case.conditions_mut(Session(2)).scale_load(bus, 1.4));
+    let found = optimum(&case.problem(&case.network().trees()[0], Session(2))).unwrap().unwrap();
+    assert!(found.cost <= 30_303.0, "{found:?}");
+}
