@@ -74,7 +74,11 @@ fn a_feasible_session_that_runs_out_of_time_blames_no_limit() {
 #[test]
 fn an_iterate_that_has_diverged_blames_no_limit() {
     let (case, options) = feederwide_sim::small_scenario(20206759);
-    let (case, options) = feederwide_sim::strained(case, options);
+    let (case, options) =
+        feederwide_sim::strained(case, Options { faults: feederwide_sim::Faults::None, ..options });
     let reasons = Vec::from_iter(checked(&case, &options).into_iter().filter_map(|session| session.reason));
-    assert!(reasons.iter().all(|reason| !reason.contains("below its limit")), "{reasons:?}");
+    assert!(
+        !reasons.is_empty() && reasons.iter().all(|reason| !reason.contains("below its limit")),
+        "{reasons:?}"
+    );
 }
