@@ -94,7 +94,9 @@ impl Transaction {
         let folder = folder.canonicalize()?;
         assert!(self.plan.folders.contains(&folder), "only a folder that is locked may be changed");
         let files = folder.join(FILES);
-        DirBuilder::new().recursive(true).mode(0o700).create(&files).map_err(at(&files))?;
+        // Any reader of the folder must be able to see that it is half changed.
+        let private = |()| DirBuilder::new().recursive(true).mode(0o700).create(&files);
+        fs::create_dir_all(folder.join(WORK)).and_then(private).map_err(at(&files))?;
         Ok(files)
     }
 
@@ -121,7 +123,8 @@ impl Transaction {
         fs::write(folder.join(DRAFT), serde_json::to_vec(&plan)?).map_err(at(folder))?;
 
         let mut written = vec![folder.to_owned()];
-        written.extend(folder.parent().filter(|parent| File::open(parent).is_ok()).map(Path::to_owned));
+        // These may be new too. Those that are not may well refuse.
+        folder.ancestors().skip(1).for_each(|parent| _ = File::open(parent).and_then(|open| open.sync_all()));
         for Move { aside, from, to } in moves(folder)? {
             if from != aside {
                 _ = fs::remove_file(&from);
@@ -160,7 +163,7 @@ pub fn hold_still(folder: &Path) -> io::Result<Option<File>> {
     let Some(lock) = File::open(folder).ok().filter(|lock| !is_held && lock.lock_shared().is_ok()) else {
         return Ok(None);
     };
-    if is_half_changed(folder) {
+    while is_half_changed(folder) {
         lock.lock()?;
         let hint = |error| io::Error::other(format!("an interrupted command cannot be finished: {error}"));
         apply(folder).map_err(hint)?;
