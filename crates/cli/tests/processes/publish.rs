@@ -235,3 +235,20 @@ fn a_full_disk_holds_up_the_receipts_but_not_the_brokers_later_forecasts() {
     bench.succeed(&to_broker(&bench, 3, ""));
     host.wait_until_applied(3);
 }
+
+#[test]
+fn a_flood_of_bad_messages_from_the_broker_does_not_fill_the_log() {
+    let bench = Bench::new(1);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (_broker, host) = (broker.start(), &hosts[0]);
+    host.start_logged();
+    wait_until("it is subscribed", || host.status()["broker_problem"].is_null());
+    let login: serde_json::Value = serde_json::from_str(&bench.read("broker/publisher.json")).unwrap();
+    let (password, topic) =
+        (login["password"].as_str().unwrap(), format!("feederwide/{}/forecast", host.name()));
+    let flood = format!("mosquitto_pub -u _publisher -P {password} -t {topic} -m junk --repeat 500");
+    assert!(broker.client(None, &flood).status.success());
+    bench.succeed(&to_broker(&bench, 1, ""));
+    wait_until("the session is logged", || host.read("log").contains("\"session\":1"));
+    assert!((1..20).contains(&host.read("log").matches("is no forecast").count()));
+}
