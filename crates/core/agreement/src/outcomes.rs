@@ -15,6 +15,8 @@ pub struct Commit {
     pub candidate: VoteId,
     /// If the setpoints are proved safe but their cost is not proved, how far from the optimum it can be.
     pub unproved: Option<CostGap>,
+    /// For how many seconds from the session's time of issue no bus votes in a newer one.
+    pub lull_s: Option<u8>,
 }
 
 /// An upper bound on the distance from the optimum, in millionths of the cost scale.

@@ -171,7 +171,8 @@ impl<P: Payload> Agreement<P> {
         let start = self.start.filter(|_| may_vote)?;
         let spare = |port: usize| self.votes.rate.spare_time(self.slack(port), self.peers[port].link.mean);
         let is_leaf = self.topology.tallest_outer().is_none();
-        self.votes.due(self.session, start, is_leaf, self.inward().map(spare).unwrap_or_default())
+        let due = self.votes.due(self.session, start, is_leaf, self.inward().map(spare).unwrap_or_default());
+        due.map(|due| due.max(self.lull_ends_at(now).unwrap_or(due)))
     }
 
     fn vote(
@@ -222,7 +223,12 @@ impl<P: Payload> Agreement<P> {
         if !is_for_this_tree || vote.session != self.session || !self.is_open(now) || !self.has_all_votes() {
             return;
         }
-        let commit = Commit { session: vote.session, candidate: vote.id, unproved: self.unproved };
+        let commit = Commit {
+            session: vote.session,
+            candidate: vote.id,
+            unproved: self.unproved,
+            lull_s: self.lull_s(now),
+        };
         self.votes.add(vote.clone());
         self.put_on_record(vote, out);
         if self.is_centre() {
@@ -328,7 +334,11 @@ impl<P: Payload> Agreement<P> {
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
         let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.footing == self.votes.footing());
         let is_due = self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));
-        let Some(vote) = chosen.filter(|_| is_due && watermark.hides_no_commit(&known)) else { return };
+        let is_newest = || {
+            watermark.hides_no_commit(&known)
+                || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()))
+        };
+        let Some(vote) = chosen.filter(|_| is_due && is_newest()) else { return };
         // Saved first, or a bus that is killed just after its order would release the very setpoints that it gave.
         if self.saved_applied >= commit.session {
             self.switch.apply(commit, vote, out);

@@ -3,6 +3,7 @@
 mod advance;
 mod hear;
 mod invariants;
+mod lull;
 mod namesakes;
 mod status;
 mod tell;

@@ -28,6 +28,28 @@ fn a_bus_that_begins_to_drive_its_devices_does_not_apply_what_it_had_advised() {
     }
 }
 
+/// The disks of the changeover to session 2 come back at some time after session 3 was issued.
+#[test]
+fn a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed() {
+    for seconds in [1.0, 10.0, 16.0, 19.0, 21.0, 30.0] {
+        let mut feeder = Feeder::after(1);
+        feeder.run(230.0);
+        feeder.run_session(2, 1.0);
+        assert!(feeder.is_applying(2));
+        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+        feeder.run_session(3, seconds);
+        let had_moved_on = feeder.is_applying(3);
+        assert!(had_moved_on || seconds < 20.0);
+        for (bus, disk) in disks.into_iter().enumerate() {
+            feeder.buses[bus].disk = disk;
+            feeder.restart(bus);
+        }
+        feeder.run(5.0);
+        assert!(!(had_moved_on && feeder.is_applying(2)), "after {seconds} s");
+        assert!(feeder.commits(4) || seconds < 15.0);
+    }
+}
+
 /// Bus 1 holds the demand of everything beyond it. Three blank buses must never make that jump.
 #[test]
 fn adjacent_buses_that_lost_their_disks_say_nothing_reset() {

@@ -68,7 +68,10 @@ fn a_forgotten_session_stays_so_when_the_tree_changes_and_changes_back() {
 fn assert_nothing_is_dropped(options: &Options) {
     let record = passed(&chain(8, 3), options).record;
     let applied_s = |bus| in_second_session(&record, Kind::Apply).find(|row| row.bus == bus).unwrap().time_s;
-    assert!(in_second_session(&record, Kind::Release).all(|row| row.time_s <= applied_s(row.bus)));
+    assert!(
+        in_second_session(&record, Kind::Release).all(|row| row.time_s <= applied_s(row.bus)),
+        "released again"
+    );
     assert_eq!(record.fallbacks, []);
 }
 
@@ -84,12 +87,42 @@ fn buses_that_lose_their_disks_together_leave_their_setpoints_in_force() {
 }
 
 #[test]
+#[should_panic(expected = "released again")]
+fn known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints() {
+    let unheard = at_bus(7, "session = 2; on = 'release'; for_s = 1", "'cut', direction = 'out'");
+    let wiped = at_bus(7, "session = 2; on = 'apply'; for_s = 2", WIPE);
+    assert_nothing_is_dropped(&with_script(&(unheard + &wiped)));
+}
+
+#[test]
 fn a_bus_that_is_killed_as_it_applies_leaves_its_setpoints_in_force() {
     for bus in 0..8 {
         let unheard = at_bus(bus, "session = 2; on = 'release'; for_s = 1", "'cut', direction = 'out'");
         let killed = at_bus(bus, "session = 2; on = 'apply'; for_s = 2", "'kill', disk = 'power_loss'");
         assert_nothing_is_dropped(&with_script(&(unheard + &killed)));
     }
+}
+
+/// The second session's commit has got half way to the ends of the chain, and then every controller is down for `for_s`.
+fn appliers_after_whole_tree_restart(for_s: f64) -> usize {
+    let case = chain(12, 3);
+    let calm = passed(&case, &Options::default()).record;
+    let after_s = in_second_session(&calm, Kind::Release).nth(6).unwrap().time_s - 300.0;
+    let kill = script(&format!("session = 2; who = 'all'; after_s = {after_s}; for_s = {for_s}"), "'kill'");
+    let record = passed(&case, &with_script(&kill)).record;
+    let in_time = in_second_session(&record, Kind::Apply).filter(|row| row.time_s < 400.0);
+    BTreeSet::from_iter(in_time.map(|row| row.bus)).len()
+}
+
+#[test]
+fn a_tree_that_restarts_in_a_changeover_finishes_it() {
+    assert_eq!([3.0, 12.0].map(appliers_after_whole_tree_restart), [12; 2]);
+}
+
+#[test]
+#[should_panic(expected = "left under local control")]
+fn known_issue_a_tree_that_is_down_for_long_in_a_changeover_does_not_finish_it() {
+    assert_eq!(appliers_after_whole_tree_restart(25.0), 12, "some buses are left under local control");
 }
 
 /// Only the paused bus 3 recalls the commit. The others have saved an old bundle's tree as theirs.

@@ -1,0 +1,53 @@
+//! Lets a tree finish its changeover although every bus restarts in the middle of it.
+//!
+//! Without a survivor nobody can tell a current disk from an old one, so a newer session may have been applied and
+//! forgotten. Only time can rule that out. So a commit begins a *lull*, in which no bus votes in a newer session. If some
+//! bus has booted before the lull ended, it is a survivor of all that came after, and the commit on the disks is the newest.
+//!
+//! That would hold up a client that publishes in quick succession, so there is a lull only after a long wait for the forecast.
+
+use super::Agreement;
+use crate::{LONGEST_LEAD, Payload};
+use feederwide_model::{Instant, SessionId, UnixTime};
+use std::time::Duration;
+
+/// A forecast that comes just after a commit still has time to succeed after this.
+const LULL: Duration = Duration::from_secs(20);
+
+/// Most of the five minutes between two forecasts.
+const LONG_WAIT: Duration = Duration::from_secs(240);
+
+/// The tree's time can be wrong by this much.
+const CLOCK_ERROR: Duration = Duration::from_secs(3);
+
+impl<P: Payload> Agreement<P> {
+    /// At the centre: the [lull](crate::Commit::lull_s) for a commit of the current session that is decided `now`.
+    pub(super) fn lull_s(&self, now: Instant) -> Option<u8> {
+        let others = self.forecasts.sessions().chain([self.outcomes.committed()]);
+        let before = others.filter(|&other| SessionId(0) < other && other < self.session).max()?;
+        let age = self.calendar.date(self.session.issued())?.age(now);
+        let has_waited = self.session.issued() - before.issued() >= LONG_WAIT;
+        (age + LULL).as_secs().try_into().ok().filter(|_| has_waited)
+    }
+
+    /// The time of issue of the newest commit, and how long after that its lull ends.
+    fn lull(&self) -> Option<(UnixTime, Duration)> {
+        let commit = self.outcomes.commit?;
+        Some((commit.session.issued(), Duration::from_secs(commit.lull_s?.into())))
+    }
+
+    /// When this bus may vote again. A clock that is far behind must not make it wait for long.
+    pub(super) fn lull_ends_at(&self, now: Instant) -> Option<Instant> {
+        let (issued, lull) = self.lull()?;
+        let end = self.calendar.date(issued).unwrap_or(self.calendar.by_own_clock(issued)).after(lull);
+        (end <= now + LULL + LONGEST_LEAD + CLOCK_ERROR).then_some(end)
+    }
+
+    /// Whether some voter of the newest commit had booted by the end of its lull.
+    pub(super) fn has_boot_in_lull(&self) -> bool {
+        let oldest_boot = self.boots(None).flatten().min().filter(|_| self.sees_tree_of_commit());
+        oldest_boot
+            .zip(self.lull())
+            .is_some_and(|(boot, (issued, lull))| (boot - issued) + CLOCK_ERROR <= lull)
+    }
+}

@@ -1,0 +1,20 @@
+# A restart of the whole tree stranded a changeover
+
+K4, and part of K38. All controllers were down for 3 s while a commit crossed the tree. With every disk intact, 27 of 30 buses then stayed under local control until the next forecast, five minutes later.
+
+**Cause.** With no survivor, a bus releases for a saved commit but does not apply it. Every disk may be old, and a newer session may have been applied and forgotten.
+
+**Options.** These were weighed by argument, and only the last was built.
+- *Apply a commit that is still within its deadline.* A tree whose disks are all restored goes back a session, if the next had followed within the minute.
+- *Read the devices first.* A device that has fallen back, or has the same setpoint in both sessions, tells nothing, and nor does a bus without devices.
+- *Make it true that no newer commit exists.* A commit begins a *lull* of 20 s in which no bus votes in a newer session. A bus that has booted by then has survived all that came after.
+
+A lull after every commit would break clients that publish every few seconds. So there is one only if the forecast came at least four minutes after the one before.
+
+**Cost.** A forecast that follows within 20 s of such a commit waits for the rest of them. A byte or two in the commit, on the wire and on disk. The lull rests on the wall clocks, as all does after a restart of the whole tree.
+
+**Left.** A tree that stays down for longer, or gets its forecasts more often, still waits for the next commit. It is in the same state as one whose disks were restored after a newer session, which must not apply.
+A longer lull would make a prompt correction of a forecast miss its deadline.
+
+**Tests.** `restarts::a_tree_that_restarts_in_a_changeover_finishes_it` and `restarts::known_issue_a_tree_that_is_down_for_long_...` in the simulator.
+`restarts::a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed` in the controller fails if buses vote in the lull.
