@@ -1,6 +1,6 @@
 //! The state machine of one host: its part in every group, and its traffic with every other member.
 
-use crate::lease::{LeaseTiming, Member, Process, highest_credible};
+use crate::lease::{LeaseTiming, Member, Process};
 use crate::peer::{Arrival, Peer};
 use crate::seat::Seat;
 use crate::wall_clock::WallClock;
@@ -267,7 +267,7 @@ impl Failover {
 
     /// A neighbour or a device follows this higher epoch. Gives up the lease, so that the next has a higher one yet.
     pub fn outbid(&mut self, shard: HostId, epoch: Epoch, now: Instant) {
-        let credible = highest_credible(self.wall_clock.corrected(now));
+        let credible = Epoch::highest_credible(self.wall_clock.corrected(now));
         if let Some(seat) = self.seat_mut(shard) {
             seat.member.learn_of(epoch.min(credible));
             seat.member.release(now);
@@ -343,7 +343,7 @@ impl Failover {
                 seat.copy_all_to(peer);
             }
         }
-        let credible = highest_credible(self.wall_clock.corrected(now));
+        let credible = Epoch::highest_credible(self.wall_clock.corrected(now));
         self.seats.iter_mut().for_each(|seat| seat.hear(peer, message, arrival, credible, now));
         if arrival == Arrival::Stale {
             return;

@@ -1,9 +1,8 @@
 //! Without standbys: remembering across a restart which copy of an adjacent host is the newest.
 
 use crate::shard::Guard;
-use crate::{Host, Now, Output, Tap};
+use crate::{Host, Output, Tap};
 use feederwide_controller::Followed;
-use feederwide_failover::lease::highest_credible;
 use feederwide_model::{Instant, Port};
 
 impl<T: Tap> Host<T> {
@@ -20,13 +19,11 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// A false epoch that none could follow must not outlast a restart.
-    pub(crate) fn save_followed(&mut self, now: Now, out: &mut Vec<Output>) {
+    pub(crate) fn save_followed(&mut self, now: Instant, out: &mut Vec<Output>) {
         for bus in std::mem::take(&mut self.newly_followed) {
             let Some(place) = self.place_of(bus) else { continue };
-            let followed = &mut self.buses[place].followed;
-            followed.0.retain(|_, epoch| *epoch <= highest_credible(now.wall));
-            self.disk.write(bus, Followed::SLOT, followed.seal(bus).into(), now.instant, out);
+            let followed = &self.buses[place].followed;
+            self.disk.write(bus, Followed::SLOT, followed.seal(bus).into(), now, out);
         }
     }
 }

@@ -11,7 +11,6 @@
 use crate::Now;
 use crate::holdover::Holdover;
 use crate::piece::Piece;
-use feederwide_failover::lease::highest_credible;
 use feederwide_failover::{Failover, Group, Lease};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Epoch, HostId, Instant};
@@ -159,7 +158,7 @@ impl Shard {
                 let is_needed =
                     !had_caught_up || self.forecast_at.is_some_and(|at| now.instant < at + DEADLINE);
                 self.pieces[piece].lease.filter(|_| is_needed)?;
-                by_clock.max(Epoch(rival.min(highest_credible(now.wall)).0 + 1))
+                by_clock.max(Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + 1))
             }
         };
         self.state = State::Running(epoch);

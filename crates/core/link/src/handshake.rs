@@ -58,6 +58,8 @@ pub(crate) struct Handshake {
     mutual: bool,
     /// The epoch of a higher incarnation of this bus that the neighbour has accepted.
     rival: Option<Epoch>,
+    /// An incarnation above this is not accepted, since no successor could outrank it.
+    pub highest_credible: Epoch,
     attempt: u32,
     retry: Duration,
     /// This end's own hello, a join.
@@ -120,6 +122,7 @@ impl Handshake {
             accepted: None,
             mutual: false,
             rival: None,
+            highest_credible: Epoch(u64::MAX),
             attempt: 0,
             retry: FIRST_RETRY,
             own: Outgoing { due: Some(now), ..Outgoing::default() },
@@ -167,7 +170,10 @@ impl Handshake {
         let echo = hello.echo.filter(|echo| echo.request_id == self.exchange.request().id());
         let higher = hello.accepted.filter(|accepted| echo.is_some() && *accepted > self.incarnation);
         self.rival = self.rival.max(higher.map(|higher| higher.epoch));
-        if hello.purpose == Purpose::Answer || self.rival.is_some() {
+        if hello.purpose == Purpose::Answer
+            || self.rival.is_some()
+            || incarnation.epoch > self.highest_credible
+        {
             return None;
         }
         if Some(incarnation) < self.accepted {
@@ -257,6 +263,18 @@ mod tests {
             b.hear(&a.next_hello(NOW).0, 0, NOW);
             a.hear(&b.next_hello(NOW).0, 0, NOW);
         }
+    }
+
+    #[test]
+    fn an_incarnation_with_an_incredible_epoch_does_not_keep_its_successor_out() {
+        let (mut victim, mut liar) = (end(0, 1), end(1, 200));
+        victim.highest_credible = Epoch(100);
+        for _ in 0..5 {
+            liar.hear(&victim.next_hello(NOW).0, 0, NOW);
+            victim.hear(&liar.next_hello(NOW).0, 0, NOW);
+        }
+        assert_eq!(victim.accepted_epoch(), None);
+        shake_hands(&mut victim, &mut end(1, 2));
     }
 
     /// The thief has the link's key, so it can read the names in recorded hellos and make requests of its own.

@@ -135,6 +135,11 @@ impl Link {
         self.handshake.refuse_below(epoch);
     }
 
+    /// Accepts no incarnation of the neighbour with a higher epoch than [this](Epoch::highest_credible).
+    pub fn refuse_above(&mut self, epoch: Epoch) {
+        self.handshake.highest_credible = epoch;
+    }
+
     /// The least epoch that the neighbour must have.
     pub fn accepted_epoch(&self) -> Option<Epoch> {
         self.handshake.accepted_epoch()

@@ -92,3 +92,13 @@ impl From<SessionId> for (u64, Session) {
 
 /// One of a bus's links, as an index into [`Site::neighbours`](crate::Site::neighbours).
 pub type Port = usize;
+
+impl Epoch {
+    /// The highest epoch to take another host's word for, at a host whose wall clock shows `wall`.
+    ///
+    /// A false one must never be the last, or nobody could gain the lease again. So this limit rises with the time. It lies
+    /// far above all that even a wrong clock can give.
+    pub fn highest_credible(wall: crate::UnixTime) -> Self {
+        Self((1 << 62) + wall.as_micros().max(0).cast_unsigned() / 1000)
+    }
+}

@@ -12,7 +12,7 @@ use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
 use feederwide_agreement::{Arrival, Clocks, Intake};
-use feederwide_model::{Forecast, Instant, Session, SessionId, UnixTime};
+use feederwide_model::{Epoch, Forecast, Instant, Session, SessionId, UnixTime};
 use std::time::Duration;
 
 /// A running controller is polled for every heartbeat, so a wall clock that is set back cannot feign a longer leap of
@@ -24,6 +24,7 @@ impl Controller {
     ///
     /// The controller does not rely on it alone, but on the median of several hosts' clocks.
     pub fn set_wall_clock(&mut self, now: Instant, clock: ClockId, reading: UnixTime) {
+        self.links.iter_mut().for_each(|link| link.refuse_above(Epoch::highest_credible(reading)));
         if let Some(leap) =
             self.tree_wide.set_wall_clock(clock, reading, now).filter(|&leap| leap > SURE_LEAP)
         {

@@ -36,7 +36,7 @@ mod member;
 pub use joint::Joint;
 pub use member::Member;
 
-use feederwide_model::{Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{Epoch, HostId, Instant};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -55,14 +55,6 @@ impl Lease {
         let term_us = LeaseTiming::STANDARD.lease.as_micros() as u64;
         Instant::from_micros(self.expires.as_micros().saturating_sub(term_us))
     }
-}
-
-/// The highest epoch to take another host's word for, at a host whose wall clock shows `wall`.
-///
-/// A false one must never be the last, or nobody could gain the lease again. So this limit rises with the time. It lies
-/// far above all that even a wrong clock can give.
-pub fn highest_credible(wall: UnixTime) -> Epoch {
-    Epoch((1 << 62) + wall.as_micros().max(0).cast_unsigned() / 1000)
 }
 
 /// How long things last. Every host of a fleet must use the same.

@@ -119,6 +119,18 @@ fn a_neighbour_that_has_restarted_does_not_believe_a_former_copy() {
     assert_eq!(fleet.held(0..2), [Some(3)]);
 }
 
+#[test]
+#[should_panic(expected = "a commit is never called failed")]
+fn known_issue_a_former_copy_that_is_cut_off_calls_a_commit_failed() {
+    let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
+    fleet.machines[1].is_cut = true;
+    fleet.copy(1);
+    fleet.run_for(30);
+    fleet.run_session(1);
+    assert_eq!(fleet.statuses(0)[0].phase, Phase::Applied);
+    assert_ne!(fleet.statuses(1)[0].phase, Phase::Failed, "a commit is never called failed");
+}
+
 /// Five machines with standbys, that have applied session 1.
 fn with_standbys() -> Fleet {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
