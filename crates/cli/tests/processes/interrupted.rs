@@ -3,6 +3,7 @@
 use crate::support::{Bench, assert_says};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
@@ -220,4 +221,38 @@ fn generate_and_the_demo_leave_another_case_alone() {
     bench.refuses("generate case --buses 30 --depth 5", "buses.csv would be lost");
     bench.refuses("demo --small --out .", "buses.csv would be lost");
     assert_eq!(files(&bench), before);
+}
+
+#[test]
+fn a_case_from_someone_else_cannot_reach_outside_its_folder() {
+    let bench = small_bench();
+    bench.succeed("provision case --nodes 3");
+    let own = || Files::from_iter(files(&bench).into_iter().filter(|(name, _)| name.starts_with("bundles")));
+    let (before, hidden) = (own(), bench.path("case/.feederwide/files"));
+    let plan = |removals: &[&Path]| {
+        let rest = r#""id": 1, "command": "write", "request": "", "folders": [], "report": """#;
+        bench.write("case/.feederwide/plan", &format!(r#"{{{rest}, "removals": {removals:?}}}"#));
+    };
+    fs::create_dir_all(&hidden).unwrap();
+    for outside in [Path::new("../bundles"), Path::new(".."), &bench.path("bundles")] {
+        plan(&[outside]);
+        bench.refuses("check case", "no command has left this");
+    }
+    plan(&[]);
+    fs::remove_dir(&hidden).unwrap();
+    std::os::unix::fs::symlink("../../bundles", &hidden).unwrap();
+    bench.refuses("check case", "no command has left this");
+    fs::remove_file(bench.path("case/.feederwide/plan")).unwrap();
+    bench.refuses("change case --remove-device 0", "no command has left this");
+    assert_eq!(own(), before);
+}
+
+#[test]
+fn whoever_may_read_a_folder_can_see_that_it_is_half_changed() {
+    let bench = small_bench();
+    let kill = ["--inject=?rename,?renameat,?renameat2:signal=KILL:when=3".to_owned()];
+    traced(&bench, &kill, "change case --remove-device 0");
+    let mode = |name| fs::metadata(bench.path(name)).unwrap().mode() & 0o777;
+    assert_eq!(mode("case/.feederwide"), mode("case"));
+    assert_eq!(mode("case/.feederwide/files"), 0o700);
 }

@@ -68,6 +68,7 @@ impl Transaction {
         let lock = |folder: &PathBuf| File::open(folder).and_then(|open| open.lock().map(|()| open));
         let locks = BTreeSet::from_iter(&own).into_iter().map(|folder| lock(folder).map_err(at(folder)));
         let locks = locks.collect::<io::Result<_>>()?;
+        own.iter().try_for_each(|folder| refuse_links(folder))?;
         let finished = recover(command, &own, tell)?;
         if finished.as_deref() == Some(request) {
             return Ok(None);
@@ -230,7 +231,11 @@ fn apply(folder: &Path) -> io::Result<()> {
     if !is_half_changed(folder) {
         return Ok(());
     }
+    refuse_links(folder)?;
     let plan: Plan = serde_json::from_slice(&fs::read(folder.join(PLAN)).map_err(at(folder))?)?;
+    if let Some(path) = plan.removals.iter().find(|path| path.file_name() != Some(path.as_os_str())) {
+        return Err(foreign(folder, format!("its plan would remove {}", path.display())));
+    }
     let mut changed = vec![folder.to_owned()];
     for Move { from, to, .. } in moves(folder)? {
         unless_absent(fs::rename(from, &to)).map_err(at(&to))?;
@@ -284,6 +289,17 @@ fn moves(folder: &Path) -> io::Result<Vec<Move>> {
         }
     }
     Ok(moves)
+}
+
+fn refuse_links(folder: &Path) -> io::Result<()> {
+    let link = [WORK, FILES].into_iter().find(|name| folder.join(name).is_symlink());
+    link.map_or(Ok(()), |name| Err(foreign(folder, format!("{name} is a link"))))
+}
+
+/// A case may come from someone else, with a hidden folder that is made to reach outside it.
+fn foreign(folder: &Path, why: String) -> io::Error {
+    let problem = format!("no command has left this, since {why}. Delete it");
+    at(&folder.join(WORK))(io::Error::new(ErrorKind::InvalidInput, problem))
 }
 
 fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
