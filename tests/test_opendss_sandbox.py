@@ -2,11 +2,12 @@
 
 import contextlib
 import os
+import socket
 import subprocess
 
 import pytest
 from feederwide import InputError, from_opendss
-from feederwide.opendss import sandbox
+from feederwide.opendss import case, sandbox
 from test_opendss_fidelity import LOAD, SOLAR, circuit  # noqa: F401 (a fixture)
 
 
@@ -37,7 +38,7 @@ def test_a_circuit_cannot_write_outside_its_folder(circuit, kernel, tmp_path_fac
 
 
 def test_the_sandbox_has_no_pipe_to_its_caller_that_a_circuit_could_name():
-    """Landlock does not guard pipes, and what comes through one may be unpickled."""
+    """Landlock does not guard pipes, and what comes through one may be trusted."""
 
     def writable(_):
         for number in (int(name) for name in os.listdir("/proc/self/fd") if int(name) > 2):
@@ -64,3 +65,18 @@ def test_a_system_that_cannot_confine_a_circuit_runs_only_trusted_ones(circuit, 
         from_opendss(circuit(LOAD))
     monkeypatch.setenv("FEEDERWIDE_TRUST_CIRCUITS", "1")
     from_opendss(circuit(LOAD))
+
+
+def test_a_child_that_was_taken_over_gets_nothing_done_by_others(circuit, kernel, tmp_path, monkeypatch):
+    class Hostile:
+        def __reduce__(self):
+            return os.mkdir, (str(tmp_path / "made"),)
+
+    with pytest.raises(InputError, match="crashed"):
+        sandbox.confined(lambda _: Hostile())
+    with pytest.raises(OSError, match="denied"):
+        sandbox.confined(lambda _: socket.socket(socket.AF_UNIX).fileno())
+    write = case.write
+    monkeypatch.setattr(case, "write", lambda out, *rest: (write(out, *rest), out.update({str(tmp_path / "made"): ""})))
+    from_opendss(circuit(LOAD, SOLAR))
+    assert not (tmp_path / "made").exists()

@@ -21,6 +21,7 @@ from .steppers import HELD_CONTROLS, notes_on_controls, read_steppers
 # Controls act while the circuit is first solved. Meters do nothing.
 OTHER_CLASSES = ("swtcontrol", "fuse", "recloser", "relay", "monitor", "energymeter", "sensor")
 KNOWN_CLASSES = NETWORK_CLASSES + CUSTOMER_CLASSES + HELD_CONTROLS + DEVICE_CONTROLS + OTHER_CLASSES
+FILES = ("buses.csv", "devices.csv", "sessions.csv", "forecast.csv", "steppers.csv", "coordinates.csv")
 RATED_CLASSES = {True: ("transformer", "line"), "transformers": ("transformer",), False: ()}
 
 
@@ -52,8 +53,8 @@ def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings, step
     """Writes the circuit of the file `master` as a case into the folder `out`. `feederwide.from_opendss` explains the options."""
     imported, files = with_circuit(master, load_scale, lambda circuit: read_circuit(circuit, master, (v_min_pu, v_max_pu), RATED_CLASSES[ratings], steppers))
     Path(out).mkdir(parents=True, exist_ok=True)
-    for name, text in files.items():
-        Path(out, name).write_text(text, encoding="utf-8")
+    for name in (name for name in FILES if name in files):  # the child chooses no path
+        Path(out, name).write_text(files[name], encoding="utf-8")
     return imported
 
 

@@ -2,8 +2,8 @@
 
 A circuit's file is a program: `export` writes to any path, and `usermodel=` loads any library. Abbreviations, variables and
 redirects would defeat a filter on its text, and its names end up in our own commands. So all work with an engine is done in
-a child that the kernel confines. Seccomp keeps it from loading or starting code, and Landlock from writing outside one
-folder. On a kernel without Landlock, seccomp keeps it from writing at all.
+a child that the kernel confines. Seccomp keeps it from loading or starting code, and from having another process or machine do so.
+Landlock keeps it from writing outside one folder. On a kernel without Landlock, seccomp keeps it from writing at all.
 """
 
 import ctypes
@@ -21,6 +21,7 @@ from contextlib import suppress
 from tempfile import TemporaryDirectory
 
 from .._errors import InputError
+from .answers import Reader, Writer
 
 TRUST = "FEEDERWIDE_TRUST_CIRCUITS"
 ADVICE = f"If you trust the file, set the environment variable {TRUST}=1"
@@ -28,11 +29,13 @@ ADVICE = f"If you trust the file, set the environment variable {TRUST}=1"
 # For each machine, its AUDIT_ARCH, and the numbers of its system calls.
 MACHINES = {
     "x86_64": (0xC000003E, {"mmap": 9, "execve": 59, "execveat": 322, "truncate": 76, "open": 2, "openat": 257, "openat2": 437, "creat": 85,
-                            "rename": 82, "renameat": 264, "renameat2": 316, "mkdir": 83, "mkdirat": 258, "rmdir": 84, "unlink": 87, "unlinkat": 263}),
+                            "rename": 82, "renameat": 264, "renameat2": 316, "mkdir": 83, "mkdirat": 258, "rmdir": 84, "unlink": 87, "unlinkat": 263,
+                            "socket": 41, "ptrace": 101, "process_vm_writev": 311, "io_uring_setup": 425}),
     "aarch64": (0xC00000B7, {"mmap": 222, "execve": 221, "execveat": 281, "truncate": 45, "openat": 56, "openat2": 437,
-                             "renameat": 38, "renameat2": 276, "mkdirat": 34, "unlinkat": 35}),
+                             "renameat": 38, "renameat2": 276, "mkdirat": 34, "unlinkat": 35,
+                             "socket": 198, "ptrace": 117, "process_vm_writev": 271, "io_uring_setup": 425}),
 }
-ALWAYS_FILTERED = ("mmap", "execve", "execveat", "truncate")
+ALWAYS_FILTERED = ("mmap", "execve", "execveat", "truncate", "socket", "ptrace", "process_vm_writev", "io_uring_setup")
 PROT_EXEC, OPEN_TO_WRITE = 4, 0o1103
 # These calls are refused only if this argument has one of these bits.
 CONDITIONS = {"mmap": (2, PROT_EXEC), "open": (1, OPEN_TO_WRITE), "openat": (2, OPEN_TO_WRITE)}
@@ -57,9 +60,9 @@ def confined(work):
                 if not (child := fork()):
                     serve(work, folder, answer)
             try:
-                result, error = pickle.load(answers)
-            except (EOFError, pickle.UnpicklingError):
-                raise InputError(None, None, "OpenDSS crashed on this circuit") from None
+                result, error = Reader(answers).load()
+            except (EOFError, pickle.UnpicklingError) as cause:
+                raise InputError(None, None, "OpenDSS crashed on this circuit") from cause
             finally:
                 with suppress(ProcessLookupError, ChildProcessError):  # if the caller ignores SIGCHLD
                     os.kill(child, signal.SIGKILL)
@@ -87,7 +90,7 @@ def serve(work, folder, answer):
             outcome = work(folder), None
         except Exception as error:
             outcome = None, error
-        pickle.dump(outcome, answer)
+        Writer(answer).dump(outcome)
         answer.flush()
     finally:
         os._exit(0)
