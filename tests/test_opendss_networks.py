@@ -4,6 +4,7 @@ import pandas as pd
 import pytest
 from feederwide import ImportMismatch, UnsupportedElement, from_opendss
 from feederwide.opendss.sandbox import has_landlock
+from opendssdirect import dss
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
 
 pytestmark = pytest.mark.filterwarnings("error::feederwide.ImportMismatch")
@@ -143,6 +144,25 @@ def test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band(c
     assert case.buses["v_min_pu"][1:].max() < 0.97 and case.buses["v_max_pu"][1:].min() > 1.03
     plant, record = run(case, master, tmp_path)
     assert max(plant.excesses(1, record).values()) < 0.001
+
+
+def test_a_limit_holds_while_a_large_load_that_has_no_jump_is_off(circuit):
+    master = circuit(
+        "edit vsource.source pu=1.045 mvasc3=5000 mvasc1=4500",
+        "edit line.first r1=3 x1=3 r0=3 x0=3 c1=0 c0=0 length=1",
+        "new load.mill bus1=a kv=12.47 kw=4500 kvar=1000",
+        "new load.town bus1=a kv=12.47 kw=300 kvar=3000 model=4 cvrwatts=0.8 cvrvars=4",
+        "new capacitor.bank bus1=a kv=12.47 kvar=3350",
+        "new generator.farm bus1=a kv=12.47 kw=300 kva=300 pf=1",
+    )
+    case = from_opendss(master, curves_and_margins=False, energy_price=200.0)
+    case.forecast.loc[case.forecast["p_kw"] > 4000, ["p_kw", "q_kvar"]] = 0.0
+    [told] = case.simulate(links="lan", threads=1).setpoints.itertuples()
+    engine = dss.NewContext()
+    engine.Text.Commands([f'redirect "{master}"', "disable generator.farm", f"edit load.mill kw={-told.p_kw} kvar={-told.q_kvar} vmaxpu=9"])
+    for source_pu in (1.08, 1.045):  # a passing swell makes the town jump, and it must come back
+        engine.Text.Commands([f"edit vsource.source pu={source_pu}", "solve maxiterations=300 tolerance=1e-7"])
+    assert max(engine.Circuit.AllBusMagPu()) < 1.051
 
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):

@@ -79,7 +79,21 @@ def load_levels(loads, drawn):
     powers = np.array([drawn[load.name.lower()] for load in loads])
     peaks = powers[np.arange(len(loads)), abs(powers).argmax(axis=1)]
     shares = abs(powers) / abs(peaks).clip(min=1e-9)[:, None]
-    return 0 * peaks, peaks * (shares / shares.max(axis=0).clip(min=1e-9)).min(axis=1), peaks
+    return 0 * peaks, peaks * (shares / shares.max(axis=0).clip(min=1e-9)).min(axis=1) * sure_shares(loads, peaks), peaks
+
+
+def sure_shares(loads, peaks):
+    """How much of each load's drop is counted on. A forecast may leave any load out, and takes with it only that load's own jump.
+    So a load counts in full only if it jumps by as large a share as those that make the push.
+    """
+
+    def jump(load, peak):
+        p_kw, q_kvar = load.model.nominal_power(peak)
+        return sum(np.hypot(p_share * p_kw, q_share * q_kvar) for p_share, q_share in load.model.errors.values())
+
+    jumps = np.array(list(map(jump, loads, peaks)))
+    shares = jumps / abs(peaks).clip(min=1e-9)
+    return (shares * jumps.sum() / max(shares @ jumps, 1e-30)).clip(max=1)
 
 
 def probes(case, tree, customers, voltages):
