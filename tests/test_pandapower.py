@@ -223,15 +223,19 @@ def test_a_capacitor_is_allowed_for_at_other_voltages_than_the_networks_own(mvar
     assert 1.047 < highest_at_noon(case, net, options) < 1.051
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the room for shunts is sized for the switches as they were imported")
-def test_known_issue_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line(command, tmp_path):
+def test_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line(command, tmp_path):
     net, options = with_capacitor(3)
     pp.create_switch(net, 2, 1, "l", closed=False)
     pp.create_switch(net, 2, pp.create_line_from_parameters(net, 3, 2, 0.1, 0.4, 0.35, 0, 1), "l")
-    feederwide.from_pandapower(net, **options).write(tmp_path)
+    case = feederwide.from_pandapower(net, **options)
+    case.buses.loc[case.buses["bus"] == 3, "v_max_pu"] = 1.04  # a limit that was edited is never widened
+    case.write(tmp_path)
     command("change", tmp_path, "--open", "1", "--close", "0")
     net.switch["closed"] = True, False
-    assert highest_at_noon(feederwide.Case.read(tmp_path), net, options) < 1.051
+    assert 1.047 < highest_at_noon(feederwide.Case.read(tmp_path), net, options) < 1.051
+    command("change", tmp_path, "--open", "0", "--close", "1")
+    before, after = (one.buses[["v_min_pu", "v_max_pu", "i_max_pu"]].to_numpy(float) for one in (case, feederwide.Case.read(tmp_path)))
+    assert after == pytest.approx(before, abs=1e-9, nan_ok=True)
 
 
 def town():
@@ -338,7 +342,17 @@ def test_the_code_in_a_matpower_file_is_never_skipped(tmp_path):
     tables = "".join(f"mpc.{name} = {str(table).replace('], [', ']; [')};\n" for name, table in MATPOWER.items())
     (file := tmp_path / "lane.m").write_text(f"function mpc = lane\n{tables}mpc.bus(:, 3) = mpc.bus(:, 3) / 1e3;\n")
     if shutil.which("octave-cli"):
-        assert feederwide.read_matpower(file).load["p_mw"].tolist() == [0.002, 0.0005]
+        assert feederwide.read_matpower(file, trusted=True).load["p_mw"].tolist() == [0.002, 0.0005]
     else:
         with pytest.raises(InputError, match="needs Octave"):
             feederwide.read_matpower(file)
+
+
+def test_a_matpower_program_is_run_only_if_it_is_trusted(tmp_path, monkeypatch):
+    (octave := tmp_path / "octave-cli").write_text("#!/bin/sh\n: > ran\nexit 1\n")
+    octave.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    for options, problem in [({}, "give trusted=True"), ({"trusted": True}, "Octave cannot run it")]:
+        with pytest.raises(InputError, match=problem):
+            feederwide.read_matpower(tmp_path / "lane.m", **options)
+        assert (tmp_path / "ran").exists() == bool(options)

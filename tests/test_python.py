@@ -305,3 +305,16 @@ def test_a_case_that_cannot_be_written_leaves_the_old_one_whole(tmp_path):
     assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == before
     new.write(tmp_path)
     assert sorted(path.stem for path in tmp_path.iterdir()) == ["buses", "devices", "forecast", "sessions"]
+
+
+def test_no_command_can_change_a_case_between_two_of_the_tables_that_are_read(tmp_path, monkeypatch):
+    feederwide.generate(buses=9, depth=3, sessions=1).write(tmp_path)
+    read, could_lock = feederwide._tables.read, []
+
+    def read_and_try_the_lock(path):
+        could_lock.append(subprocess.run(["flock", "--nonblock", tmp_path, "true"]).returncode == 0)
+        return read(path)
+
+    monkeypatch.setattr(feederwide._tables, "read", read_and_try_the_lock)
+    feederwide.Case.read(tmp_path)
+    assert could_lock and not any(could_lock)

@@ -9,7 +9,8 @@ which hold shunts and load laws exactly. A device at the bus of such a load is r
 
 **Cost.** MV Oberrhein's limits, in a band of 0.9 to 1.1, are narrowed by up to 0.0045 pu and 2.6%. A case with phases has no switches, and takes the slower unbalanced solver. Of 15 random ones, one failed to prove its cost.
 
-**Still open.** The room is sized for the switches as they were imported, and `feederwide change` does not size it again, since a balanced case does not keep its shunts.
-Room for every way of switching would take the switches from most cable networks. That was reasoned, and not tried.
+**Switching.** The room was at first sized only for the switches as they were imported, and a commit gave 1.0552 pu after `feederwide change` had moved a capacitor onto a long line.
+Now `buses.csv` keeps what each bus's shunts can do, and its limits without room. `change` takes the room out, switches, and sizes it again with the importer's own code, `grid::shunts`.
+So switching can affect more hosts: all whose limits move.
 
-**Tests.** `test_a_capacitor_is_allowed_for_at_other_voltages_than_the_networks_own`, `tests/test_commits_hold.py`, and `test_a_load_that_depends_on_the_voltage_keeps_its_law`.
+**Tests.** `test_a_capacitor_is_allowed_for_at_other_voltages_than_the_networks_own`, `test_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line`, `tests/test_commits_hold.py`, and `test_a_load_that_depends_on_the_voltage_keeps_its_law`.

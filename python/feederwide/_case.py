@@ -73,6 +73,10 @@ class Case:
     @classmethod
     def read(cls, folder: str | PathLike[str]) -> "Case":
         """Reads a case from its CSV files. An error names the file and the line."""
+        return _native.while_still(Path(folder), lambda: cls._read(folder))
+
+    @classmethod
+    def _read(cls, folder: str | PathLike[str]) -> "Case":
         checked = _native.CheckedCase(Path(folder))
         paths = {name: Path(folder, f"{name}.csv") for name in REQUIRED_TABLES + OPTIONAL_TABLES}
         # Without __init__, which would write the tables out only to check them a second time.

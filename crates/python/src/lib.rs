@@ -20,12 +20,16 @@ mod _native {
     #[pymodule_export]
     use crate::synthetic::{draw_devices, generate};
     use feederwide_grid::planning::HighSun;
+    use feederwide_grid::{shunts, transaction::hold_still};
     use feederwide_model::{Charge, DeviceId, DeviceRange, KW_PER_MW};
+    use pyo3::prelude::*;
     use std::collections::BTreeMap;
     use std::fs::{self, DirEntry, File};
     use std::path::{Path, PathBuf};
 
     type Ranges = BTreeMap<u64, [f64; 3]>;
+    /// The fields of a [`shunts::Bus`].
+    type ShuntedBus = (Option<usize>, [f64; 2], [f64; 4], [f64; 3]);
 
     /// The least and the greatest power that a battery with this charge may be told.
     #[pyo3::pyfunction]
@@ -48,6 +52,20 @@ mod _native {
             .into_iter()
             .map(|(id, range)| (id.0, [range.p_ref, range.p_min, range.p_max]))
             .collect())
+    }
+
+    /// What `read` returns, while no command can change the folder.
+    #[pyo3::pyfunction]
+    fn while_still<'py>(folder: PathBuf, read: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        let _still = read.py().detach(|| hold_still(&folder))?;
+        read.call0()
+    }
+
+    /// The limits of each bus, parents first, with room for the shunts.
+    #[pyo3::pyfunction]
+    fn room_for_shunts(buses: Vec<ShuntedBus>) -> Vec<[f64; 3]> {
+        let bus = |(parent, line, swing, limits)| shunts::Bus { parent, line, swing, limits };
+        shunts::narrowed(&Vec::from_iter(buses.into_iter().map(bus)))
     }
 
     /// Replaces any case in `folder` with the files in `source`, wholly or not at all.

@@ -1,20 +1,19 @@
 """Room inside the limits of a balanced case, for what its shunts do and the fixed loads that stand for them do not.
 
-A shunt `y` is frozen at its voltage `v₀`, so at `v` it draws `ȳ (v² - v₀²)` more than the case has. With every voltage in its
-band, that bounds the further power in each line, and so the further current and the further drop along each path.
+`crates/tools/grid/src/shunts.rs` sizes it. The case keeps what `feederwide change` needs to do that again.
 """
 
 import numpy as np
 import pandas as pd
 
+from .. import _native
+from .._tables import matrix_cell
 from .model import Model
 from .network import Bus
 
-# The bounds are linear. This allows for the further losses, and for the other loads' currents, which follow the voltage.
-NONLINEAR_MARGIN = 1.25
+LIMITS = ["v_min_pu", "v_max_pu", "i_max_pu"]
 # Where shunts need more than these shares of a band or of a rating, the case gets three phases, and so has them exactly.
 MOST_OF_BAND, MOST_OF_RATING = 0.05, 0.05
-DIGITS = 4
 
 
 def narrowed(table: pd.DataFrame, model: Model, buses: dict[int, Bus]) -> pd.DataFrame | None:
@@ -23,23 +22,15 @@ def narrowed(table: pd.DataFrame, model: Model, buses: dict[int, Bus]) -> pd.Dat
     band, own = limits[["v_min_pu", "v_max_pu"]].to_numpy(float), (model.own_voltages()[limits.index] * referrals).to_numpy()
     shunts = np.array([model.shunts[number][0] for number in buses]) / referrals.to_numpy() ** 2
     more = shunts.conj()[:, None] * (band**2 - own[:, None] ** 2)
-    p, q = np.sort(more.real), np.sort(more.imag)  # the least and the greatest
+    swings = np.hstack([np.sort(more.real), np.sort(more.imag)])
     parents = limits.index.get_indexer(pd.Index(limits["parent"].fillna(-1)))
-    fed = np.flatnonzero(parents >= 0)
-    for at in fed[::-1]:
-        p[parents[at]] += p[at]
-        q[parents[at]] += q[at]
-    per_power = NONLINEAR_MARGIN / band[:, :1].clip(min=0.5)
-    drops = np.nan_to_num(limits[["r_pu"]].to_numpy(float) * p + limits[["x_pu"]].to_numpy(float) * q) * per_power
-    for at in fed:
-        drops[at] += drops[parents[at]]
-    inwards = (drops[:, ::-1] * [1, -1]).clip(min=0).round(DIGITS)
-    inner = band + inwards * [1, -1]
-    shares = np.nan_to_num(np.hypot(abs(p).max(axis=1), abs(q).max(axis=1)) * per_power[:, 0] / limits["i_max_pu"].to_numpy(float))
-    held, holds = (((ends[:, 0] <= own) & (own <= ends[:, 1]))[fed].all() for ends in (band, inner))
-    if (inwards > MOST_OF_BAND * abs(np.diff(band))).any() or shares.max() > MOST_OF_RATING or (held and not holds):
+    lines, outer = limits[["r_pu", "x_pu"]].to_numpy(float), np.nan_to_num(limits[LIMITS].to_numpy(float), nan=np.inf)
+    inner = np.array(_native.room_for_shunts(list(zip([None if at < 0 else at for at in parents.tolist()], lines.tolist(), swings.tolist(), outer.tolist()))))
+    held, holds = (((ends[:, 0] <= own) & (own <= ends[:, 1]))[parents >= 0].all() for ends in (band, inner))
+    if (abs(inner[:, :2] - band) > MOST_OF_BAND * abs(np.diff(band))).any() or (inner[:, 2] < (1 - MOST_OF_RATING) * outer[:, 2]).any() or (held and not holds):
         return None
-    return table.assign(v_min_pu=inner[:, 0], v_max_pu=inner[:, 1], i_max_pu=table["i_max_pu"] * (1 - shares.round(DIGITS)))
+    table = table.assign(shunt_swing_pu=[matrix_cell(swing) for swing in swings], **{f"own_{limit}": table[limit] for limit in LIMITS})
+    return table.assign(**dict(zip(LIMITS, np.where(np.isinf(inner), np.nan, inner).T)))
 
 
 def note_on(table: pd.DataFrame, inner: pd.DataFrame) -> str:

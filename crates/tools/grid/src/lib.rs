@@ -29,6 +29,7 @@ mod phase_spec;
 pub mod planning;
 mod problem;
 pub mod progress;
+pub mod shunts;
 pub mod statistics;
 pub mod transaction;
 

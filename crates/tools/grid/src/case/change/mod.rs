@@ -1,6 +1,7 @@
 //! Changing the network of a case in its files: switching, and adding or removing devices and buses.
 
 mod refeed;
+mod room;
 mod sheet;
 
 pub use sheet::Fields;
@@ -54,6 +55,11 @@ impl Change {
     pub fn draft(&self, folder: &Path) -> Result<Draft, InputError> {
         let refuse = |problem: String| InputError::in_file(folder, problem);
         let (old, mut files) = (Case::read(folder)?, Files::read(folder)?);
+        let moves_shunts =
+            self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
+        if moves_shunts {
+            room::remove(&mut files.buses).map_err(refuse)?;
+        }
         for line in old.unrated_reactances().iter().filter(|_| self.rates_reactances) {
             files.buses.set(files.buses.rows_with("bus", line.bus.0)[0], "i_max_pu", line.safe_rating_pu);
         }
@@ -61,6 +67,9 @@ impl Change {
         self.remove_devices.iter().try_for_each(|&device| files.remove_device(device)).map_err(refuse)?;
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
         self.add_buses.iter().try_for_each(|row| files.add_bus(row)).map_err(refuse)?;
+        if moves_shunts {
+            room::add(&mut files.buses).map_err(refuse)?;
+        }
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
         let copy = TempDir::new().map_err(|error| refuse(error.to_string()))?;
