@@ -1,8 +1,10 @@
 """Windings, neutrals and phases as public feeders have them. Each circuit is imported, controlled, and judged in OpenDSS."""
 
+from contextlib import nullcontext
+
 import pandas as pd
 import pytest
-from feederwide import ImportMismatch, UnsupportedElement, from_opendss
+from feederwide import ImportMismatch, InputError, UnsupportedElement, from_opendss
 from feederwide.opendss.sandbox import has_landlock
 from opendssdirect import dss
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
@@ -94,11 +96,14 @@ def test_a_loop_is_opened_only_if_that_is_accepted_and_hardly_matters(circuit):
         from_opendss(circuit(*ring))
 
 
-@pytest.mark.skipif(not has_landlock(), reason="without Landlock a circuit may write nothing")
-def test_a_circuit_that_writes_a_trace_leaves_no_file_behind(circuit, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_trusted", [True, False])
+def test_a_circuit_that_writes_a_trace_leaves_no_file_behind(circuit, tmp_path, monkeypatch, is_trusted):
+    """Without Landlock, a circuit that is not trusted may write nothing."""
+    monkeypatch.setenv("FEEDERWIDE_TRUST_CIRCUITS", str(int(is_trusted)))
     master = circuit(FARM, STATION.replace(".4", ".0"), "new regcontrol.station transformer=station winding=2 ptratio=20 debugtrace=yes")
     monkeypatch.chdir(tmp_path)
-    from_opendss(master, shapes="daily", sessions=2)
+    with nullcontext() if is_trusted or has_landlock() else pytest.raises(InputError, match="If you trust the file"):
+        from_opendss(master, shapes="daily", sessions=2)
     assert list(tmp_path.iterdir()) == [master]
 
 

@@ -169,6 +169,14 @@ def test_an_import_is_compared_with_pandapowers_power_flow(unbalanced):
         feederwide.from_pandapower(lane(load_mw=800), unbalanced=unbalanced)
 
 
+@pytest.mark.parametrize("cell, problem", [("r_pu", r"voltages differ .* by up to 0\.0\d+ pu, at bus [12]"), ("i_max_pu", "currents differ .* at line")])
+def test_a_line_that_is_misread_is_refused_with_the_error(monkeypatch, cell, problem):
+    line_cells = feederwide._pandapower.network.line_cells
+    monkeypatch.setattr(feederwide._pandapower.network, "line_cells", lambda *line: (cells := line_cells(*line)) | {cell: 2 * cells[cell]})
+    with pytest.raises(feederwide.ImportMismatch, match=problem):
+        feederwide.from_pandapower(lane(load_mw=8))
+
+
 def test_a_load_that_depends_on_the_voltage_keeps_its_law():
     net = lane(load_mw=8)
     net.load[["const_z_p_percent", "const_i_p_percent", "const_i_q_percent"]] = 70.0, 20.0, 100.0

@@ -29,7 +29,7 @@ def narrowed(table: pd.DataFrame, model: Model, buses: dict[int, Bus]) -> pd.Dat
     held, holds = (((ends[:, 0] <= own) & (own <= ends[:, 1]))[parents >= 0].all() for ends in (band, inner))
     if (abs(inner[:, :2] - band) > MOST_OF_BAND * abs(np.diff(band))).any() or (inner[:, 2] < (1 - MOST_OF_RATING) * outer[:, 2]).any() or (held and not holds):
         return None
-    table = table.assign(shunt_swing_pu=[matrix_cell(swing) for swing in swings], **{f"own_{limit}": table[limit] for limit in LIMITS})
+    table = table.assign(shunt_swing_pu=pd.Series(map(matrix_cell, swings), table.index), **{f"own_{limit}": table[limit] for limit in LIMITS})
     return table.assign(**dict(zip(LIMITS, np.where(np.isinf(inner), np.nan, inner).T)))
 
 
