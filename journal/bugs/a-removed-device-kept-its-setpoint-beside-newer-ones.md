@@ -8,6 +8,8 @@ X13.
 
 **Fix.** The forecasts that a host keeps for a bus name its devices. If one is gone, the supervisor confirms no release until that device's timer has surely run out. This works after a reload, a restart or a takeover.
 
+A silent former holder could go on renewing it, which first failed the next session after a takeover. So a reload passes on that the device had been marked.
+
 **Cost.** With the default timers, the bus and its neighbours apply nothing new for 43.5 s after the change.
 
 **Left over.** A host that starts within those seconds with an empty disk, or with a newer forecast on it, does not know of the device.

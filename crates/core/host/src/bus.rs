@@ -32,6 +32,8 @@ pub(crate) struct Bus {
     pub running: Option<Running>,
     /// A bus without devices has none, and nor has a host that only advises.
     pub supervising: Option<Supervising>,
+    /// Whether the supervisor that a reload has just stopped had shut out all former holders.
+    pub was_sole_holder: bool,
 }
 
 /// One incarnation of a bus's controller.
@@ -64,6 +66,7 @@ impl Bus {
             shard: 0,
             piece: 0,
             supervising: None,
+            was_sole_holder: false,
             since: None,
             running: None,
         }
@@ -77,7 +80,7 @@ impl Bus {
     /// Drops its controller and its supervisor, which leaves the devices as they are.
     pub fn stop(&mut self) {
         self.stop_controller();
-        self.supervising = None;
+        (self.supervising, self.was_sole_holder) = (None, false);
     }
 
     pub fn stop_controller(&mut self) {
@@ -97,7 +100,7 @@ impl Bus {
             let steppers = Vec::from_iter(site.steppers().iter().map(|stepper| stepper.id));
             let mut supervisor = Supervisor::new(&site.devices, &steppers, timing, now);
             if has_lost_device {
-                supervisor.wait_for_removed(timing, now);
+                supervisor.wait_for_removed(self.was_sole_holder, timing, now);
             }
             self.supervising = Some(Supervising { supervisor, epoch });
         }

@@ -112,7 +112,10 @@ impl<T: Tap> Host<T> {
 impl Bus {
     fn reconfigured(mut self, config: BusConfig, has_same_settings: bool) -> Self {
         if !(has_same_settings && config.site == self.config.site && config.home == self.config.home) {
+            let was_sole_holder =
+                self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
             self.stop();
+            self.was_sole_holder = was_sole_holder;
         }
         if let Some(running) = &mut self.running {
             config.keys.iter().enumerate().for_each(|(port, &keys)| running.controller.set_keys(port, keys));

@@ -170,6 +170,10 @@ impl DeviceVisits {
         self.progress != Progress::Unmet
     }
 
+    pub fn has_shut_formers_out(&self) -> bool {
+        self.lapse.has_shut_formers_out()
+    }
+
     /// Whether a session would leave it out, although a former holder may be keeping it from its fallback.
     pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
         self.is_left_out && self.lapse.may_be_held_over(now, terms)

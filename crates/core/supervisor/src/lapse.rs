@@ -70,6 +70,10 @@ impl Lapse {
         self.has_shut_formers_out = true;
     }
 
+    pub fn has_shut_formers_out(&self) -> bool {
+        self.has_shut_formers_out
+    }
+
     /// Whether a former holder may be keeping a setpoint up in it.
     pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
         !self.has_shut_formers_out && self.timer_started_by.is_some() && now < terms.formers_renew_until

@@ -90,8 +90,19 @@ impl Supervisor {
     }
 
     /// Confirms no order until the timers have run out of the devices that a former incarnation had, and this one lacks.
-    pub fn wait_for_removed(&mut self, timing: DeviceTiming, now: Instant) {
-        self.removed = Some((Lapse::new(timing, now), now));
+    /// Other holders may go on renewing those, unless that one [`has_shut_formers_out`](Self::has_shut_formers_out).
+    pub fn wait_for_removed(&mut self, has_shut_formers_out: bool, timing: DeviceTiming, now: Instant) {
+        let mut lapse = Lapse::new(timing, now);
+        if has_shut_formers_out {
+            lapse.shut_formers_out();
+        }
+        self.removed = Some((lapse, now));
+    }
+
+    /// Whether no former holder can be renewing a setpoint in any device, present or removed.
+    pub fn has_shut_formers_out(&self) -> bool {
+        self.devices.iter().all(DeviceVisits::has_shut_formers_out)
+            && self.removed.is_none_or(|(lapse, _)| lapse.has_shut_formers_out())
     }
 
     /// Takes an order in place of any earlier one. A release does not wait for devices that are `already_released`.

@@ -302,3 +302,19 @@ fn a_removed_device_is_waited_out_after_a_reload_or_a_restart() {
         assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(2)], vec![None]));
     }
 }
+
+/// The standby has marked the battery, so the dead home cannot be keeping its setpoint up.
+#[test]
+fn a_device_that_is_removed_while_its_home_is_dead_costs_no_session() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], true);
+    fleet.run_session(1);
+    fleet.kill(1);
+    fleet.run_for(20);
+    fleet.case = chains_without(&[4], Some(2));
+    for machine in [0, 2] {
+        fleet.reload(machine, fleet.config(machine, true));
+    }
+    fleet.run_for(2);
+    fleet.run_session(2);
+    assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(2)], vec![None]));
+}
