@@ -42,7 +42,8 @@ impl Claimant {
 
     /// Takes a member's grant.
     pub fn hear(&mut self, from: Process, grant: Grant, quorums: Quorums, now: Instant) {
-        if grant.number != self.number || !self.counts(from, now) {
+        // An older stamp than the majority's adds nothing, and a false one would end the claim.
+        if grant.number != self.number || !self.counts(from, now) || grant.stamp < self.stamp {
             return;
         }
         if let Some(Epoch(highest)) = grant.highest.filter(|_| self.granted.is_none()) {
@@ -86,5 +87,25 @@ impl Claimant {
     /// When the claim is over, and with it any lease.
     pub fn ends(&self, term: Duration) -> Instant {
         self.stamp + term
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_completes_the_majority_with_an_old_stamp_does_not_end_the_claim() {
+        let (now, term) = (Instant::from_micros(60_000_000), Duration::from_secs(5));
+        let mut claimant = Claimant::new(1, Epoch(1), now);
+        for highest in [Some(Epoch(0)), None] {
+            for (host, stamp) in [(0, now), (1, Instant::default()), (2, now)] {
+                let (from, quorums) =
+                    (Process { host: HostId(host), nonce: 0 }, Quorums { to_gain: 2, to_keep: 2 });
+                claimant.hear(from, Grant { number: 1, stamp, highest }, quorums, now);
+                assert_eq!(claimant.ends(term), now + term);
+            }
+        }
+        assert!(claimant.lease(term).is_some());
     }
 }
