@@ -8,16 +8,17 @@ C4.
 that forgave each bus up to 1 an hour, where 1% of the whole tree was 0.15.
 
 **Fix.** All are charged from the edge. Moving the kink outwards for all would have been the same problem with a narrower margin.
-- A magnitude that is estimated inside the edge is proved to be so. Up to half a tolerance past it, it is proved to within a twentieth of a tolerance, and charged there.
-- The solver's corner lies two widths inside the edge, so that a margin which holds comes to rest inside.
+- A magnitude that is estimated inside the edge is proved to be so. Up to half a tolerance past it, it is proved to within a few hundredths of a tolerance, and charged there.
+- The solver's corner lies a little inside the edge, so that a margin which holds comes to rest inside.
 - A corrected vote's walls stand back from the ends of its children's ranges, which no longer have a tolerance in them.
 
 `verify` shows each commit's `money`, and the demo compares that with the optimum without margins.
 
 **What failed.** A parabola at the edge magnifies the error terms of the summaries: 46% was proved where the truth was 2.3%. Narrower corners
-failed more sessions. Proving on which side of the edge a magnitude lies, for a linear charge, gained nothing.
+failed more sessions. Proving on which side of the edge a magnitude lies, for a linear charge, gained nothing. A corner two widths inside
+the edge cost 2.2% on SimBench's rural MV grid, which then failed. With 1.3 that is 0.4%, but unbalanced proofs need the two: with less, 10 of 24 sessions committed against 21.
 
-**Cost,** together with [the fix of the floor](commits-were-far-over-the-optimum-at-low-prices.md), on `field` links:
+**Cost,** together with [the fix of the floor](commits-were-far-over-the-optimum-at-low-prices.md), on `field` links, measured with two widths:
 
 | case with margins | applied, before and after | median, before | after |
 | --- | --- | --- | --- |
@@ -30,4 +31,4 @@ failed more sessions. Proving on which side of the edge a magnitude lies, for a 
 | 2,000 buses at 20:00, with a margin of 0.033 pu that takes in the source's voltage | 6 and 6 of 6 | 15.0 s | 15.5 s |
 | the same at noon | 6 and **3** of 6 | 15.5 s | 33.9 s |
 
-**Test.** `cost::a_margin_is_paid_for_from_its_edge`, in the simulator's tests.
+**Tests.** `cost::a_margin_is_paid_for_from_its_edge` and `cost::a_margin_that_holds_comes_to_rest_close_to_its_edge`, in the simulator's tests.

@@ -39,7 +39,9 @@ pub const KINK_ROUNDING: f64 = 2.0;
 /// Up to this many tolerances past a margin's edge, a parabola would magnify the errors of a summary too much. It is also the least `a` there.
 pub const NEAR_EDGE: f64 = 0.5;
 /// So the magnitude is proved to be at most this many tolerances beyond its estimate, and is charged there.
-pub const EDGE_DOUBT: f64 = 0.05;
+pub const EDGE_DOUBT: f64 = 0.02;
+/// The same on an unbalanced feeder, whose enclosures are wider.
+pub const UNBALANCED_EDGE_DOUBT: f64 = 0.05;
 /// The offset of a voltage, and that of a current as a share of the subtree's size, for which rounding a form costs least.
 pub const TYPICAL_OFFSET: f64 = 0.1;
 

@@ -151,3 +151,12 @@ fn known_issue_a_deep_tree_cannot_prove_its_cost_with_a_margin_that_takes_in_its
         Recipe { buses: 2000, depth: 150, sessions: 2, start_hour: 12.0, seed: 2, ..Recipe::default() };
     assert_within_one_percent(&generate(&recipe).unwrap().with_margins(0.033, 0.1), 2);
 }
+
+/// Its margins are dear to hold, beside its optimum. So resting far inside their edges would cost more than 1%.
+#[test]
+fn a_margin_that_holds_comes_to_rest_close_to_its_edge() {
+    let recipe =
+        Recipe { buses: 200, depth: 30, sessions: 6, start_hour: 12.0, seed: 5, ..Recipe::default() };
+    let (network, mut conditions) = generate(&recipe).unwrap().with_sized_margins().into_parts();
+    assert_within_one_percent(&at_prices(Case::new(network, vec![conditions.remove(2)]), &[5.0]), 5);
+}
