@@ -18,17 +18,19 @@ that forgave each bus up to 1 an hour, where 1% of the whole tree was 0.15.
 failed more sessions. Proving on which side of the edge a magnitude lies, for a linear charge, gained nothing. A corner two widths inside
 the edge cost 2.2% on SimBench's rural MV grid, which then failed. With 1.3 that is 0.4%, but unbalanced proofs need the two: with less, 10 of 24 sessions committed against 21.
 
-**Cost,** together with [the fix of the floor](commits-were-far-over-the-optimum-at-low-prices.md), on `field` links, measured with two widths:
+**Cost,** together with [the fix of the floor](commits-were-far-over-the-optimum-at-low-prices.md), on `field` links:
 
 | case with margins | applied, before and after | median, before | after |
 | --- | --- | --- | --- |
-| 200 buses at noon, with curves | 32 and 32 of 32 | 3.6 s | 4.5 s |
+| 200 buses at noon, with curves | 32 and 32 of 32 | 3.6 s | 5.1 s |
 | 200 unbalanced buses | 12 and 12 of 12 | 5.9 s | 8.6 s |
-| 2,000 buses, 150 deep, with curves | 8 and 8 of 8 | 16.0 s | 19.0 s |
-| 12,000 buses, 300 deep, with curves | 4 and 4 of 4 | 38.0 s | 39.1 s |
+| 2,000 buses, 150 deep, with curves | 8 and 8 of 8 | 16.0 s | 19.8 s |
+| 12,000 buses, 300 deep, with curves | 4 and 4 of 4 | 38.0 s | 38.9 s |
 | the IEEE 123 with solar | 5 and 5 of 5 | 4.2 s | 4.4 s |
 | the IEEE 8500 with solar | 3 and 3 of 4 | 47.8 s | 48.7 s |
-| 2,000 buses at 20:00, with a margin of 0.033 pu that takes in the source's voltage | 6 and 6 of 6 | 15.0 s | 15.5 s |
-| the same at noon | 6 and **3** of 6 | 15.5 s | 33.9 s |
+| 2,000 buses at 20:00, with a margin of 0.033 pu that takes in the source's voltage | 6 and 6 of 6 | 15.0 s | 15.7 s |
+| the same at noon | 6 and **2** of 6 | 15.5 s | 32.2 s |
+
+The balanced rows with curves also have the dead band's wider margins in their last column.
 
 **Tests.** `cost::a_margin_is_paid_for_from_its_edge` and `cost::a_margin_that_holds_comes_to_rest_close_to_its_edge`, in the simulator's tests.

@@ -10,6 +10,6 @@ C5 and K31.
 leaves no room, so the floor stays as a last resort, two seconds before the centre would give up. Such a commit is marked as unproved.
 `verify` and the audit allow the floor only with that mark.
 
-**Cost.** Those 60 sessions are all proved, in a median of 3.5 s against 3.4 s. With margins, 3 of 30 such sessions needed the last resort, and so took 49.5 s.
+**Cost.** Those 60 sessions are all proved, in a median of 3.5 s against 3.4 s. With margins, 2 of 30 such sessions needed the last resort, and so took nearly 50 s.
 
 **Tests.** `cost::low_prices_do_not_loosen_the_one_percent` and `cost::the_floor_is_a_last_resort_and_is_marked`, in the simulator's tests.
