@@ -4,7 +4,7 @@ from contextlib import nullcontext
 
 import pandas as pd
 import pytest
-from feederwide import ImportMismatch, InputError, UnsupportedElement, from_opendss
+from feederwide import Case, ImportMismatch, InputError, UnsupportedElement, from_opendss
 from feederwide.opendss.sandbox import has_landlock
 from opendssdirect import dss
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
@@ -151,23 +151,47 @@ def test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band(c
     assert max(plant.excesses(1, record).values()) < 0.001
 
 
-def test_a_limit_holds_while_a_large_load_that_has_no_jump_is_off(circuit):
-    master = circuit(
+def town_with_a_jump(circuit, *lines):
+    return circuit(
         "edit vsource.source pu=1.045 mvasc3=5000 mvasc1=4500",
         "edit line.first r1=3 x1=3 r0=3 x0=3 c1=0 c0=0 length=1",
-        "new load.mill bus1=a kv=12.47 kw=4500 kvar=1000",
         "new load.town bus1=a kv=12.47 kw=300 kvar=3000 model=4 cvrwatts=0.8 cvrvars=4",
-        "new capacitor.bank bus1=a kv=12.47 kvar=3350",
         "new generator.farm bus1=a kv=12.47 kw=300 kva=300 pf=1",
+        *lines,
     )
+
+
+def highest_after_a_swell(case, master, *edits):
+    """A passing swell makes the town jump, and under the commit it must come back."""
+    [told] = case.simulate(links="lan", threads=1).setpoints.itertuples()
+    engine, farm = dss.NewContext(), f"new load.farm bus1=a kv=12.47 kw={-told.p_kw} kvar={-told.q_kvar} vmaxpu=9"
+    engine.Text.Commands([f'redirect "{master}"', "disable generator.farm", farm, *edits])
+    for source_pu in (1.08, 1.045):
+        engine.Text.Commands([f"edit vsource.source pu={source_pu}", "solve maxiterations=300 tolerance=1e-7"])
+    return max(engine.Circuit.AllBusMagPu())
+
+
+def test_a_limit_holds_while_a_large_load_that_has_no_jump_is_off(circuit):
+    master = town_with_a_jump(circuit, "new load.mill bus1=a kv=12.47 kw=4500 kvar=1000", "new capacitor.bank bus1=a kv=12.47 kvar=3350")
     case = from_opendss(master, curves_and_margins=False, energy_price=200.0)
     case.forecast.loc[case.forecast["p_kw"] > 4000, ["p_kw", "q_kvar"]] = 0.0
-    [told] = case.simulate(links="lan", threads=1).setpoints.itertuples()
-    engine = dss.NewContext()
-    engine.Text.Commands([f'redirect "{master}"', "disable generator.farm", f"edit load.mill kw={-told.p_kw} kvar={-told.q_kvar} vmaxpu=9"])
-    for source_pu in (1.08, 1.045):  # a passing swell makes the town jump, and it must come back
-        engine.Text.Commands([f"edit vsource.source pu={source_pu}", "solve maxiterations=300 tolerance=1e-7"])
-    assert max(engine.Circuit.AllBusMagPu()) < 1.051
+    assert highest_after_a_swell(case, master, "disable load.mill") < 1.051
+
+
+def test_no_device_is_added_to_a_case_whose_room_rests_on_those_that_were_imported(circuit, command, tmp_path, capfd):
+    (case := from_opendss(town_with_a_jump(circuit))).write(tmp_path / "case")
+    command("change", tmp_path / "case", "--add-device", "device=9,bus=2,connection=123,kind=solar,s_max_kva=6000,cost_p=0,cost_pp=1,cost_qq=1", check=False)
+    assert "import again" in capfd.readouterr().err and len(Case.read(tmp_path / "case").devices) == 1
+    case.devices["s_max_kva"] = 6000.0
+    with pytest.raises(InputError, match="bus 2 exceed room_for_kva"):
+        case.check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the room for jumps is sized for the loads as they were imported")
+def test_known_issue_a_limit_holds_with_generation_that_only_the_forecast_has(circuit):
+    case = from_opendss(master := town_with_a_jump(circuit), curves_and_margins=False, energy_price=200.0)
+    case.forecast.loc[len(case.forecast), ["session", "bus", "connection", "p_kw", "q_kvar"]] = 1, 2, "123", -4300.0, 0.0
+    assert highest_after_a_swell(case, master, "new load.roofs bus1=a kv=12.47 kw=-4300 kvar=0 vmaxpu=9") < 1.051
 
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):

@@ -50,7 +50,10 @@ def leave_room(case, tree, customers, drawn, mismatches):
     for bus, end in {(load.number, end) for load in loads for end, _ in load.model.errors}:
         tolerances.at[bus, LIMITS[end]] = VOLTAGE_TOLERANCE_PU
     if rooms.max(axis=None) > SMALL_PU and (within := reach(case, tree, customers, drawn, voltages)):
-        rooms = least_rooms(loads, rooms, push, lambda trial: within(bands - (trial + tolerances) * OUTWARDS))
+        widest, rooms = rooms, least_rooms(loads, rooms, push, lambda trial: within(bands - (trial + tolerances) * OUTWARDS))
+        if (saved := (widest - rooms).max(axis=1).round(DIGITS)).max() > VOLTAGE_TOLERANCE_PU:
+            case.buses["room_saved_pu"] = case.buses["bus"].map(saved)
+            case.buses["room_for_kva"] = case.buses["bus"].map(case.devices.groupby("bus")["s_max_kva"].sum()).astype(float).fillna(0)
     rooms += tolerances
     for limit, outwards in zip(LIMITS, OUTWARDS):
         case.buses[limit] = (case.buses[limit] - outwards * case.buses["bus"].map(rooms[limit]).fillna(0)).round(9)

@@ -132,6 +132,7 @@ pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Cha
     let path = folder.join(BUSES.0);
     let mut buses = read_buses(&path)?;
     let charges = read_devices(&folder.join(DEVICES.0), &mut buses, &read_referred(&folder.join(BUSES.0))?)?;
+    check_room(&path, &buses)?;
     let mut specs: Vec<_> = buses.values().map(|(_, spec)| spec.clone()).collect();
     super::limits::read(folder, &mut specs)?;
     super::steppers::read(folder, &mut specs)?;
@@ -178,6 +179,27 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
         return Err(InputError::in_file(path, "there are no buses"));
     }
     Ok(buses)
+}
+
+/// An importer may have left less room inside the limits, because its devices were too small to make loads jump.
+fn check_room(path: &Path, buses: &Buses) -> Result<(), InputError> {
+    let mut table = open(path, &["bus"], &["room_for_kva"])?;
+    let mut is_sized = false;
+    let mut unsized_bus = None;
+    while let Some([bus, room]) = table.next_row()? {
+        let (row, spec) = &buses[&BusId(bus.integer()?)];
+        let kva = KW_PER_MW * spec.devices.iter().map(|device| device.s_max_mva).sum::<f64>();
+        is_sized |= !room.is_empty();
+        if kva > 1.001 * room.optional(Cell::non_negative)?.unwrap_or(0.0) {
+            unsized_bus.get_or_insert((*row, spec.bus));
+        }
+    }
+    let Some((row, bus)) = unsized_bus.filter(|_| is_sized) else { return Ok(()) };
+    let problem = format!(
+        "the devices at bus {bus} exceed room_for_kva, so the limits no longer allow for the jumps of OpenDSS's loads. \
+         Change the circuit, and import again. Or narrow each bus's limits by its room_saved_pu, and delete both columns"
+    );
+    Err(InputError::in_row(path, row, problem))
 }
 
 /// The buses whose voltages an importer has referred through a ratio, so that they are not the real ones.
