@@ -80,6 +80,7 @@ changes without the deadline, or in one session, are searched with forecasts in 
 | a bus moves between two overlapping sessions | 3 buses | 665,079 |
 
 **Mistyped numbers.** The first session has the number 900. Sessions are ordered by their times of issue, so these searches demand all that the others do, also when the sessions overlap and a disk is lost.
+In the searches of *namesakes* the first two sessions have one number, and must have one outcome between them. A voter may stay in doubt there.
 
 "Lost" means old or empty. Where two disks are lost they may be adjacent, or the same one twice.
 

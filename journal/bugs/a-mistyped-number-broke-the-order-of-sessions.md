@@ -27,5 +27,5 @@ A number that was typed one too high is free again once it is committed, since t
 - A bus that restarts while the tree has two namesakes reports `in_doubt`, although it has not voted.
 - A restarted bus skips the wait for a device that was left out only if it has confirmed its saved session, since the next number no longer proves that no session lay between.
 
-**Tests.** `session_numbers` in the controller, `client_mistakes` in the simulator, and the model check's `a_mistyped_number_...`, which no longer excuse a failed session.
-Every sweep now draws mistyped numbers, wrong times of issue and switching, and its client no longer offers a confirmed forecast again to a host with a sound disk.
+**Tests.** `session_numbers` in the controller, `client_mistakes` in the simulator, and the model check's `a_mistyped_number_...`, which no longer excuse a failed session, and `namesakes_...`.
+Every sweep now draws mistyped numbers, wrong times of issue and switching, and its client no longer offers a confirmed forecast again to a host with a sound disk. A host that starts without one fails the run.

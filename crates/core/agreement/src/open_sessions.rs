@@ -164,7 +164,7 @@ impl<O: Copy> Entry<O> {
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, *known, issued);
         self.has_namesake |=
-            [committed, past.answers.voted].iter().any(|&other| session.is_namesake_of(other));
+            [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
         if self.part == Part::Unknown && past.watermark.is_none() && past.sole.is_none() {
             return true;
         }

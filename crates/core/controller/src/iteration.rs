@@ -255,15 +255,29 @@ impl Iteration {
         }
     }
 
-    /// Drops an iterate of a session beyond the `horizon`, which would hold up this bus and its restarted neighbour.
-    pub fn on_new_incarnation(&mut self, port: Port, horizon: SessionId) {
-        if self.peers[port].is_ahead_of(horizon.max(self.session)) {
-            self.peers[port].heard = Some(IterateMessage::Unknown);
-        }
+    pub fn on_new_incarnation(&mut self, port: Port) {
+        self.peers[port].early = None;
     }
 
-    /// Takes a message that was said `age` ago.
+    /// Takes a message that was said `age` ago, to be [passed on](Self::pass_on).
     pub fn hear(&mut self, port: Port, iterate_message: IterateMessage, age: Duration, now: Instant) {
+        self.peers[port].early = Some((iterate_message, age, now));
+    }
+
+    pub fn has_early_message(&self, port: Port) -> bool {
+        self.peers[port].early.is_some()
+    }
+
+    /// Acts on a neighbour's last message, unless that is for a session beyond the `horizon` and its own.
+    pub fn pass_on(&mut self, port: Port, horizon: SessionId) {
+        let is_due = |message: &IterateMessage| {
+            message.iterate().is_none_or(|(theirs, _)| theirs <= horizon.max(self.session))
+        };
+        let Some((iterate_message, age, now)) =
+            self.peers[port].early.take_if(|(message, ..)| is_due(message))
+        else {
+            return;
+        };
         let IteratePeer { heard, was_cold, paused_since, .. } = &mut self.peers[port];
         *paused_since = (iterate_message == IterateMessage::Paused).then(|| paused_since.unwrap_or(now));
         match (&iterate_message, &*heard) {

@@ -189,8 +189,12 @@ impl Bus {
         out: &mut Vec<Output>,
     ) {
         let Some(Running { controller, .. }) = &self.running else { return };
-        // To a clock that has gone ahead, one that was rightly refused looks old.
         let was_in_time = |(record, arrived): &mut (ForecastRecord, Instant)| {
+            // The neighbours have taken it. A jump of the monotonic clock may have put its arrival too far back.
+            if record.session() == controller.session() {
+                *arrived = now.instant;
+            }
+            // To a clock that has gone ahead, one that was rightly refused looks old.
             controller.check_not_early(record, *arrived).is_ok()
                 && (record.is_current_at(controller.time(*arrived))
                     || self.held.iter().any(|held| held == record))

@@ -63,7 +63,10 @@ impl<T: Tap> Host<T> {
 
     /// Erases the records of a controller that has been in a session from the future `since` this time, and replaces it.
     fn start_afresh(&mut self, place: usize, since: Instant, now: Instant, out: &mut Vec<Output>) {
-        for slot in self.buses[place].records.slots() {
+        // A boot waits for the agreement's records only, so one of those goes last.
+        let mut slots = self.buses[place].records.slots();
+        slots.insert(Slot(0));
+        for slot in slots.into_iter().rev() {
             self.copy(place, slot, ERASED_RECORD, now);
             self.write(place, slot, ERASED_RECORD.into(), None, now, out);
         }

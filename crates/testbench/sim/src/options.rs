@@ -69,6 +69,8 @@ pub enum Faults {
 pub enum Bug {
     /// Changes what it reads from its disk.
     Boot(fn(&mut Vec<(Slot, Vec<u8>)>)),
+    /// Its host finds no forecasts on its disk.
+    LostForecasts,
     /// Changes each forecast that it is given.
     Forecast(fn(&mut Forecast)),
     /// Changes what it asks for.

@@ -206,6 +206,10 @@ impl Bus {
         // Elsewhere a late forecast looks new, as if the wall clocks were wrong. A timekeeper needs them to be right.
         let issued = issue_stamp(if scenario.pause { issued.min(self.clock(now)) } else { now }, session);
         let now = self.clock(now);
+        if self.agreement.is_number_taken(scenario.id_of(session)) {
+            // The client is told, so the bus owes no answer.
+            return self.missed.push(session);
+        }
         self.take_up(scenario, scenario.id_of(session), issued, now);
     }
 

@@ -102,7 +102,10 @@ impl History {
                 let all_restarted =
                     scenario.networks.iter().any(|network| network.members(bus) & !self.restarted == 0);
                 self.demand(
-                    has_voted || all_restarted || (scenario.second_copy && self.restarted & 1 << bus != 0),
+                    has_voted
+                        || all_restarted
+                        || (scenario.namesakes && self.restarted & 1 << bus != 0)
+                        || (scenario.second_copy && self.restarted & 1 << bus != 0),
                     Promise::Answered,
                 );
             }

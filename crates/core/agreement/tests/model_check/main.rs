@@ -76,6 +76,7 @@ keeps_every_promise! {
     a_mistyped_number_and_a_lost_disk: PAIR { mistyped: true, history: 1, restarts: 1, lossy_disks: true, deadline: true };
     a_mistyped_number_in_overlapping_sessions: CHAIN_OF_3 { mistyped: true, sessions: 2 };
     a_mistyped_number_in_overlapping_sessions_and_a_lost_disk: PAIR { mistyped: true, sessions: 2, restarts: 1, lossy_disks: true };
+    namesakes_and_a_lost_disk: PAIR { namesakes: true, sessions: 2, restarts: 1, lossy_disks: true, deadline: true };
     a_takeover: CHAIN_OF_3 { history: 1, restarts: 1, lossy_disks: true, takeovers: true };
     a_takeover_at_the_deadline: PAIR {
         history: 1, moves: 1, restarts: 1, lossy_disks: true, takeovers: true, deadline: true, slow_disks: true
@@ -119,6 +120,7 @@ keeps_every_promise! {
 keeps_every_promise! {
     ignored: true;
     deep_a_mistyped_number_and_two_lost_disks: PAIR { mistyped: true, history: 1, restarts: 2, lossy_disks: true, deadline: true };
+    deep_namesakes_in_a_chain: CHAIN_OF_3 { namesakes: true, sessions: 2, deadline: true };
     deep_two_takeovers: CHAIN_OF_3 { restarts: 2, lossy_disks: true, takeovers: true };
     deep_a_lost_shard_with_a_relay: CHAIN_OF_4 { shard: 0b0111, restarts: 1 };
     deep_change_that_moves_the_centre: MOVED_CENTRE { history: 1 };

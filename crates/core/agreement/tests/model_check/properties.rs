@@ -40,6 +40,7 @@ pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
     (world.history.broken)
         .or_else(|| (!is_aligned(scenario, world)).then_some(Promise::Aligned))
         .or_else(|| (!statuses_are_true(world)).then_some(Promise::NothingStale))
+        .or_else(|| broken_by_namesakes(world).filter(|_| scenario.namesakes))
         .or_else(|| (!is_answered(world)).then_some(Promise::Answered))
         .or_else(|| if is_quiet { broken_in_recovery(scenario, world) } else { None })
 }
@@ -61,6 +62,16 @@ fn statuses_are_true(world: &World) -> bool {
         shown.is_none() || shown == bus.following
     };
     world.buses.iter().all(|bus| is_true(bus))
+}
+
+/// To the client the first two sessions are one.
+fn broken_by_namesakes(world: &World) -> Option<Promise> {
+    let stories = || world.history.stories().filter(|&(session, _)| session <= SessionId(2));
+    match stories().filter(|(_, story)| story.committed.is_some()).count() {
+        0 => None,
+        1 => stories().any(|(_, story)| story.failed != 0).then_some(Promise::FailedForGood),
+        _ => Some(Promise::DecidedOnce),
+    }
 }
 
 /// Holds whatever the links do. A bus has until 60 s after its own forecast.
@@ -91,8 +102,8 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
     let mut healed = world.clone();
     healed.run_session(scenario, fresh);
     let is_applied = healed.buses.iter().all(|bus| bus.following.map(meant) == Some(fresh));
-    // The session that a change interrupts may stay in doubt.
-    let have_spread = scenario.has_change() || outcomes_have_spread(scenario, world);
+    // The session that a change interrupts may stay in doubt, and so may one that has a namesake.
+    let have_spread = scenario.has_change() || scenario.namesakes || outcomes_have_spread(scenario, world);
     healed.history.broken.or((!is_applied || !have_spread).then_some(Promise::Recovers))
 }
 

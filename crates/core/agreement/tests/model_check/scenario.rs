@@ -15,6 +15,8 @@ pub struct Scenario {
     pub sessions: u128,
     /// Whether the first session has a number that is far too high, so that the numbers go down after it.
     pub mistyped: bool,
+    /// Whether the first two sessions are namesakes, as when a client reads its clock anew.
+    pub namesakes: bool,
     /// Whether a forecast reaches all the buses that lack it at once, which saves most of the orders.
     pub broadcast: bool,
     /// How often, in all, a solver moves to other setpoints.
@@ -146,8 +148,12 @@ impl Scenario {
 
     /// What the buses call the session with this place in the client's order.
     pub fn id_of(&self, SessionId(place): SessionId) -> SessionId {
-        let number = Session(if place == 1 { 900 } else { place as u32 });
-        if self.mistyped { SessionId::from((place as u64, number)) } else { SessionId(place) }
+        let number = Session(if place == 1 || (place == 2 && self.namesakes) { 900 } else { place as u32 });
+        if self.mistyped || self.namesakes {
+            SessionId::from((place as u64, number))
+        } else {
+            SessionId(place)
+        }
     }
 
     pub fn is_on_machine(&self, bus: usize) -> bool {

@@ -3,7 +3,7 @@
 //! Sessions are ordered by their times of issue, so one from the future would shut out all others until then.
 //!
 //! 1. A forecast is refused if it was early *when it came*. The passing of time never mends that, but better clocks may.
-//! 2. A neighbour's word of a session waits for as long as that lies beyond the [horizon](Controller::horizon).
+//! 2. A neighbour's word of a session waits for as long as that lies beyond the [`HORIZON`].
 //! 3. A controller whose own session lies beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
 //!    starts it anew without its records, which to the agreement is only a lost disk.
 
@@ -12,8 +12,11 @@ use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
 use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
 use feederwide_agreement::{Arrival, Clocks, Intake};
-use feederwide_model::{Epoch, Forecast, Instant, Session, SessionId, UnixTime};
+use feederwide_model::{Epoch, Forecast, Instant, Port, Session, SessionId, UnixTime};
 use std::time::Duration;
+
+/// How far ahead a session can be: as far as a client may, and as much again for a bus whose idea of the time differs.
+const HORIZON: Duration = LONGEST_LEAD.saturating_mul(2);
 
 /// A running controller is polled for every heartbeat, so a wall clock that is set back cannot feign a longer leap of
 /// the monotonic one. A shorter leap brings a report of failure forward only to when the centre has stopped deciding.
@@ -67,7 +70,7 @@ impl Controller {
             return Ok(());
         }
         self.check_not_early(&record, arrived)?;
-        if self.is_disproved_by(&record, now) {
+        if self.is_disproved_by(&record, now) && self.tree_wide.clock().read(now).agreed.is_some() {
             self.is_misled = true;
             return Ok(());
         }
@@ -81,7 +84,7 @@ impl Controller {
         let clock = self.tree_wide.clock();
         let Clocks { own, agreed, .. } = clock.read(arrived);
         if agreed.is_none() && record.session() <= self.session() {
-            return Ok(());
+            return if self.is_disproved_by(record, arrived) { Err(ForecastError::Undated) } else { Ok(()) };
         }
         record.check_not_early(self.time(arrived))?;
         let is_past =
@@ -94,16 +97,21 @@ impl Controller {
         self.tree_wide.clock().best_guess(now)
     }
 
-    /// The newest session that can have been issued, with room for a neighbour whose idea of the time differs a little.
-    pub(super) fn horizon(&self, now: Instant) -> SessionId {
-        SessionId::new(self.time(now + 2 * LONGEST_LEAD), Session(0))
+    /// Acts on what a neighbour has said, as far as that is of sessions which can have been issued.
+    pub(super) fn pass_on(&mut self, port: Port, now: Instant) {
+        if self.voting.has_early_message(port) || self.iteration.has_early_message(port) {
+            let horizon = SessionId::new(self.time(now + HORIZON), Session(0));
+            self.voting.pass_on(port, horizon);
+            self.iteration.pass_on(port, horizon);
+        }
     }
 
-    /// Whether the client's clock agrees with the tree's that the bus's session lies in the future. The tree's alone
-    /// would not do: all of them can be behind after a power cut.
-    fn is_disproved_by(&self, record: &ForecastRecord, now: Instant) -> bool {
-        self.session() > self.horizon(now)
-            && self.tree_wide.clock().read(now).agreed.is_some_and(|time| record.is_current_at(time))
+    /// Whether the client's clock agrees with the tree's, or else the host's, that the bus's session lies in the future.
+    /// The tree's alone would not do: all of them can be behind after a power cut.
+    fn is_disproved_by(&self, record: &ForecastRecord, arrived: Instant) -> bool {
+        let Clocks { own, agreed, .. } = self.tree_wide.clock().read(arrived);
+        let time = agreed.unwrap_or(own);
+        self.session().issued() - time > HORIZON && record.is_current_at(time)
     }
 
     /// If a forecast has shown that its session lies in the future: since when it has voted in no other.
@@ -118,6 +126,9 @@ impl Controller {
         let ForecastRecord { forecast, issued, trees, .. } = record;
         let header = SessionHeader::of(session, &forecast, issued);
         if self.voting.agreement.is_number_taken(session) {
+            if session.is_namesake_of(self.session()) {
+                self.contested = self.session();
+            }
             return Err(ForecastError::Conflicting(forecast.session));
         }
         match self.voting.agreement.on_forecast(now, session, &trees, Arrival::Real(issued)) {

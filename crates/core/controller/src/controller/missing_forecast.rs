@@ -49,7 +49,7 @@ impl Controller {
         &mut self,
         now: Instant,
     ) -> Option<(Instant, &ForecastRecord, SessionHeader)> {
-        if !self.voting.agreement.awaits_forecast(now) {
+        if !self.voting.agreement.awaits_forecast(now) || self.contested == self.session() {
             return None;
         }
         let session = self.voting.agreement.session();

@@ -71,6 +71,8 @@ pub struct Controller {
     forecasts: Forecasts,
     /// The last session that was under way without its forecast here, and since when.
     waiting_since: Option<(SessionId, Instant)>,
+    /// The last session for which it has refused a forecast with another time of issue.
+    contested: SessionId,
     /// See [`misled_since`](Self::misled_since).
     is_misled: bool,
     pending_io: PendingIo,
@@ -137,6 +139,7 @@ impl Controller {
             newest_real,
             forecasts: Forecasts::default(),
             waiting_since: None,
+            contested: SessionId(0),
             is_misled: false,
             pending_io: PendingIo::default(),
             records,
@@ -161,7 +164,7 @@ impl Controller {
                 return false;
             }
             Some(Received::NewIncarnation) => {
-                self.iteration.on_new_incarnation(port, self.horizon(now));
+                self.iteration.on_new_incarnation(port);
                 self.voting.on_new_incarnation(port);
                 self.tree_wide.on_new_incarnation(port, now);
                 return true;
@@ -180,15 +183,12 @@ impl Controller {
             Some(Received::Update(update)) if update.lane == OVERLOAD_LANE => {
                 self.site.parent_port() == Some(port) && self.overloads.hear(update, now)
             }
-            Some(Received::Update(update)) => {
-                let is_readable = self.voting.hear(port, link, update, now);
-                self.voting.pass_on(port, self.horizon(now));
-                is_readable
-            }
+            Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
         };
         if !is_readable {
-            self.links[port].count_malformed();
+            link.count_malformed();
         }
+        self.pass_on(port, now);
         false
     }
 
@@ -302,9 +302,7 @@ impl Controller {
         if self.rival().is_some() || self.is_misled {
             return None;
         }
-        for port in self.voting.ports_with_early_messages() {
-            self.voting.pass_on(port, self.horizon(now));
-        }
+        (0..self.links.len()).for_each(|port| self.pass_on(port, now));
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         out.extend(self.overloads.tell(&self.site, &mut self.links, now).map(Action::Shed));

@@ -12,6 +12,8 @@ use std::time::Duration;
 pub(super) struct IteratePeer {
     /// The most that the neighbour has told this incarnation: a later `Unknown` takes nothing back.
     pub heard: Option<IterateMessage>,
+    /// Its last message, with its age and when it came, until that has been acted on.
+    pub early: Option<(IterateMessage, Duration, Instant)>,
     /// Whether it has said that nothing on its side has an iterate.
     pub was_cold: bool,
     /// Since when the neighbour has been paused, if it is.
@@ -32,6 +34,7 @@ impl IteratePeer {
         offer(&IterateMessage::Unknown, link, Duration::ZERO, now);
         Self {
             heard: None,
+            early: None,
             was_cold: false,
             paused_since: None,
             is_told_paused: false,

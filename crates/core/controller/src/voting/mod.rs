@@ -169,8 +169,8 @@ impl Voting {
         }
     }
 
-    pub fn ports_with_early_messages(&self) -> Vec<Port> {
-        (0..self.peers.len()).filter(|&port| self.peers[port].early.is_some()).collect()
+    pub fn has_early_message(&self, port: Port) -> bool {
+        self.peers[port].early.is_some()
     }
 
     pub fn on_new_incarnation(&mut self, port: Port) {

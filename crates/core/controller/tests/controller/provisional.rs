@@ -115,3 +115,15 @@ fn a_real_forecast_after_the_commit_goes_on_record_and_changes_no_setpoint() {
     assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_some());
     assert!(feeder.commits(3));
 }
+
+#[test]
+fn it_does_not_stand_in_for_a_real_one_with_another_time_of_issue() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    feeder.offer_to_all_but(2, BUS);
+    feeder.run(1.0);
+    let refusal = feeder.give_issued(BUS, ForecastKind::Real, forecast(2), wall_clock(feeder.now, 0.0));
+    assert_eq!(refusal, Err(ForecastError::Conflicting(Session(2))));
+    feeder.run(60.0);
+    assert_eq!(feeder.reporters(EventKind::Failed, 2).len(), BUSES);
+}

@@ -36,6 +36,13 @@ impl Client {
         }
     }
 
+    /// A forecast that was confirmed, and that neither these `held` ones nor a later one among them stands for.
+    pub fn lost(&self, held: &Forecasts) -> Option<&ForecastRecord> {
+        self.confirmed.iter().find(|record| {
+            !held.iter().any(|kept| kept.kind == record.kind && kept.session() >= record.session())
+        })
+    }
+
     pub fn unconfirmed(&self) -> impl Iterator<Item = &ForecastRecord> {
         self.newest.iter().filter(|record| !self.confirmed.contains(record))
     }

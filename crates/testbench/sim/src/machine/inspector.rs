@@ -103,6 +103,8 @@ impl Inspector {
                 _ => {}
             }
         }
+        // It may have held an iterate back until it knew the time.
+        (0..self.heard.len()).for_each(|port| self.given_datagram(controller, port));
         for port in 0..self.said.len() {
             if let Some(said) = news(&mut self.said[port], controller.said(port)) {
                 if said.0 != self.session {

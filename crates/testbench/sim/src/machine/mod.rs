@@ -19,18 +19,18 @@ pub(crate) use wire::{End, Wire};
 
 use crate::Bug;
 use crate::engine::{EventQueue, Input};
-use crate::log::Outage;
+use crate::log::{HostEvent, Observation, Outage};
 use client::Client;
 use clock::{Clock, unix_time};
 use directory::Directory;
 use disk::Disk;
-use faults::Faults;
+use faults::{Faults, meant};
 use feederwide_channel::Profile;
-use feederwide_controller::{ForecastKind, ForecastRecord};
+use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts, Slot};
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault};
 use feederwide_grid::Case;
-use feederwide_host::{Config, Host, Now};
-use feederwide_model::{Epoch, Forecast, Instant, Session};
+use feederwide_host::{Config, Host, Now, Record};
+use feederwide_model::{BusId, Epoch, Forecast, Instant, Session};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use std::collections::{BTreeMap, VecDeque};
@@ -109,6 +109,21 @@ impl Bus {
     pub fn new(index: usize, equipment: Option<Equipment>, saved_iterates: Option<SavedIterates>) -> Self {
         Self { index, equipment, saved_iterates, ..Self::default() }
     }
+
+    /// What a host that starts finds on the disk, which must hold the forecasts that were confirmed.
+    fn read_disk(&self, id: BusId, bug: Option<Bug>, queue: &mut EventQueue) -> BTreeMap<Slot, Record> {
+        let mut saved = self.disk.contents().clone();
+        saved.retain(|&slot, _| slot != Forecasts::SLOT || !matches!(bug, Some(Bug::LostForecasts)));
+        let held = saved.get(&Forecasts::SLOT).and_then(|record| Forecasts::open(id, record));
+        if let Some(lost) = self.client.lost(&held.unwrap_or_default()) {
+            let what = "lost a forecast that it had confirmed".to_owned();
+            queue.log(
+                self.index,
+                HostEvent::Observation(Observation::Wrong(meant(lost.forecast.session), what)),
+            );
+        }
+        saved
+    }
 }
 
 impl Machine {
@@ -169,7 +184,7 @@ impl Machine {
         self.clock = Clock::showing(Instant::from_micros(self.random.random_range(0..1 << 36)), now);
         self.clock.set_skew(self.faults.now.skew_ppm, now);
         let buses = || self.config.buses.iter().map(|bus| bus.site.bus).zip(&self.buses);
-        let saved = buses().map(|(id, bus)| (id, bus.disk.contents().clone())).collect();
+        let saved = buses().map(|(id, bus)| (id, bus.read_disk(id, self.world.bug, queue))).collect();
         let (probe, reading) = (Probe::new(buses(), self.world.bug), self.read(now));
         let host = Host::boot(self.bundle(), saved, self.random.random(), probe, reading, &mut queue.outputs);
         let (backlog, starting, unsynced, jobs) = Default::default();

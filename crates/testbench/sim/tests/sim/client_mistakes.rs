@@ -93,3 +93,21 @@ fn two_times_of_issue_commit_nothing_even_with_provisional_forecasts() {
         assert_eq!(verdicts(&trial.summary.sessions), [Applied, Failed, Applied], "{faults}");
     }
 }
+
+#[test]
+fn a_host_that_restarts_in_a_session_from_the_future_costs_no_later_session() {
+    let faults =
+        script("session = 1; after_s = 100; for_s = 400; who = 'all'", "'wall_clock', ahead_s = 3600")
+            + &misdated("session = 2; who = 'all'", 3600)
+            + &at_bus(3, "session = 2; after_s = 290; for_s = 9.99", "'kill'");
+    assert_eq!(endings(&sunny(12, 4, 3), &with_script(&faults)), [Applied; 3]);
+}
+
+/// To both hosts this looks just like an old forecast and a clock that is behind, which must not be committed.
+#[test]
+#[should_panic(expected = "the clock has cost a session")]
+fn known_issue_of_two_hosts_one_clock_that_is_ahead_fails_every_session() {
+    let ahead = at_bus(1, "session = 1; after_s = 100; for_s = 1000", "'wall_clock', ahead_s = 100");
+    let (_, summary) = unchecked(&sunny(2, 1, 2), &with_script(&ahead));
+    assert!(verdicts(&summary.sessions) == [Applied; 2], "the clock has cost a session");
+}

@@ -81,6 +81,11 @@ fn ignoring_the_saved_iterate_breaks_the_fourth() {
 }
 
 #[test]
+fn losing_a_confirmed_forecast_breaks_the_fourth() {
+    assert_caught(Promise::Recovery, Bug::LostForecasts);
+}
+
+#[test]
 fn using_only_half_of_each_range_breaks_the_fifth() {
     let bug = Bug::Forecast(|forecast| {
         for range in &mut forecast.ranges {
