@@ -28,11 +28,24 @@ pub(super) struct Claimant {
     granted: Option<Round>,
     /// The newest stamp that a majority has granted, or else when the claim began.
     stamp: Instant,
+    /// When the first round began.
+    began_at: Instant,
+    /// When the second did.
+    chosen_at: Option<Instant>,
 }
 
 impl Claimant {
     pub fn new(number: u32, epoch: Epoch, now: Instant) -> Self {
-        Self { number, epoch, grants: Vec::new(), grantors: Vec::new(), granted: None, stamp: now }
+        Self {
+            number,
+            epoch,
+            grants: Vec::new(),
+            grantors: Vec::new(),
+            granted: None,
+            stamp: now,
+            began_at: now,
+            chosen_at: None,
+        }
     }
 
     pub fn claim(&self) -> Claim {
@@ -42,8 +55,10 @@ impl Claimant {
 
     /// Takes a member's grant.
     pub fn hear(&mut self, from: Process, grant: Grant, quorums: Quorums, now: Instant) {
-        // An older stamp than the majority's adds nothing, and a false one would end the claim.
-        if grant.number != self.number || !self.counts(from, now) || grant.stamp < self.stamp {
+        // A false stamp could end the claim at once, or keep it from ever ending.
+        let round_began = if grant.highest.is_some() { Some(self.began_at) } else { self.chosen_at };
+        let is_possible = round_began.is_some_and(|began| (began..=now).contains(&grant.stamp));
+        if grant.number != self.number || !is_possible || !self.counts(from, now) {
             return;
         }
         if let Some(Epoch(highest)) = grant.highest.filter(|_| self.granted.is_none()) {
@@ -58,6 +73,7 @@ impl Claimant {
         let quorum = if self.granted.is_none() { quorums.to_gain } else { quorums.to_keep };
         if let Some(&(round, stamp, _)) = self.grants.get(quorum - 1) {
             (self.granted, self.stamp) = (Some(round), stamp);
+            self.chosen_at.get_or_insert(now);
         }
     }
 
@@ -95,11 +111,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_member_that_completes_the_majority_with_an_old_stamp_does_not_end_the_claim() {
+    fn a_false_stamp_that_completes_the_majority_does_not_move_the_end_of_the_claim() {
         let (now, term) = (Instant::from_micros(60_000_000), Duration::from_secs(5));
         let mut claimant = Claimant::new(1, Epoch(1), now);
         for highest in [Some(Epoch(0)), None] {
-            for (host, stamp) in [(0, now), (1, Instant::default()), (2, now)] {
+            for (host, stamp) in
+                [(0, now), (1, Instant::default()), (3, Instant::NEVER), (4, Instant::NEVER), (2, now)]
+            {
                 let (from, quorums) =
                     (Process { host: HostId(host), nonce: 0 }, Quorums { to_gain: 2, to_keep: 2 });
                 claimant.hear(from, Grant { number: 1, stamp, highest }, quorums, now);
