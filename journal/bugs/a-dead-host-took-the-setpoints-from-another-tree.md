@@ -11,10 +11,12 @@ shared host wrote nothing and stopped renewing. With one kill, 24 of 24 buses we
 adjacent host. Each connected set of its buses joins those of the hosts next to *it* (`lease/joint.rs`), which it needs for a session anyway. The
 bundles and the messages are the same as before.
 
+A host that restarted with its clock behind also stayed displaced, in all its trees, for want of that lease. In its first 10 s it now outbids its former process once without it.
+
 One lease for each tree, with a name on the wire, was not chosen: that name changes with switching, so more bundles would have had to.
 
 **Cost.** A host that has just started votes only once it has its leases, which takes 6 s, and a heartbeat more if it needs several. It could not apply
 sooner before. A tree that lies wholly on one host no longer has the witnesses of that host's other trees against a second copy, until the host has heard
 of one. It cannot have both: a dead witness looks just like a replacement.
 
-**Tests.** In the simulator's `hosts`: `a_dead_host_in_one_tree_costs_nothing_in_another` and `a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so`.
+**Tests.** In the simulator's `hosts`: `a_dead_host_in_one_tree_costs_nothing_in_another`, the one after it, and `a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so`.

@@ -8,7 +8,7 @@ X7 and K26.
 
 **Fix.** A host saves those epochs, in one more record for each bus at its border. After a restart the link refuses a lower one, which is then displaced as before.
 
-**Cost.** One small write for each restart of a neighbour. Nothing waits for it. A node whose clock has been set back must now outbid its own old epoch even if its neighbours have restarted too, for which it needs its lease.
+**Cost.** One small write for each restart of a neighbour. Nothing waits for it. A node whose clock has been set back must now outbid its own old epoch even if its neighbours have restarted too.
 
 **What remains.** A neighbour that has lost its disk knows no better. In the other cases of [the guarantees](../../docs/operate/guarantees.md#two-copies-of-a-node) the former copy is cut off. It cannot tell a cut from a replacement, and must keep its setpoints.
 

@@ -16,6 +16,13 @@ use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// By this time after its start, a shard has heard from its live neighbours.
+const YOUTH: Duration = Duration::from_secs(10);
+
+/// A rival's controllers have higher epochs for each reload that restarted them, and all must be outbid.
+const OUTBID_BY: u64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct Shard {
@@ -30,6 +37,8 @@ pub(crate) struct Shard {
     pub pieces: Vec<Piece>,
     witnesses: Vec<HostId>,
     pub holdover: Option<Holdover>,
+    /// Until when it may outbid a rival without the lease.
+    young_until: Instant,
     /// When one of its buses was last given a real forecast.
     pub forecast_at: Option<Instant>,
 }
@@ -148,17 +157,22 @@ impl Shard {
     ///
     /// Only the holder of the lease outbids a rival, or two copies would displace each other for ever. Even that one waits
     /// for a session: the rival may be keeping the devices on setpoints which this copy never voted for, and would drop.
+    /// But a process that has only just started outbids once without the lease, as it would have with a right clock.
     pub fn start_if_due(&mut self, now: Now) -> Option<Epoch> {
         let by_clock = clock_epoch(now);
         let epoch = match (self.state, self.guard) {
             (State::Running(_), _) => return None,
             (_, Guard::Standbys) => self.pieces[0].lease?.0.epoch,
-            (State::Stopped, _) => by_clock,
+            (State::Stopped, _) => {
+                self.young_until = now.instant + YOUTH;
+                by_clock
+            }
             (State::Displaced { piece, rival, had_caught_up }, _) => {
                 let is_needed =
                     !had_caught_up || self.forecast_at.is_some_and(|at| now.instant < at + DEADLINE);
-                self.pieces[piece].lease.filter(|_| is_needed)?;
-                by_clock.max(Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + 1))
+                let is_young = now.instant < std::mem::take(&mut self.young_until) && !had_caught_up;
+                (is_young || (is_needed && self.pieces[piece].lease.is_some())).then_some(())?;
+                by_clock.max(Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + OUTBID_BY))
             }
         };
         self.state = State::Running(epoch);

@@ -35,6 +35,8 @@ pub struct Fleet {
     pub in_flight: Vec<(HostId, Vec<u8>)>,
     pub reports: Vec<(BusId, Event)>,
     pub now: Instant,
+    /// What the wall clocks showed at the start.
+    pub began_unix_s: f64,
 }
 
 impl Fleet {
@@ -45,7 +47,16 @@ impl Fleet {
             devices.insert(device.id, (*bus, Registers::new(device, Resolution::default()), None));
         }
         let (machines, in_flight, reports, now) = Default::default();
-        let mut fleet = Self { case, homes: homes.to_vec(), machines, devices, in_flight, reports, now };
+        let mut fleet = Self {
+            case,
+            homes: homes.to_vec(),
+            machines,
+            devices,
+            in_flight,
+            reports,
+            now,
+            began_unix_s: 1.8e9,
+        };
         for machine in 0..=*homes.iter().max().unwrap() {
             let (config, (host, disk, is_cut, out_of_reach, writes)) =
                 (fleet.config(machine, has_standbys), Default::default());
@@ -92,7 +103,7 @@ impl Fleet {
     }
 
     pub fn wall(&self) -> UnixTime {
-        UnixTime::from_secs_f64(1.8e9 + self.now.as_secs_f64())
+        UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64())
     }
 
     fn clocks(&self) -> Now {

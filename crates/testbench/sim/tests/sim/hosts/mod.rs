@@ -63,6 +63,21 @@ fn a_dead_host_in_one_tree_costs_nothing_in_another() {
     }
 }
 
+/// Its neighbour in the second tree follows the higher epoch of its former process.
+#[test]
+fn nor_does_it_if_the_shared_host_restarts_before_its_clock_is_set() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 0, 1, 2, 2], false);
+    fleet.run_session(1);
+    fleet.kill(2);
+    fleet.began_unix_s -= 1000.0;
+    fleet.start(1);
+    fleet.step();
+    fleet.began_unix_s += 1000.0;
+    fleet.run_for(20);
+    fleet.run_session(2);
+    assert_eq!((fleet.held(FIRST), fleet.held(4..6)), (vec![Some(2)], vec![Some(1)]));
+}
+
 /// Machine 0 does not grant, as if a second copy of machine 1 had its word. The links work.
 #[test]
 fn a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so() {
