@@ -115,6 +115,10 @@ pub const MISMATCH_STIFFNESS: f64 = 2.5;
 pub const VOLTAGE_CURVATURE: RangeInclusive<f64> = 0.02..=0.2;
 /// A leg of a three-phase device also gives up this share of the distance from its price to the mean of the device's legs.
 pub const SPREAD_SHARE: f64 = 0.4;
+/// Where pairs of legs take that over, each gives up this share of it, for voltages that move apart.
+pub const PAIR_SPREAD_SHARE: f64 = 1.5;
+/// A device has no reactive power left if it is within this share of its rating from a limit.
+pub const SPENT_SHARE: f64 = 1e-2;
 /// A leg that draws nothing is treated as if it drew this share of the subtree's size, to keep its curvature finite.
 pub const LEAST_POWER_SHARE: f64 = 1e-4;
 /// A device lends at least this many price resolutions over its rating, even if the bound then has to pay for it.

@@ -2,7 +2,7 @@
 
 use crate::Verdict::Applied;
 use crate::{
-    at_bus, breaches, changed, endings, passed, record_of, script, verdicts, with_plant, with_script,
+    at_bus, breaches, changed, checked, endings, passed, record_of, script, verdicts, with_plant, with_script,
 };
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
@@ -207,4 +207,16 @@ fn a_session_is_solved_and_proved_within_the_limits_that_its_devices_publish() {
         });
         assert_eq!((breaches(&limited, &record), record.setpoints.len()), (vec![], 6));
     }
+}
+
+#[test]
+fn a_three_phase_inverter_without_reactive_power_can_be_curtailed() {
+    assert_eq!(endings(&large_plant("0,,", 4500.0, 300.0), &Options::default()), [Applied]);
+}
+
+#[test]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_a_curtailed_three_phase_inverter_with_little_reactive_power_can_leave_the_cost_unproved() {
+    let sessions = checked(&large_plant(",-600,600", 4500.0, 300.0), &Options::default());
+    assert_eq!(sessions[0].reason, None);
 }
