@@ -124,6 +124,8 @@ pub(crate) struct Problem {
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub other_caps: Vec<OtherCap>,
+    /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
+    pub has_unknown_fallback: bool,
     /// `None` for a device that gets no setpoint.
     resolutions: Vec<Option<Resolution>>,
 }
@@ -229,6 +231,7 @@ impl Devices {
             }
         }
         let (mut narrowed, mut resolutions, mut other_caps) = (Vec::new(), Vec::new(), Vec::new());
+        let mut has_unknown_fallback = false;
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = state.resolution().and_then(|resolution| {
@@ -241,11 +244,12 @@ impl Devices {
                 other_caps.push(OtherCap { device: resolutions.len(), cap_mw: state.cap_mw });
                 *device = as_seen;
             }
+            has_unknown_fallback |= usable.is_none() && !device.has_sure_fallback(*range);
             (*device, *range) = usable.map_or_else(|| device.fixed_at_fallback(*range), |(_, able, _)| able);
             narrowed.push(usable.map_or(*range, |(.., range)| range));
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
-        Problem { site, forecast, narrowed, other_caps, resolutions }
+        Problem { site, forecast, narrowed, other_caps, has_unknown_fallback, resolutions }
     }
 }
 

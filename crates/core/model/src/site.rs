@@ -1,6 +1,6 @@
 //! The part of the network that never changes and that one controller is told about.
 
-use crate::{BusId, DeviceId, DeviceRange, Port, Power, Softness, Stepper, Wiring};
+use crate::{BusId, DeviceId, DeviceRange, Port, Power, Softness, Stepper, Wiring, tolerance};
 use serde::{Deserialize, Serialize};
 
 /// A bus with its devices and the line that feeds it.
@@ -175,15 +175,25 @@ impl Device {
 
     /// What it injects when it is left to itself: its preferred power, capped, and within its rating.
     ///
-    /// Only a setpoint could hold it in `range`. But the range of a battery or a load is also all that it can do, besides
-    /// standing idle: a full battery does not charge, whatever it prefers.
+    /// Only a setpoint could hold it in `range`. But a battery or a load whose range ends at 0 can go no further: a full
+    /// battery does not charge, whatever it prefers. At any other end, this is [a guess](Self::has_sure_fallback).
     pub fn fallback(&self, range: DeviceRange) -> Power {
-        let capped = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY));
-        let mut p = capped.min(self.most_p()).max(-self.most_p());
+        let mut p = self.unhindered_p(range);
         if self.kind != DeviceKind::Solar {
             p = p.min(range.p_max.max(0.0)).max(range.p_min.min(0.0));
         }
         Power { p, q: self.q_per_p.unwrap_or(0.0) * p }
+    }
+
+    /// Whether its [`fallback`](Self::fallback) is more than a guess.
+    pub fn has_sure_fallback(&self, range: DeviceRange) -> bool {
+        let p = self.fallback(range).p;
+        p == 0.0 || (p - self.unhindered_p(range)).abs() <= tolerance::DEVICE_MW
+    }
+
+    fn unhindered_p(&self, range: DeviceRange) -> f64 {
+        let capped = range.p_ref.min(self.fallback_mw.unwrap_or(f64::INFINITY));
+        capped.min(self.most_p()).max(-self.most_p())
     }
 
     /// The same device and range, with the [`fallback`](Self::fallback) as the only injection that they allow.

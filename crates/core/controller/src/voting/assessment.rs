@@ -54,6 +54,9 @@ pub(super) fn assess(
     if iteration.has_lost_stepper() {
         return Assessment::Blocked(Objection::UnknownPosition);
     }
+    if problem.has_unknown_fallback {
+        return Assessment::Blocked(Objection::UnknownFallback);
+    }
     // Votes on other parameters prove nothing together. The neighbours' announcements say which differs.
     if request.heard.iter().any(|(_, (theirs, _))| theirs.digest != digest) {
         return Assessment::NotReady;

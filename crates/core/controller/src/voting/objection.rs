@@ -19,6 +19,11 @@ pub(crate) enum Objection {
     /// A proof holds only for the positions that it was made for.
     #[error("it cannot read the position of a regulator or capacitor")]
     UnknownPosition,
+    /// The end of its range may be all that it can do, or only what a setpoint would hold it to.
+    #[error(
+        "it cannot reach a battery or load that prefers more than its range, and cannot tell what that does"
+    )]
+    UnknownFallback,
     /// It could not carry out a commit.
     #[error(transparent)]
     Hindered(Hindrance),

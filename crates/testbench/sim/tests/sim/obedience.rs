@@ -6,7 +6,7 @@ use crate::{
 };
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{Capability, Resolution};
+use feederwide_model::{Capability, Charge, Resolution};
 use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
 use feederwide_sim::{Bug, DeviceOptions, Finding, Options, trial};
@@ -219,4 +219,13 @@ fn a_three_phase_inverter_without_reactive_power_can_be_curtailed() {
 fn known_issue_a_curtailed_three_phase_inverter_with_little_reactive_power_can_leave_the_cost_unproved() {
     let sessions = checked(&large_plant(",-600,600", 4500.0, 300.0), &Options::default());
     assert_eq!(sessions[0].reason, None);
+}
+
+/// Its charge allows it a setpoint of under 5 kW. Left to itself it gives 20, for a quarter of an hour.
+#[test]
+fn a_lost_battery_is_not_proved_to_spare_its_charge() {
+    let case = small_case(None, SOLAR_AND_BATTERY, "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,20,,-40,40");
+    let case = case.with_charges([(1, Charge { capacity_mwh: 0.01, soc: 0.5 })].into());
+    let sessions = checked(&case, &losing(1, 2));
+    assert!(sessions[1].reason.as_ref().unwrap().contains("prefers more than its range"), "{sessions:?}");
 }
