@@ -7,11 +7,11 @@ F2.
 **Cause.** The importer turned any `kvarMax` into no reactive power at all. And with none, one phase's limit had a multiplier of 3,100, and the legs' prices were 660 from their mean. The bound holds a device's legs together
 by giving up curvature in each leg's voltage, and that was more than the device had.
 
-**Fix.** A device has [a range of reactive power](the-proof-ignored-the-limits-that-a-device-publishes.md), and the importer fills it in. For a curtailed three-phase device that is at the end of that range,
+**Fix.** A device has [a range of reactive power](the-proof-ignored-the-limits-that-a-device-publishes.md), and the importer fills it in. For a curtailed three-phase inverter that is at the end of that range,
 the bound holds the legs together pair by pair, which gives up curvature only in voltages that move apart. Other devices keep the bound that they had.
 
 **What failed.** Holding the device's change on the line of its power factor cannot help, since a Hermitian form has the same curvature in every direction. No weight of the old inequalities gave a bound.
-Lending three times the device's curvature gave one that was 11.5% too low.
+Lending three times the device's curvature gave one that was 11.5% too low. Pairs for flexible loads too lost the sessions of one sweep seed in 150.
 
 **Left open.** Of 70 feasible random feeders with one such plant on a long line, 40 are proved now, and 30 are not. 31 were before. We did not find out whether the Lagrangian itself is convex on the rest.
 `known_issue_a_curtailed_three_phase_inverter_with_little_reactive_power_can_leave_the_cost_unproved` shows one.
