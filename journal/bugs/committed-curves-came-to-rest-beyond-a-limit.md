@@ -22,6 +22,9 @@ For that check the plant had to change in two ways. A device is at rest only wit
 | 200 buses: millionths outside the limits | 9,753 | 14,856 | 3,935 |
 | 200 buses: cost an hour, and sun curtailed | 16.95, 10.4% | 17.03, 10.3% | 17.62, 11.2% |
 
-Halving the loop gain accounts for 131 of the 14,856. A case that keeps its old margins gets the middle column. Proving late votes too had cost the IEEE 8500 [four seconds](../weather.md#how-near-must-the-curve-pass).
+Halving the loop gain accounts for 131 of the 14,856. A case that keeps its old margins gets the middle column.
+
+The IEEE 8500 at noon, with curves and the wider margins, took 44.4, 48.6 and 47.7 s for three warm sessions in 0.2.0. With this fix, and those to the cost's tolerance, it took 52.6, 50.6 and 52.1 s.
+Proving late votes had been measured at [four seconds](../weather.md#how-near-must-the-curve-pass) there.
 
 **Tests.** `obedience::a_curve_rests_at_the_proved_point_although_a_forecast_was_late`, `curves_on_a_very_weak_line_do_not_oscillate`, and for the check itself `an_excursion_with_the_setpoints_applied_is_a_breach_unless_the_plant_was_disturbed`.

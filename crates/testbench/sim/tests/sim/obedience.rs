@@ -226,6 +226,7 @@ fn known_issue_a_curtailed_three_phase_inverter_with_little_reactive_power_can_l
 fn a_lost_battery_is_not_proved_to_spare_its_charge() {
     let case = small_case(None, SOLAR_AND_BATTERY, "1,,30,10,,\n2,,5,1,,\n2,0,65,,0,65\n2,1,20,,-40,40");
     let case = case.with_charges([(1, Charge { capacity_mwh: 0.01, soc: 0.5 })].into());
-    let sessions = checked(&case, &losing(1, 2));
+    let lost = script("who = { devices = [1] }; session = 2; for_s = 200", "'unreachable'");
+    let sessions = checked(&case, &with_script(&lost));
     assert!(sessions[1].reason.as_ref().unwrap().contains("prefers more than its range"), "{sessions:?}");
 }
