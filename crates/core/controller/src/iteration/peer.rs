@@ -66,6 +66,7 @@ impl IteratePeer {
         let message = match &self.said {
             _ if is_paused => &IterateMessage::Paused,
             IterateMessage::Iterate(tag, ..) if *tag < session => &IterateMessage::Unknown,
+            IterateMessage::Cold if session > SessionId(0) => &IterateMessage::Unknown,
             said => said,
         };
         let urgency = if is_paused { Urgency::BetweenSessions } else { Urgency::SessionOpen };

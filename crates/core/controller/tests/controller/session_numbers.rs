@@ -119,21 +119,6 @@ fn an_old_disk_from_after_a_mistyped_number_never_outranks_later_sessions() {
 }
 
 #[test]
-fn a_forecast_that_comes_after_the_news_of_the_next_session_is_taken_and_recorded() {
-    for ticks in 0..12 {
-        let mut feeder = Feeder::after(1);
-        feeder.issue(Session(2));
-        feeder.run(1.0);
-        feeder.offer(3, [0]);
-        feeder.run(f64::from(ticks) / 1000.0);
-        feeder.offer(2, 1..BUSES);
-        feeder.run(1.0);
-        assert!((1..BUSES).all(|bus| feeder.status(bus).forecast == Session(2)));
-        assert_eq!(feeder.reporters(EventKind::Forecast, 2).len(), BUSES - 1);
-    }
-}
-
-#[test]
 fn a_number_that_one_bus_has_taken_by_mistake_costs_no_later_session() {
     let mut feeder = Feeder::after(1);
     feeder.restart_with_empty_disk(5);

@@ -41,9 +41,26 @@ fn a_reload_with_a_clock_that_is_behind_does_not_bring_back_a_mistyped_forecast(
 
 #[test]
 fn a_number_that_only_a_bus_that_is_cut_off_has_costs_no_later_session() {
-    let faults =
-        at_bus(0, "session = 2", "'mistyped_number'") + &at_bus(0, "session = 2; for_s = 13", "'cut'");
-    assert_eq!(endings(&sunny(12, 4, 3), &every(10, with_script(&faults)))[2], Applied);
+    let faults = at_bus(0, "session = 2", "'mistyped_number'")
+        + &at_bus(0, "session = 2; for_s = 1", "'forecast', delivery = 'twice'")
+        + &at_bus(0, "session = 2; for_s = 13", "'cut'");
+    assert_eq!(endings(&sunny(30, 8, 3), &every(10, with_script(&faults)))[2], Applied);
+}
+
+#[test]
+fn a_forecast_that_comes_just_after_the_news_of_the_next_session_is_recorded() {
+    let case = sunny(6, 5, 3);
+    for late_ms in (0..500).step_by(20) {
+        let late_s = 20.0 + f64::from(late_ms) / 1000.0;
+        let faults =
+            script(&format!("session = 2; for_s = {late_s}; who = 'all'"), "'forecast', delivery = 'late'")
+                + &script(
+                    "session = 3; for_s = 5; who = { buses = [1, 2, 3, 4, 5] }",
+                    "'forecast', delivery = 'late'",
+                );
+        let (record, _) = unchecked(&case, &every(20, with_script(&faults)));
+        assert_eq!(events(&record, Kind::Forecast).filter(|row| row.session == Some(Session(2))).count(), 6);
+    }
 }
 
 #[test]

@@ -29,6 +29,7 @@ fn assert_recovers(name: &str, options: Options) {
 }
 
 recovers! {
+    a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
     the_cost_is_proved_after_a_skewed_clock: "skewed-clock", 150 s, Field, 13006;
     a_cost_near_zero_is_proved_after_a_rolled_back_source: "rolled-back-source", 150 s, Field, 42921;
     a_cost_near_zero_is_proved_after_a_power_loss: "power-loss", 150 s, Field, 17530;
