@@ -10,12 +10,15 @@ D10, K20, K21, K30, X9 and X10.
 
 - A *fuse*: a kernel timer is lit before the last look at the clocks, and its signal shuts the socket before the thread runs again. That ends the bug wherever the clock runs on. It takes the daemon's only `unsafe`.
 - If the clocks stand still, only the other end can help, by closing idle connections. The node tests each address for that, and reports it.
-- A setpoint or a step waits until the lease has been confirmed after its connection was opened. So a pause either comes before, and the lease is refused, or leaves that connection idle.
+- With standbys, a setpoint or a step waits until the lease has been confirmed after its connection was opened. So a pause either comes before, and the lease is refused, or leaves that connection idle.
 
 **What failed.** A socket filter that hides keep-alive answers also has the kernel end an idle connection, and needs no `unsafe`. But the kernel that we tried allows that only to a privileged process.
 
-**Cost.** Each changeover waits for a round of the lease. In a simulation of that wait, with 300 buses on 12 machines, the seconds out of tolerance in five changeovers went from 18 to 26 on `field` links, and from 16 to 31 on `uniform` ones.
+The wait was first made without standbys too. But there the lease can hang on one neighbour. When that died just after a commit, the other host's 23 buses stayed under local control, 0.0064 pu over the limit, and showed `applied`.
+One kill is far likelier than a second copy beside a paused machine, so that was undone, and `without_standbys_a_live_lease_is_enough_for_a_setpoint` pins it.
 
-**Left over.** Stopped clocks together with a device that keeps idle connections. Nothing on either side then knows that time has passed. A write that a gateway holds for longer than `write_delay_s` (K25) is the same.
+**Cost.** With standbys, each changeover waits for a round of the lease. In a simulation of that wait, with 300 buses on 12 machines, the seconds out of tolerance in five changeovers went from 18 to 26 on `field` links, and from 16 to 31 on `uniform` ones.
+
+**Left over.** Without standbys, a setpoint that was in hand when the clock stopped, for a device that the second copy has not marked. And stopped clocks together with a device that keeps idle connections. Nothing on either side then knows that time has passed. A write that a gateway holds for longer than `write_delay_s` (K25) is the same.
 
 **Tests.** `a_pause_during_a_write_ends_the_connection...`, `a_gateway_is_tested_for...` and `no_setpoint_is_put_in_force_on_a_lease_from_before_the_connection`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.

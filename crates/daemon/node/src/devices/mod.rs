@@ -39,10 +39,18 @@ pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request, Extension)>;
 
 /// Until when the writes of a request may go on past its `until`, because the lease has been renewed since.
 #[derive(Clone, Default)]
-pub struct Extension(Arc<AtomicU64>);
+pub struct Extension {
+    until_us: Arc<AtomicU64>,
+    /// Without standbys the lease may hang on one neighbour, whose death would then keep a commit from every device here.
+    is_spared_confirmation: bool,
+}
 
 impl Extension {
-    /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
+    pub(crate) fn new(has_standbys: bool) -> Self {
+        Self { is_spared_confirmation: !has_standbys, ..Self::default() }
+    }
+
+    /// With standbys, waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
     /// time that a connection may be idle. Returns whether it has, unless the lease has ended.
     pub(crate) async fn await_confirmation(&self, since: Instant, until: Instant) -> Option<bool> {
         const LONGEST_IDLE: Duration = Duration::from_secs(1);
@@ -50,7 +58,7 @@ impl Extension {
         let began = clock::now();
         loop {
             let (now, lease) = (clock::now(), Lease { epoch: Epoch(0), expires: until.max(self.until()) });
-            let is_confirmed = lease.confirmed_at() > since;
+            let is_confirmed = self.is_spared_confirmation || lease.confirmed_at() > since;
             if is_confirmed || now >= lease.expires.min(began + LONGEST_IDLE) {
                 return (now < lease.expires).then_some(is_confirmed);
             }
@@ -59,11 +67,11 @@ impl Extension {
     }
 
     pub(crate) fn until(&self) -> Instant {
-        Instant::from_micros(self.0.load(Ordering::Relaxed))
+        Instant::from_micros(self.until_us.load(Ordering::Relaxed))
     }
 
     pub(crate) fn set(&self, until: Instant) {
-        self.0.store(until.as_micros(), Ordering::Relaxed);
+        self.until_us.store(until.as_micros(), Ordering::Relaxed);
     }
 }
 

@@ -20,6 +20,7 @@ struct Running {
 pub(super) struct Devices {
     /// `None` if the node only advises.
     driver: Option<Box<dyn Driver>>,
+    has_standbys: bool,
     /// The sites of each shard that the node can run.
     sites: BTreeMap<HostId, Vec<Site>>,
     shard_of: HashMap<DeviceId, HostId>,
@@ -35,6 +36,7 @@ impl Devices {
     /// Takes the driver and the sites of a bundle. Returns the answers to the requests that the former driver leaves open.
     pub fn load(&mut self, driver: Option<Box<dyn Driver>>, part: &crate::Part) -> Vec<(Asker, Answer)> {
         let former = std::mem::replace(self, Self { driver, ..Self::default() });
+        self.has_standbys = part.failover.as_ref().is_some_and(|plan| plan.has_standbys());
         let shard_of = part.shard_of();
         for site in &part.sites {
             self.sites.entry(shard_of[&site.bus]).or_default().push(site.clone());
@@ -67,7 +69,7 @@ impl Devices {
     pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request) {
         let running = self.running[&self.shard_of[&device]].as_ref();
         let running = running.expect("only a node with a driver has supervisors");
-        let extension = Extension::default();
+        let extension = Extension::new(self.has_standbys);
         running
             .requests
             .send((device, request, extension.clone()))

@@ -1,6 +1,6 @@
 //! A driver that takes time for each register, like the SunSpec driver behind a gateway.
 //!
-//! It writes a setpoint's values first, waits for the lease to be confirmed, and then switches it on. Between any two of those
+//! It writes a setpoint's values first, with standbys waits for the lease to be confirmed, and then switches it on. Between any two of those
 //! its machine can die, be paused or lose its lease, and the device can be lost or be changed by another.
 
 use super::Machine;
@@ -54,9 +54,10 @@ impl Machine {
 
     /// The next register's turn has come.
     pub(super) fn go_on(&mut self, asker: Asker, queue: &mut EventQueue) {
-        let now = self.clock.read(queue.now);
+        let (now, has_standbys) = (self.clock.read(queue.now), self.world.has_standbys);
         let Some(job) = self.job(asker) else { return };
-        let is_confirmed = Lease { epoch: Epoch(0), expires: job.until }.confirmed_at() > job.began;
+        let is_confirmed =
+            !has_standbys || Lease { epoch: Epoch(0), expires: job.until }.confirmed_at() > job.began;
         match (job.request, job.values) {
             _ if now >= job.until => {
                 self.take_answer(asker, Err(Failure { cause: Cause::Outdated, writes: Writes::None }), queue)

@@ -433,6 +433,16 @@ async fn a_gateway_is_tested_for_whether_it_closes_idle_connections() {
 }
 
 #[tokio::test]
+async fn without_standbys_a_live_lease_is_enough_for_a_setpoint() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(DEVICE, 1);
+    let request =
+        Request::Write { change: hold(), timer_s: 30, until: clock::now() + Duration::from_secs(5) };
+    unit.read().await.unwrap();
+    assert!(unit.answer(request, &Extension::new(false)).await.unwrap().contents.is_whole);
+}
+
+#[tokio::test]
 async fn no_setpoint_is_put_in_force_on_a_lease_from_before_the_connection() {
     for device in [DEVICE, CURVED] {
         let mut rig = Rig::new().await;
