@@ -181,12 +181,16 @@ fn a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read
 
 /// The session is proved with all the sun, which the battery takes. But the inverter does keep its cap.
 #[test]
-#[should_panic(expected = "stage: Applied")]
+#[should_panic(expected = "a limit is broken")]
 fn known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved() {
     let case = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let case = changed(case, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    let (summary, _) = with_plant(&case, &losing_it_and_restarting("empty"));
-    assert_eq!(summary.plant.excursions.iter().find(|total| total.stage == Stage::Applied), None);
+    let holds = |disk| {
+        let excursions = passed(&case, &losing_it_and_restarting(disk)).record.excursions;
+        excursions.iter().all(|row| row.session.0 != 3)
+    };
+    assert!(holds("intact"));
+    assert!(holds("empty"), "a limit is broken");
 }
 
 /// `verify` knows only the case, so it is given one that has the same limits.
