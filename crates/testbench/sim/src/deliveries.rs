@@ -1,10 +1,12 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
+use crate::Spell;
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,6 +14,8 @@ pub(crate) struct Deliveries {
     period: Duration,
     scheduled_faults: Vec<Vec<ScheduledFault>>,
     buses: Vec<Uptime>,
+    /// When each session was last reported as in doubt.
+    doubted: BTreeMap<Session, Instant>,
 }
 
 /// When a bus was dead or paused.
@@ -32,7 +36,12 @@ const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 impl Deliveries {
     /// Takes the scheduled faults at each bus.
     pub fn new(period: Duration, scheduled_faults: Vec<Vec<ScheduledFault>>) -> Self {
-        Self { period, buses: vec![Uptime::default(); scheduled_faults.len()], scheduled_faults }
+        Self {
+            period,
+            buses: vec![Uptime::default(); scheduled_faults.len()],
+            scheduled_faults,
+            doubted: BTreeMap::new(),
+        }
     }
 
     pub fn see(&mut self, entry: &Entry) {
@@ -45,6 +54,11 @@ impl Deliveries {
         {
             self.buses[entry.bus].refused.push(*session);
         }
+        if let HostEvent::Report(event) = &entry.what
+            && event.kind == EventKind::InDoubt
+        {
+            self.doubted.insert(event.session, entry.at);
+        }
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.outages.last_mut()) {
             (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
@@ -55,6 +69,26 @@ impl Deliveries {
             }
             _ => {}
         }
+    }
+
+    /// Each fault that has begun or is sure to. A wrong forecast counts for the whole of its session.
+    pub fn spells(&self) -> Vec<Spell> {
+        let spell = |fault: &ScheduledFault| {
+            let issued_s = self.issued(fault.session).as_secs_f64();
+            let (from_s, lasts_s) = (
+                issued_s + fault.after.as_secs_f64(),
+                fault.lasts.map_or(f64::INFINITY, |lasts| lasts.as_secs_f64()),
+            );
+            let span_s = match fault.effect {
+                Effect::Forecast { .. } | Effect::MistypedNumber {} | Effect::WrongIssueTime { .. } => {
+                    issued_s..issued_s + lasts_s.max(DEADLINE.as_secs_f64())
+                }
+                _ if fault.on == Trigger::Start => from_s..from_s + lasts_s,
+                _ => return None,
+            };
+            Some(Spell { bus: fault.bus, span_s, effect: fault.effect })
+        };
+        self.scheduled_faults.iter().flatten().filter_map(spell).collect()
     }
 
     /// Whether the faults kept the forecast from these `buses`, a whole tree.
@@ -111,6 +145,12 @@ impl Deliveries {
         scheduled.on == Trigger::Start
             && began < span.end
             && scheduled.lasts.is_none_or(|lasts| span.start < began + lasts + SETTLING)
+    }
+
+    /// The issue of `session`, and a minute before its last doubt. A tree that was down then takes it up later.
+    pub fn beginnings(&self, session: Session) -> [Instant; 2] {
+        let issued = self.issued(session);
+        [issued, issued + self.doubted.get(&session).map_or(Duration::ZERO, |&at| at - (issued + DEADLINE))]
     }
 
     pub fn issued(&self, session: Session) -> Instant {

@@ -13,6 +13,7 @@
 mod costs;
 mod deliveries;
 mod engine;
+mod excuses;
 mod holders;
 mod log;
 mod machine;
@@ -32,6 +33,7 @@ mod view;
 mod watch;
 
 pub use costs::{Traffic, Work};
+pub use excuses::Spell;
 pub use meters::Meters;
 pub use observer::run;
 pub use options::{Bug, DeviceOptions, Faults, Options};

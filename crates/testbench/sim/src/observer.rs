@@ -84,7 +84,9 @@ impl<'a, S: Sink> Observer<'a, S> {
             let issued = self.deliveries.issued(session);
             self.deliveries.has_open_switch(issued)
                 || self.deliveries.may_hide_namesake(session)
-                || (self.deliveries.has_wrong_wall_clock(issued) && self.takeovers.leaves_few_hosts(issued))
+                || self.deliveries.beginnings(session).into_iter().any(|began| {
+                    self.deliveries.has_wrong_wall_clock(began) && self.takeovers.leaves_few_hosts(began)
+                })
         };
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
         let summary = Summary {
@@ -99,6 +101,7 @@ impl<'a, S: Sink> Observer<'a, S> {
                 .chain(sessions.iter().filter_map(overdue_commit))
                 .collect(),
             sessions,
+            spells: self.deliveries.spells(),
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
             ..Summary::default()

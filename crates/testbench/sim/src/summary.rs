@@ -26,6 +26,9 @@ pub struct Summary {
     pub undatable: Vec<Session>,
     /// When faults had the clock of a running controller stand still.
     pub stopped_clocks: Vec<StoppedClock>,
+    /// Each fault that came about.
+    #[serde(skip)]
+    pub spells: Vec<crate::Spell>,
     /// What the plant went through.
     #[serde(flatten)]
     pub plant: Totals,

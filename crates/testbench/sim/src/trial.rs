@@ -1,5 +1,6 @@
 //! One run with faults, put through every check.
 
+use crate::excuses::Excuses;
 use crate::recording::record_in_memory;
 use crate::{Error, Faults, Options, Outcome, Summary, Verdict, run};
 use feederwide_channel::Profile;
@@ -60,6 +61,8 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     let faults = options.draw_faults(case)?.1;
     findings.extend(needless_provisional(case, &faults, &record, &allowances).map(Finding::Broken));
+    let excuses = Excuses { network: case.network(), options, summary: &summary, record: &record };
+    findings.extend(excuses.breaches().map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
     let is_applied = |session: &Outcome| session.outcome == Verdict::Applied;
     if allowances.faults && !summary.sessions[last.clone()].iter().all(is_applied) {

@@ -28,7 +28,7 @@ pub fn find(history: &History, homes: &BTreeMap<BusId, HostId>) -> Vec<Takeover>
     let (mut stopped, mut started_by) = (BTreeMap::new(), BTreeMap::<usize, usize>::new());
     for &(time_s, bus, change) in &history.changes {
         let (home, bus) = (homes.get(&history.bus_id(bus)).copied(), history.tree.buses.start + bus);
-        if !matches!(change, Change::Paused | Change::Restarted)
+        if !matches!(change, Change::Paused | Change::Restarted | Change::Resumed)
             && let Some(former) = started_by.remove(&bus)
         {
             takeovers[former].until_s.get_or_insert(time_s);

@@ -305,7 +305,20 @@ impl SessionCheck<'_> {
     fn have_all_restarted_by(&self, until_s: f64) -> bool {
         let issued_s =
             self.history.issued_by_s(self.session, self.allowances.period_s) - self.allowances.clock_error_s;
-        self.last_change(until_s, |change| !change.is_crash()).iter().all(|&time| time >= issued_s)
+        let started = self.last_change(until_s, Change::is_start);
+        let resumed = self.last_change(until_s, |change| change == Change::Resumed);
+        // A bus that is paused before it has caught up stamps its boot only afterwards.
+        let votes = self
+            .history
+            .sessions
+            .values()
+            .flat_map(|own| &own.events)
+            .filter(|event| event.kind == Kind::Converged);
+        let had_voted = |bus: usize| {
+            votes.clone().any(|vote| vote.bus == bus && (started[bus]..resumed[bus]).contains(&vote.time_s))
+        };
+        (0..started.len())
+            .all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
     }
 
     /// Every bus that was up said by its deadline how the session stood.

@@ -1,9 +1,10 @@
 //! Replaying which session each bus applies, and what its devices were told meanwhile.
 
-use super::{Breach, Event, History, NEVER, Promise};
+use super::{Breach, Change, Event, History, NEVER, Promise};
 use crate::Kind;
 use feederwide_model::Session;
 use std::iter::zip;
+use std::ops::RangeInclusive;
 
 /// A device may hear of an order this much before or after its bus recorded giving it.
 const ORDER_SLACK_S: f64 = 1e-3;
@@ -53,8 +54,8 @@ struct BusState {
     applying: Option<Spell>,
     newest: Session,
     released_at_s: Option<f64>,
-    /// A bus that lost its disk may have to let go of the very session that it was applying.
-    ever_crashes: bool,
+    /// When it first applied that.
+    newest_since_s: f64,
 }
 
 struct Replay<'a> {
@@ -66,10 +67,7 @@ struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     fn new(history: &'a History, clock_error_s: f64) -> Self {
-        let mut buses = vec![BusState::default(); history.tree.buses.len()];
-        for &(_, bus, change) in &history.changes {
-            buses[bus].ever_crashes |= change.is_crash();
-        }
+        let buses = vec![BusState::default(); history.tree.buses.len()];
         Self { history, clock_error_s, buses, longest_changeover_s: 0.0 }
     }
 
@@ -87,7 +85,8 @@ impl<'a> Replay<'a> {
         let rival = history.neighbours(bus).find(|&other| self.buses[other].applying.is_some_and(clashes));
         let state = &mut self.buses[bus];
         if kind == Kind::Release {
-            if session <= state.newest && !state.ever_crashes {
+            let since_apply_s = state.newest_since_s - self.clock_error_s..=time_s + self.clock_error_s;
+            if session <= state.newest && !may_have_forgotten(history, bus, since_apply_s) {
                 return breach(Promise::SafeFailure, "dropped its setpoints for no newer session");
             }
             state.applying = None;
@@ -104,11 +103,24 @@ impl<'a> Replay<'a> {
             let what = format!("applied it while its neighbour {} applied another", history.bus_id(rival));
             return breach(Promise::Adjacent, &what);
         }
+        if session > state.newest {
+            state.newest_since_s = time_s;
+        }
         (state.applying, state.newest) = (Some(spell), session);
         let changeover_s = time_s - state.released_at_s.take().unwrap_or(time_s);
         self.longest_changeover_s = self.longest_changeover_s.max(changeover_s);
         Ok(())
     }
+}
+
+/// Whether a controller of `bus` may not know what it has applied: one that starts in this time, or one that wakes in it
+/// and may have a successor.
+fn may_have_forgotten(history: &History, bus: usize, span_s: RangeInclusive<f64>) -> bool {
+    let mut own = history.changes.iter().filter(|&&(_, at, _)| at == bus);
+    let has_standbys = own.clone().any(|(.., change)| matches!(change, Change::StartedOn(_)));
+    own.any(|&(time_s, _, change)| {
+        span_s.contains(&time_s) && (change.is_start() || (has_standbys && change == Change::Resumed))
+    })
 }
 
 /// A device is only ever told setpoints of the session that its bus is applying at that moment.

@@ -37,6 +37,8 @@ pub enum Change {
     LeaseEnded,
     /// It came back where it was.
     Restarted,
+    /// It carried on after a pause.
+    Resumed,
     #[serde(untagged)]
     StartedOn(HostId),
 }
@@ -50,8 +52,14 @@ impl Change {
             (Kind::Crash, "lease") => Self::LeaseEnded,
             (Kind::Crash, "pause") => Self::Paused,
             (Kind::Crash, _) => Self::Killed,
+            (_, "pause") => Self::Resumed,
             _ => host.map_or(Self::Restarted, |host| Self::StartedOn(HostId(host))),
         }
+    }
+
+    /// Whether it begins a new incarnation.
+    pub fn is_start(self) -> bool {
+        matches!(self, Self::Restarted | Self::StartedOn(_))
     }
 
     pub fn is_crash(self) -> bool {

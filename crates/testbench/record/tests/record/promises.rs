@@ -200,18 +200,20 @@ fn outcomes_must_agree_with_each_other() {
 
 #[test]
 fn doubt_without_a_vote_needs_every_bus_to_have_restarted_since_the_forecast() {
-    let breaches = |restart_s: f64, spared: Option<BusId>| {
+    let breaches_after = |reason: &str, restart_s: f64, spared: Option<BusId>| {
         let plant = |record: &mut Record| {
             let buses = Script::new().case.sites().iter().map(|site| site.bus).collect::<Vec<_>>();
             for bus in buses.into_iter().filter(|&bus| Some(bus) != spared) {
                 record.events.push(EventRow::new(restart_s - 1.0, bus, Kind::Crash, None));
-                record.events.push(EventRow::new(restart_s, bus, Kind::Restart, None));
+                let restart = EventRow::new(restart_s, bus, Kind::Restart, None);
+                record.events.push(EventRow { reason: Some(reason.into()), ..restart });
             }
             add(record, 640.0, Kind::InDoubt, 3);
         };
         verdict_with(with_faults(), plant).breaches.len()
     };
-    assert_eq!(breaches(620.0, None), 0);
+    let breaches = |restart_s, spared| breaches_after("kill", restart_s, spared);
+    assert_eq!([breaches(620.0, None), breaches_after("pause", 620.0, None)], [0, 1]);
     assert_eq!([breaches(620.0, Some(BusId(7))), breaches(590.0, None), breaches(645.0, None)], [1, 1, 1]);
 }
 
@@ -231,6 +233,16 @@ fn only_a_session_that_is_named_as_withheld_may_have_no_rows() {
 #[test]
 fn setpoints_are_kept_until_a_newer_commit() {
     assert_found(SafeFailure, "no newer session", |record| add(record, 660.0, Release, 2));
+    for (restart_s, reason) in [(100.0, "kill"), (670.0, "kill"), (650.0, "pause")] {
+        assert_found(SafeFailure, "no newer session", |record| {
+            for (time_s, kind) in [(restart_s - 1.0, Kind::Crash), (restart_s, Kind::Restart)] {
+                record
+                    .events
+                    .push(EventRow { reason: Some(reason.into()), ..EventRow::new(time_s, BUS, kind, None) });
+            }
+            add(record, 660.0, Release, 2)
+        });
+    }
 }
 
 #[test]

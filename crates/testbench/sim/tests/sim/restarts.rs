@@ -125,6 +125,20 @@ fn known_issue_a_tree_that_is_down_for_long_in_a_changeover_does_not_finish_it()
     assert_eq!(appliers_after_whole_tree_restart(25.0), 12, "some buses are left under local control");
 }
 
+/// Every bus restarts, and then hears nobody until long after the deadline.
+#[test]
+#[should_panic(expected = "no bus reports")]
+fn known_issue_a_session_that_only_joining_buses_knew_of_is_not_reported_in_time() {
+    let faults = [
+        script("session = 1; who = 'all'; after_s = 290; for_s = 500", "'cut'"),
+        script("session = 1; who = 'all'; after_s = 295; for_s = 1", "'kill'"),
+    ];
+    let record = crate::record_of(&chain(4, 4), &with_script(&faults.concat()));
+    let mut reports =
+        [Kind::Failed, Kind::InDoubt].into_iter().flat_map(|kind| in_second_session(&record, kind));
+    assert!(reports.any(|row| row.time_s < 400.0), "no bus reports it in time");
+}
+
 /// Only the paused bus 3 recalls the commit. The others have saved an old bundle's tree as theirs.
 #[test]
 fn a_commit_that_is_set_aside_does_not_look_passed_over() {

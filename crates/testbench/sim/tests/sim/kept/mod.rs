@@ -21,11 +21,27 @@ macro_rules! recovers {
     )*};
 }
 
-fn assert_recovers(name: &str, options: Options) {
+fn read(name: &str, options: Options) -> (Case, Options) {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sim/kept").join(name);
     let faults = Faults::Scripted(Script::read(&folder.join("faults.toml")).unwrap());
-    let sessions = checked(&Case::read(&folder).unwrap(), &Options { faults, ..options });
-    assert_eq!(sessions.last().unwrap().outcome, Verdict::Applied);
+    (Case::read(&folder).unwrap(), Options { faults, ..options })
+}
+
+fn assert_recovers(name: &str, options: Options) {
+    let (case, options) = read(name, options);
+    assert_eq!(checked(&case, &options).last().unwrap().outcome, Verdict::Applied);
+}
+
+/// One seed in 50 shows it.
+#[test]
+#[should_panic(expected = "have restarted since it began")]
+fn known_issue_a_session_is_written_off_while_a_tree_without_a_commit_is_joining() {
+    for seed in 0..1000 {
+        let options =
+            Options { period: Duration::from_secs(2), links: Profile::Bursty, seed, ..Options::default() };
+        let (case, options) = read("joining-a-changed-tree", options);
+        assert_eq!(crate::unchecked(&case, &options).1.sessions.last().unwrap().reason, None);
+    }
 }
 
 recovers! {
@@ -89,5 +105,6 @@ recovers! {
     a_woken_holder_writes_nothing_although_the_marks_have_come_round: "marks-come-round", 300 s, Field, 8212949, 3 machines;
     buses_that_restart_after_an_infeasible_session_drop_its_iterate_too: "restart-after-infeasible", 70 s, Uniform, 9327128, 4 machines;
     a_clock_that_stops_during_a_pause_explains_a_refusal: "stopped-while-paused", 70 s, Bursty, 20031622;
+    a_wrong_clock_counts_for_a_session_that_is_taken_up_late: "doubt-among-two-clocks", 150 s, Lan, 9306293, 3 machines;
     best_effort_recovers_from_a_session_without_devices: "left-out-iterate", 300 s, Radio, 30150 => BestEffort;
 }

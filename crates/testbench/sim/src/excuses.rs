@@ -1,0 +1,254 @@
+//! What only a fault can excuse, held against the faults that there were.
+//!
+//! A record does not say what failed, so `verify` lets any fault excuse a late apply or a fallback. Here each needs a
+//! fault at the right bus and time. `docs/study/simulation.md` lists what is excused then.
+
+use crate::{Options, Summary, Verdict};
+use feederwide_faults::{DiskDamage, Effect};
+use feederwide_grid::{Network, Tree};
+use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{BusId, Session};
+use feederwide_record::{Breach, EventRow, Kind, Promise, Record};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+const DEADLINE_S: f64 = DEADLINE.as_secs_f64();
+
+/// A fault's effects are over this long after it has ended: timers have run out, and shards have been handed back.
+const AFTERMATH_S: f64 = 60.0;
+
+/// One fault at one bus, with the times that it really had.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Spell {
+    pub(crate) bus: usize,
+    pub(crate) span_s: Range<f64>,
+    pub(crate) effect: Effect,
+}
+
+impl Spell {
+    fn bears_on(&self, span_s: &Range<f64>) -> bool {
+        self.span_s.start <= span_s.end && span_s.start < self.span_s.end + AFTERMATH_S
+    }
+
+    /// Whether the bus may come out of it without its vote, or in another tree.
+    fn may_cost_a_vote(&self) -> bool {
+        match self.effect {
+            Effect::Kill { disk } => !matches!(disk, DiskDamage::Intact | DiskDamage::PowerLoss),
+            effect => matches!(effect, Effect::OldBundle { .. } | Effect::Switch {}),
+        }
+    }
+}
+
+pub(crate) struct Excuses<'a> {
+    pub network: &'a Network,
+    pub options: &'a Options,
+    pub summary: &'a Summary,
+    pub record: &'a Record,
+}
+
+impl Excuses<'_> {
+    /// The first thing of each kind that no fault excuses.
+    pub fn breaches(&self) -> impl Iterator<Item = Breach> {
+        let found =
+            [self.troubled_session(), self.stranded_bus(), self.dropped_setpoint(), self.lost_device()];
+        found.into_iter().flatten()
+    }
+
+    fn troubled_session(&self) -> Option<Breach> {
+        let trees = self.network.trees().iter().cycle();
+        let (outcome, _) = self.summary.sessions.iter().zip(trees).find(|(outcome, tree)| {
+            let issued_s = self.issued_s(outcome.session);
+            (outcome.outcome == Verdict::Late || outcome.in_doubt > 0)
+                && !self
+                    .spells(tree.buses.clone())
+                    .any(|spell| spell.bears_on(&(issued_s..issued_s + DEADLINE_S)))
+        })?;
+        Some(self.breach(
+            outcome.source,
+            outcome.session,
+            "was in doubt or applied late in a tree without a fault",
+        ))
+    }
+
+    /// Once its tree is calm, a bus applies the newest commit unless that, or a vote on its way to the centre, may be lost.
+    fn stranded_bus(&self) -> Option<Breach> {
+        let trees = self.network.trees().iter().cycle();
+        let mut late =
+            self.summary.sessions.iter().zip(trees).filter(|(one, _)| one.outcome == Verdict::Late);
+        late.find_map(|(outcome, tree)| {
+            let (session, issued_s) = (outcome.session, self.issued_s(outcome.session));
+            let span_s = issued_s..self.calm_at_s(tree, issued_s + DEADLINE_S);
+            let rows = || self.rows(tree.buses.clone()).filter(|(_, row)| row.time_s <= span_s.end);
+            let is_overtaken =
+                rows().any(|(_, row)| row.kind == Kind::Release && row.session > Some(session));
+            let has =
+                |bus, counts: &dyn Fn(&EventRow) -> bool| rows().any(|(at, row)| at == bus && counts(row));
+            let has_survivor =
+                tree.buses.clone().any(|bus| !has(bus, &|row| is_start(row) && row.time_s >= issued_s));
+            let is_recalled = rows().any(|(bus, row)| {
+                row.kind == Kind::Release
+                    && row.session == Some(session)
+                    && !self.may_have_lost_vote(bus, &span_s)
+            });
+            if is_overtaken
+                || !has_survivor
+                || !is_recalled
+                || !self.record.events.iter().any(|row| row.time_s > span_s.end)
+            {
+                return None;
+            }
+            let stranded = tree.buses.clone().find(|&bus| {
+                !has(bus, &|row| row.kind == Kind::Apply && row.session == Some(session))
+                    && !self.way_to_centre(tree, bus).any(|bus| self.may_have_lost_vote(bus, &span_s))
+            })?;
+            Some(self.breach(self.id(stranded), session, "had not applied it a minute after the last fault"))
+        })
+    }
+
+    fn dropped_setpoint(&self) -> Option<Breach> {
+        let mut applied = BTreeMap::new();
+        self.rows(0..self.network.sites().len()).find_map(|(bus, row)| {
+            let session = row.session?;
+            if row.kind == Kind::Apply {
+                applied.insert(bus, session);
+            }
+            let is_dropped = row.kind == Kind::Release && applied.remove(&bus) >= Some(session);
+            (is_dropped && !self.may_have_lost_vote(bus, &(self.issued_s(session)..row.time_s)))
+                .then(|| self.breach(row.bus, session, "dropped its setpoints, although its disk was sound"))
+        })
+    }
+
+    /// A device falls back, or is left out, only through a fault at its bus.
+    fn lost_device(&self) -> Option<Breach> {
+        let is_excused = |bus: usize, span_s| self.spells(bus..bus + 1).any(|spell| spell.bears_on(&span_s));
+        let left_out = || self.record.assumed.iter().filter(|row| row.device.is_some());
+        let needless = left_out().find(|row| {
+            let issued_s = self.issued_s(row.session);
+            !is_excused(self.index(row.bus), issued_s..issued_s + DEADLINE_S)
+        });
+        if let Some(row) = needless {
+            return Some(self.breach(row.bus, row.session, "left a device out, although it had no fault"));
+        }
+        self.record.fallbacks.iter().find_map(|row| {
+            let (bus, _) = self.network.devices()[self.network.device_index(row.device)?];
+            let span_s = row.time_s - self.options.devices.timing.revert.as_secs_f64()..row.time_s;
+            let what = format!(
+                "let device {} fall back at {:.3} s, although it had no fault",
+                row.device, row.time_s
+            );
+            (!is_excused(bus, span_s) && left_out().all(|out| out.device != Some(row.device)))
+                .then(|| self.breach(self.id(bus), Session(0), &what))
+        })
+    }
+
+    /// The first time from `from_s` on at which no fault bears on the tree.
+    fn calm_at_s(&self, tree: &Tree, from_s: f64) -> f64 {
+        let pending = self.spells(tree.buses.clone()).filter(|spell| spell.bears_on(&(from_s..from_s)));
+        let until_s = pending.map(|spell| spell.span_s.end + AFTERMATH_S).reduce(f64::max);
+        until_s.map_or(from_s, |until_s| self.calm_at_s(tree, until_s))
+    }
+
+    /// With standbys, any start may be from copies that lack it.
+    fn may_have_lost_vote(&self, bus: usize, span_s: &Range<f64>) -> bool {
+        let is_own = |spell: &&Spell| spell.bus == bus && spell.bears_on(span_s);
+        let is_takeover =
+            |row: &EventRow| self.options.failover && is_start(row) && span_s.contains(&row.time_s);
+        self.summary.spells.iter().filter(is_own).any(Spell::may_cost_a_vote)
+            || self.rows(bus..bus + 1).any(|(_, row)| is_takeover(row))
+    }
+
+    fn way_to_centre(&self, tree: &Tree, bus: usize) -> impl Iterator<Item = usize> {
+        let to_source = |bus| {
+            let parent =
+                |&bus: &usize| Some(self.network.links(bus)[self.network.sites()[bus].parent_port()?].0);
+            Vec::from_iter(std::iter::successors(Some(bus), parent))
+        };
+        let (mut own, mut centres) = (to_source(bus), to_source(tree.centre));
+        let mut fork = None;
+        while own.last().is_some() && own.last() == centres.last() {
+            fork = own.pop().and(centres.pop());
+        }
+        own.into_iter().chain(fork).chain(centres)
+    }
+
+    /// Those that can bear on these `buses`. With standbys a lease rests on other machines, so that is all.
+    fn spells(&self, buses: Range<usize>) -> impl Iterator<Item = &Spell> {
+        self.summary.spells.iter().filter(move |spell| self.options.failover || buses.contains(&spell.bus))
+    }
+
+    fn rows(&self, buses: Range<usize>) -> impl Iterator<Item = (usize, &EventRow)> {
+        let rows = self.record.events.iter().map(|row| (self.index(row.bus), row));
+        rows.filter(move |(bus, _)| buses.contains(bus))
+    }
+
+    fn issued_s(&self, session: Session) -> f64 {
+        self.options.period.as_secs_f64() * (f64::from(session.0) - 1.0)
+    }
+
+    fn index(&self, bus: BusId) -> usize {
+        self.network.bus_index(bus).expect("the record is of this case")
+    }
+
+    fn id(&self, bus: usize) -> BusId {
+        self.network.sites()[bus].bus
+    }
+
+    fn breach(&self, bus: BusId, session: Session, what: &str) -> Breach {
+        let source = self.network.trees()[self.network.tree_of(self.index(bus))].source;
+        Breach { promise: Promise::SafeFailure, source, session, detail: format!("bus {bus} {what}") }
+    }
+}
+
+fn is_start(row: &EventRow) -> bool {
+    row.kind == Kind::Restart && row.reason.as_deref() != Some("pause")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Faults, Trial, trial};
+    use feederwide_grid::generate::{Recipe, generate};
+
+    /// What is found in a run with one fault in session 2, once `change` has tampered with it.
+    fn found(fault: &str, change: impl Fn(&mut Trial)) -> String {
+        let case =
+            generate(&Recipe { buses: 12, depth: 4, sessions: 3, start_hour: 12.0, ..Recipe::default() })
+                .unwrap();
+        let bus = case.sites().iter().rfind(|site| !site.devices.is_empty()).unwrap().bus;
+        let script =
+            format!("[[fault]]\nsession = 2\nwho = {{ buses = [{bus}] }}\n{}", fault.replace("; ", "\n"));
+        let options = Options { faults: Faults::Scripted(script.parse().unwrap()), ..Options::default() };
+        let mut trial = trial(&case, &options).unwrap();
+        assert_eq!(trial.findings, []);
+        change(&mut trial);
+        let Trial { summary, record, .. } = &trial;
+        let excuses = Excuses { network: case.network(), options: &options, summary, record };
+        excuses.breaches().map(|breach| breach.detail).collect()
+    }
+
+    const PAUSE: &str = "on = 'release'; for_s = 100; do = { kind = 'pause' }";
+    const LOSS: &str = "for_s = 100; do = { kind = 'unreachable' }";
+    const KILL: &str = "after_s = 100; for_s = 50; do = { kind = 'kill' }";
+
+    #[test]
+    fn a_fault_excuses_nothing_at_another_time_or_bus() {
+        let later =
+            |trial: &mut Trial| trial.summary.spells.iter_mut().for_each(|spell| spell.span_s = 500.0..510.0);
+        let elsewhere = |trial: &mut Trial| trial.summary.spells.iter_mut().for_each(|spell| spell.bus = 0);
+        assert!(found(PAUSE, later).contains("in a tree without a fault"));
+        assert!(found(LOSS, later).contains("left a device out"));
+        assert!(found(LOSS, elsewhere).contains("left a device out"));
+        assert!(found(KILL, elsewhere).contains("fall back"));
+    }
+
+    #[test]
+    fn a_sound_disk_excuses_no_lost_setpoints() {
+        let is_second_apply = |row: &EventRow| row.kind == Kind::Apply && row.session == Some(Session(2));
+        let never_applies = |trial: &mut Trial| trial.record.events.retain(|row| !is_second_apply(row));
+        assert!(found(PAUSE, never_applies).contains("a minute after the last fault"));
+        let releases = |trial: &mut Trial| {
+            trial.record.events.iter_mut().rfind(|row| is_second_apply(row)).unwrap().kind = Kind::Release
+        };
+        assert!(found(KILL, releases).contains("its disk was sound"));
+    }
+}
