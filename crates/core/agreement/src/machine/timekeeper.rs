@@ -73,7 +73,7 @@ impl<P: Payload> Agreement<P> {
             let shares_clock = machine.is_some() && machine == self.machine;
             let vote =
                 chosen.map(|cited| cited.id).filter(|&id| self.votes.find(commit.session, id).is_some());
-            if is_for_relay || (vote.is_some() && shares_clock) {
+            if is_for_relay || shares_clock {
                 if commit.session > self.outcomes.forgotten {
                     let (from, is_inside) = (Some(port), is_for_relay);
                     self.decision.get_or_insert(Decision { commit, tree, vote, from, is_inside });
@@ -92,9 +92,11 @@ impl<P: Payload> Agreement<P> {
     fn is_surely_in_time(&self, session: SessionId, now: Instant) -> bool {
         let may_be_old =
             self.open_sessions.has_missed(session) && !self.forecasts.provisional.contains(session);
-        let needs_own_clock = session <= self.heard_undated || !self.calendar.is_agreed();
-        let issued = self.open_sessions.issued(session).filter(|_| needs_own_clock);
-        let is_old = issued.is_some_and(|issued| self.calendar.by_own_clock(issued).age(now) >= DEADLINE);
+        let has_restarted =
+            session <= self.heard_undated || self.watermark.is_some_and(|own| own.may_have_voted_in(session));
+        let issued = self.open_sessions.issued(session).unwrap_or(session.issued());
+        let is_old = (has_restarted || !self.calendar.is_agreed())
+            && self.calendar.by_own_clock(issued).age(now) >= DEADLINE;
         self.open_sessions.is_in_time(session, now + CLOCK_SLACK) && !may_be_old && !is_old
     }
 

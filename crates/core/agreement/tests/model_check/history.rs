@@ -146,12 +146,9 @@ impl History {
             buses_in(story.members).all(|bus| story.converged.contains(&(bus, plan.setpoints[bus])))
         });
         let (failed, is_late) = (story.failed, story.late.contains(&commit.candidate));
-        // A timekeeper that has restarted may believe a paused centre, and may have forgotten its own report.
-        self.demand(!is_late || self.restarted != 0, Promise::FailedForGood);
-        let has_failed = failed & !if is_late { self.restarted } else { 0 } != 0;
         self.demand(is_only, Promise::DecidedOnce);
         self.demand(is_certified, Promise::Certified);
-        self.demand(!has_failed, Promise::FailedForGood);
+        self.demand(failed == 0 && !is_late, Promise::FailedForGood);
     }
 
     pub fn demand(&mut self, holds: bool, promise: Promise) {

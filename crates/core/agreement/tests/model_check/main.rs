@@ -97,6 +97,7 @@ keeps_every_promise! {
     a_paused_centre_and_its_neighbour: CHAIN_OF_3 { machine: 0b011, pause: true, slow_disks: true };
     a_paused_timekeeper: CHAIN_OF_3 { machine: 0b001, pause: true };
     a_pause_and_a_lost_disk: CHAIN_OF_3 { machine: 0b010, pause: true, restarts: 1, lossy_disks: true };
+    a_paused_relay_that_has_lost_its_disk: CHAIN_OF_3 { machine: 0b011, pause: true, restarts: 1, lossy_disks: true, broadcast: true };
     a_relay_and_a_lost_disk: CHAIN_OF_4 { machine: 0b0111, restarts: 1, lossy_disks: true };
     a_relay_in_overlapping_sessions: CHAIN_OF_3 { machine: 0b011, sessions: 2 };
     a_lost_shard: CHAIN_OF_3 { shard: 0b011, history: 1, restarts: 1, lossy_disks: true, takeovers: true };
