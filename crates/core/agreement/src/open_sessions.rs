@@ -76,6 +76,8 @@ struct Entry<O> {
     passed_over: bool,
     /// Whether a namesake may be committed, so that `failed` would be untrue of its number.
     has_namesake: bool,
+    /// Whether the bus may have been in another tree then, and has no disk to tell. That one may have committed it.
+    may_be_foreign: bool,
 }
 
 impl<O: Copy> Entry<O> {
@@ -92,6 +94,7 @@ impl<O: Copy> Entry<O> {
             failed: None,
             passed_over: false,
             has_namesake: false,
+            may_be_foreign: false,
         }
     }
 
@@ -112,8 +115,12 @@ impl<O: Copy> Entry<O> {
     fn failure(&self, is_covered: bool) -> Option<Reason<O>> {
         let superseded = (self.passed_over && is_covered).then_some(Reason::Superseded);
         let vetoed = (self.part == Part::NoVote).then(|| self.blocker.unwrap_or(Reason::OutOfTime));
-        let reason = self.failed.or(superseded).or(vetoed).filter(|_| !self.has_namesake)?;
+        let reason = self.failed.or(superseded).or(vetoed).filter(|_| !self.may_be_committed_elsewhere())?;
         Some(reason.in_hindsight(self.blocker))
+    }
+
+    fn may_be_committed_elsewhere(&self) -> bool {
+        self.has_namesake || self.may_be_foreign
     }
 
     fn ends_at(&self) -> Instant {
@@ -123,7 +130,7 @@ impl<O: Copy> Entry<O> {
     /// When it is to be reported as in doubt, if ever. A bus that `may_have_copy` cannot speak for that one's votes.
     fn doubt_due(&self, may_have_copy: bool) -> Option<Instant> {
         match self.part {
-            _ if may_have_copy || self.has_namesake => Some(self.ends_at()),
+            _ if may_have_copy || self.may_be_committed_elsewhere() => Some(self.ends_at()),
             Part::Voted => Some(self.ends_at()),
             Part::Unknowable(until) => Some(until),
             Part::Unknown | Part::NoVote => None,
@@ -165,7 +172,16 @@ impl<O: Copy> Entry<O> {
         self.review_part(now, *known, issued);
         self.has_namesake |=
             [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
-        if self.part == Part::Unknown && past.watermark.is_none() && past.sole.is_none() {
+        let is_forgotten = past.was_blank && !calendar.is_fresh(issued.unwrap_or(session.issued()), now);
+        let named = if self.trees.is_empty() { past.version.as_slice() } else { &self.trees };
+        let is_other =
+            |view: Fingerprint| !named.is_empty() && !named.iter().any(|&tree| view.has_buses_of(tree));
+        self.may_be_foreign = is_forgotten && past.view.is_some_and(is_other);
+        // Only the whole tree's fingerprint tells, so the bus waits for that unless a neighbour is down.
+        let awaits_view = is_forgotten
+            && self.forecast < Forecast::OnRecord
+            && !blocker.is_some_and(|why| why.is_silence());
+        if (self.part == Part::Unknown || awaits_view) && past.watermark.is_none() && past.sole.is_none() {
             return true;
         }
         if now >= self.ends_at() && self.deadline == Deadline::Ahead {
@@ -317,9 +333,9 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().any(|entry| entry.forecast == Forecast::Received && entry.issued < Some(booted))
     }
 
-    /// Whether `session` is open, and a namesake of it may be committed.
-    pub fn has_namesake(&self, session: SessionId) -> bool {
-        self.entries.iter().any(|entry| entry.session == session && entry.has_namesake)
+    /// Whether `session` is open, and a namesake of it or another tree may have a commit.
+    pub fn may_be_committed_elsewhere(&self, session: SessionId) -> bool {
+        self.entries.iter().any(|entry| entry.session == session && entry.may_be_committed_elsewhere())
     }
 
     /// Whether `session` has passed its deadline unanswered.

@@ -168,6 +168,11 @@ pub(crate) struct Past {
     pub oldest_boot: Option<UnixTime>,
     /// The tree as the bus sees it, if it has heard of every boot in that.
     pub surveyed: Option<Fingerprint>,
+    /// Whether its disk did not tell which tree it had been in.
+    pub was_blank: bool,
+    /// The tree as it sees it once it has caught up, and the version that the current session belongs to.
+    pub view: Option<Fingerprint>,
+    pub version: Option<Fingerprint>,
     /// If a second copy of this bus may be running: the time until which none has.
     pub sole: Option<Instant>,
 }

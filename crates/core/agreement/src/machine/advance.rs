@@ -296,6 +296,9 @@ impl<P: Payload> Agreement<P> {
         let answers_so_far = || RecoveryReply::relayed(self.votes.session(), replies);
         Past {
             watermark: self.watermark,
+            was_blank: self.was_blank,
+            view: self.view(),
+            version: self.version,
             sole: self.sole,
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
             oldest_boot: self.boots(None).flatten().min(),

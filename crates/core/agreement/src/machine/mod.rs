@@ -42,6 +42,8 @@ pub struct Agreement<P: Payload> {
     calendar: Calendar,
     /// The newest session that the bus heard of before it first knew the tree's time.
     heard_undated: SessionId,
+    /// Whether the disk did not tell which tree the bus had been in.
+    was_blank: bool,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`set_sole`](Self::set_sole).
@@ -120,6 +122,7 @@ impl<P: Payload> Agreement<P> {
             machine: None,
             calendar: Calendar::new(Clocks::default(), now),
             heard_undated: SessionId(0),
+            was_blank: commit_record.tree.is_none() && votes.latest().is_none(),
             watermark: None,
             sole: None,
             session: SessionId(0),

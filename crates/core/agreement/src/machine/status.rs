@@ -57,7 +57,7 @@ impl<P: Payload> Agreement<P> {
     fn phase(&self) -> Phase {
         let session = self.session;
         let is_withheld = (self.sole.is_some() && self.open_sessions.contains(session))
-            || self.open_sessions.has_namesake(session);
+            || self.open_sessions.may_be_committed_elsewhere(session);
         if !self.is_caught_up() {
             Phase::Joining
         } else if session == SessionId(0) {

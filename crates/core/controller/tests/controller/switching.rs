@@ -1,8 +1,8 @@
 //! The network changes, and only the controllers whose sites change are restarted.
 
 use crate::feeder::{BUSES, Feeder};
-use feederwide_controller::{EventKind, Forecasts, Key};
-use feederwide_model::{BusId, Session};
+use feederwide_controller::{EventKind, Forecasts, Key, Phase};
+use feederwide_model::{BusId, Fingerprint, Session};
 
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
 const REWIRED: [(usize, &[u64]); 3] = [(3, &[2]), (4, &[0, 5]), (0, &[1, 4])];
@@ -96,6 +96,25 @@ fn a_bus_that_is_moved_does_not_make_its_new_tree_release_for_the_commit_of_its_
     let applied = (0..BUSES).map(|bus| feeder.status(bus).applied.map(|applied| applied.session.0));
     assert_eq!(Vec::from_iter(applied), [Some(2), None, None, Some(1), Some(1), None]);
     assert!(feeder.commits(3));
+}
+
+#[test]
+fn a_bus_that_is_moved_and_loses_its_disk_does_not_report_its_new_trees_failure() {
+    for (moved_after_s, has_forecast) in [(5.0, true), (5.0, false), (70.0, true), (70.0, false)] {
+        let mut feeder = two_trees();
+        let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+        feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+        feeder.offer_to_all_but(2, 3);
+        feeder.run(moved_after_s);
+        assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2]);
+        feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
+        switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+        feeder.watch(70.0, |feeder| assert_ne!(feeder.status(2).phase, Phase::Failed));
+        assert!(feeder.reported(2, EventKind::Failed, 2).is_none());
+        assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some());
+        feeder.named_trees = None;
+        assert!(feeder.commits(3));
+    }
 }
 
 #[test]
