@@ -55,19 +55,18 @@ impl Excuses<'_> {
     }
 
     fn troubled_session(&self) -> Option<Breach> {
-        let trees = self.network.trees().iter().cycle();
-        let (outcome, _) = self.summary.sessions.iter().zip(trees).find(|(outcome, tree)| {
-            let issued_s = self.issued_s(outcome.session);
-            (outcome.outcome == Verdict::Late || outcome.in_doubt > 0)
-                && !self
-                    .spells(tree.buses.clone())
-                    .any(|spell| spell.bears_on(&(issued_s..issued_s + DEADLINE_S)))
-        })?;
-        Some(self.breach(
-            outcome.source,
-            outcome.session,
-            "was in doubt or applied late in a tree without a fault",
-        ))
+        let is_excused = |bus, session, until_s: f64| {
+            let (tree, issued_s) =
+                (&self.network.trees()[self.network.tree_of(self.index(bus))], self.issued_s(session));
+            let span_s = issued_s..until_s.max(issued_s + DEADLINE_S);
+            self.spells(tree.buses.clone()).any(|spell| spell.bears_on(&span_s))
+        };
+        let late = self.summary.sessions.iter().filter(|one| one.outcome == Verdict::Late);
+        let doubts = self.record.events.iter().filter(|row| row.kind == Kind::InDoubt);
+        let (bus, session, _) = (late.map(|one| (one.source, one.session, 0.0)))
+            .chain(doubts.filter_map(|row| Some((row.bus, row.session?, row.time_s))))
+            .find(|&(bus, session, until_s)| !is_excused(bus, session, until_s))?;
+        Some(self.breach(bus, session, "was in doubt or applied late in a tree without a fault"))
     }
 
     /// Once its tree is calm, a bus applies the newest commit unless that, or a vote on its way to the centre, may be lost.

@@ -118,6 +118,35 @@ fn a_bus_that_is_moved_and_loses_its_disk_does_not_report_its_new_trees_failure(
 }
 
 #[test]
+#[should_panic(expected = "its old tree has applied")]
+fn known_issue_a_moved_bus_without_a_disk_believes_its_new_tree_after_a_second_restart() {
+    let mut feeder = two_trees();
+    feeder.offer_to_all_but(2, 3);
+    feeder.run(70.0);
+    feeder.buses[2].disk.clear();
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.run(5.0);
+    feeder.restart(2);
+    feeder.run(70.0);
+    assert!(feeder.reported(2, EventKind::Failed, 2).is_none(), "its old tree has applied that session");
+}
+
+#[test]
+#[should_panic(expected = "never reports")]
+fn known_issue_a_moved_bus_is_silent_about_an_earlier_forecast_that_it_gets_after_the_change() {
+    let mut feeder = two_trees();
+    let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+    feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+    feeder.offer_to_all_but(2, 2);
+    feeder.run(5.0);
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.offer(2, [2]);
+    feeder.run(130.0);
+    let kinds = [EventKind::Failed, EventKind::InDoubt];
+    assert!(kinds.iter().any(|&kind| feeder.reported(2, kind, 2).is_some()), "it never reports the session");
+}
+
+#[test]
 fn neither_news_of_the_tree_nor_iterates_go_round_a_ring_for_ever() {
     let mut feeder = Feeder::after(1);
     switch(&mut feeder, &[(0, &[1, 5]), (5, &[0, 4])]);

@@ -139,6 +139,40 @@ fn known_issue_a_session_that_only_joining_buses_knew_of_is_not_reported_in_time
     assert!(reports.any(|row| row.time_s < 400.0), "no bus reports it in time");
 }
 
+#[test]
+#[should_panic(expected = "gave up early")]
+fn known_issue_one_slow_commit_costs_a_deep_tree_its_next_session() {
+    let recipe = Recipe {
+        buses: 200,
+        depth: 199,
+        shape: Shape::Chain,
+        sessions: 3,
+        start_hour: 2.0,
+        ..Recipe::default()
+    };
+    let (case, slow) = (generate(&recipe).unwrap(), "'delay', by_s = 2.4, jitter_s = 1");
+    let after_s = crate::unchecked(&case, &Options::default()).1.sessions[1].decided_s.unwrap() + 1.0;
+    let fault = script(&format!("session = 2; who = 'all'; after_s = {after_s}; for_s = 250"), slow);
+    assert_eq!(
+        crate::unchecked(&case, &with_script(&fault)).1.sessions[2].reason,
+        None,
+        "the centre gave up early"
+    );
+}
+
+/// Both clocks of every machine stand still from just after the forecast.
+#[test]
+#[should_panic(expected = "after its forecast was issued")]
+fn known_issue_a_tree_whose_clocks_all_stand_still_commits_late() {
+    let stop = |effect| script("session = 2; who = 'all'; after_s = 0.01; for_s = 100", effect);
+    let behind =
+        script("session = 2; who = 'all'; after_s = 0.01; for_s = 200", "'wall_clock', ahead_s = -100");
+    passed(
+        &chain(4, 3),
+        &with_script(&[stop("'pause'"), stop("'clock_step', by_s = -100"), behind].concat()),
+    );
+}
+
 /// Only the paused bus 3 recalls the commit. The others have saved an old bundle's tree as theirs.
 #[test]
 fn a_commit_that_is_set_aside_does_not_look_passed_over() {

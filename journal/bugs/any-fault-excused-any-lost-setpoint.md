@@ -1,0 +1,12 @@
+# Any fault excused any lost setpoint
+
+K6 and K10. The sweep and `verify` had one flag for a whole run, so any fault excused any late apply, doubt, fallback or device that was left out. A crash at any time, even a later one,
+excused a release without a commit, and the end of a pause counted as a restart. That hid K4 and K40. The manual pointed to a list of these excuses that did not exist.
+
+**Fix.** The sweep holds each against the faults that there were, by bus and time (`sim/src/excuses.rs`). `verify` excuses a release only after a restart since that apply, and takes a pause for a restart only at a bus that has not voted since its start.
+The model check has lost its excuses for a late commit and for a failed one after a pause. [The manual](../../docs/study/simulation.md#what-the-checks-excuse) lists what remains.
+
+**Two seeds.** In 9306293 one of two clocks was wrong, which the guarantees allow to cause doubt. The check looked for that only in the session's first minute, and the tree had taken it up after 173 s.
+It now also looks at the minute before the doubt (`kept::a_wrong_clock_counts_for_a_session_that_is_taken_up_late`). The script of 8287754 has its rows since sessions are ordered by their times of issue.
+
+**Tests.** Those in `excuses.rs`, and `setpoints_are_kept_until_a_newer_commit` and `doubt_without_a_vote_needs_...` in the record's.
