@@ -9,4 +9,7 @@ The model check has lost its excuses for a late commit and for a failed one afte
 **Two seeds.** In 9306293 one of two clocks was wrong, which the guarantees allow to cause doubt. The check looked for that only in the session's first minute, and the tree had taken it up after 173 s.
 It now also looks at the minute before the doubt (`kept::a_wrong_clock_counts_for_a_session_that_is_taken_up_late`). The script of 8287754 has its rows since sessions are ordered by their times of issue.
 
+In seed 43002368 no forecast was on record promptly, so `verify` dated the session too late, and missed that every bus had restarted since. The simulator now tells it when the first was issued
+(`kept::a_session_is_dated_rightly_although_...`).
+
 **Tests.** Those in `excuses.rs`, and `setpoints_are_kept_until_a_newer_commit` and `doubt_without_a_vote_needs_...` in the record's.

@@ -64,6 +64,7 @@ impl Circumstances {
         let recorded = Allowances::read(record)?;
         Ok(Allowances {
             undatable: recorded.undatable,
+            first_issue_s: recorded.first_issue_s,
             best_effort: self.best_effort || recorded.best_effort,
             disturbed: recorded.disturbed,
             faults: self.faults || recorded.faults,

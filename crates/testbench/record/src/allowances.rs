@@ -26,6 +26,9 @@ pub struct Allowances {
     pub clock_error_s: f64,
     /// The time from one forecast to the next. It dates a forecast that reached every bus late.
     pub period_s: f64,
+    /// When session 1 was issued, if that is known. It dates them all, even if none was put on record promptly.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_issue_s: Option<f64>,
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
     /// The sessions in which a wall clock was wrong, while takeovers had left too few hosts to outvote it, or in which a
@@ -60,6 +63,7 @@ impl Default for Allowances {
             min_delay_s: 0.05,
             clock_error_s: 0.0,
             period_s: 300.0,
+            first_issue_s: None,
             withheld: Vec::new(),
             undatable: Vec::new(),
             stopped_clocks: Vec::new(),

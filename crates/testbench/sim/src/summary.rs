@@ -48,6 +48,7 @@ impl Summary {
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
+            first_issue_s: Some(0.0),
             undatable: self.undatable.clone(),
             withheld: withheld.map(|session| session.session).collect(),
             stopped_clocks: self.stopped_clocks.clone(),

@@ -44,6 +44,18 @@ fn known_issue_a_session_is_written_off_while_a_tree_without_a_commit_is_joining
     }
 }
 
+#[test]
+fn a_session_is_dated_rightly_although_no_forecast_was_on_record_promptly() {
+    let options = Options {
+        period: Duration::from_secs(2),
+        links: Profile::Radio,
+        seed: 43002368,
+        ..Options::default()
+    };
+    let (case, options) = read("no-prompt-forecast", options);
+    checked(&case, &options);
+}
+
 recovers! {
     a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
     the_cost_is_proved_after_a_skewed_clock: "skewed-clock", 150 s, Field, 13006;
