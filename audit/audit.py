@@ -98,15 +98,15 @@ def aimed(seed):
 
 # Each kind of trial: for how many seeds it is run by default, and the trials of one seed.
 KINDS = {
-    "small": (12, lambda seed: [small(seed)]),
-    "sprints": (3, lambda seed: [Sprint(seed, *cycle([(30, 8), (120, 4), (600, 6)], seed), "lan", 21, 4)]),
+    "small": (30, lambda seed: [small(seed)]),
+    "sprints": (6, lambda seed: [Sprint(seed, *cycle([(30, 8), (120, 4), (600, 6)], seed), "lan", 21, 4)]),
     "large": (1, lambda seed: [kind(seed, 12_000, 10, "lan", 7, 12) for kind in (Trial, Sprint)]),
-    "fleets": (4, lambda seed: [with_standbys(FleetTrial, seed, FLEET_ROUNDS)]),
-    "drills": (6, lambda seed: [with_standbys(Drills, seed, 5)]),
-    "groups": (2, lambda seed: [GroupDrills(seed, *FLEET_SIZES[seed % 2], cycle(LINKS, seed), 4)]),
+    "fleets": (8, lambda seed: [with_standbys(FleetTrial, seed, FLEET_ROUNDS)]),
+    "drills": (12, lambda seed: [with_standbys(Drills, seed, 5)]),
+    "groups": (4, lambda seed: [GroupDrills(seed, *FLEET_SIZES[seed % 2], cycle(LINKS, seed), 4)]),
     "slow": (2, lambda seed: [SlowFleet(2 * seed, *FLEET_SIZES[seed % 2], "lan", 0)]),
-    "soft": (4, softly),
-    "taps": (2, commanded),
+    "soft": (6, softly),
+    "taps": (3, commanded),
     "aimed": (1, aimed),
     "unbalanced": (3, lambda seed: [small(seed, "unbalanced"), with_standbys(FleetTrial, seed, FLEET_ROUNDS, "unbalanced", "curves")]),
     "large-unbalanced": (1, lambda seed: [Trial(seed, 12_000, 10, "lan", 4, 40, ("unbalanced",))]),
