@@ -5,6 +5,8 @@ They take any value. Their revert timers never run out, so only a node can make 
 
 from dataclasses import dataclass
 
+NO_LIMIT = 1e300
+
 
 @dataclass
 class Device:
@@ -33,6 +35,8 @@ class Device:
             case {"Hold": [session, power, *_]}:
                 self.written, self.session, self.p, self.q = session, session, power["p"], power["q"]
                 return True
+            case {"Rehearse": _}:
+                return False
             case "Release":
                 self.session = None
                 return True
@@ -46,5 +50,6 @@ class Device:
         is_in_force = self.session is not None
         values = {"p": self.p, "curve": [{"v_pu": v_pu, "q": self.q} for v_pu in (0.9, 1.0, 1.0, 1.1)]}
         contents = dict(timer_s=self.timer_s, values=values, is_in_force=is_in_force, is_whole=is_in_force, position=0)
-        resolution = dict(p=None, q=None, lacks_curves=True)
-        return {"Ok": dict(contents=contents, resolution=resolution, lacks_fallback=False, fallback_problem=None, is_local=False)}
+        capability = dict(p_min=-NO_LIMIT, p_max=NO_LIMIT, q_min=-NO_LIMIT, q_max=NO_LIMIT, s_max=NO_LIMIT)
+        resolution = dict(p=None, q=None, lacks_curves=True, capability=capability)
+        return {"Ok": dict(contents=contents, resolution=resolution, lacks_fallback=False, reading_time=dict(secs=0, nanos=0), is_local=False)}

@@ -7,7 +7,7 @@ import struct
 import time
 from dataclasses import dataclass
 
-READ, WRITE_ONE, ILLEGAL_ADDRESS = 3, 6, 2
+READ, WRITE_ONE, ILLEGAL_ADDRESS, UNIMPLEMENTED = 3, 6, 2, 0xFFFF
 # The first registers of the bodies of models 704 (controls), 702 (ratings) and 705 (volt-var), and their lengths.
 CONTROLS, CONTROLS_LENGTH = 40004, 65
 RATINGS, RATINGS_LENGTH = CONTROLS + CONTROLS_LENGTH + 2, 50
@@ -29,6 +29,10 @@ LIMIT_AFTER_TIMER, LIMIT_SCALE, REAL_SCALE, REACTIVE_SCALE = 14, 52, 53, 55
 RAMP, W_MAX, W_MAX_SCALE, VA_MAX, VA_MAX_SCALE = 47, 24, 43, 29, 45
 # Offsets in model 705, and in each of its three curves. The first of those is the active one.
 ADOPT, CURVE_TIMER, CURVE_AFTER_TIMER, CORNERS = 1, 5, 9, 10
+# Its width, in steps of voltage. That of a fallback curve is all of its bus's band.
+DEAD_BAND = 80
+# Writing 1 to one of these restarts its timer.
+SWITCHES = {VOLT_VAR, *(CONTROLS + function.enable for function in (LIMIT, REAL, REACTIVE))}
 
 
 class Device:
@@ -37,7 +41,7 @@ class Device:
     def __init__(self, id, s_max_mw, scale, has_curves, on_change):
         self.id, self.scale, self.on_change = id, scale, on_change
         self.w_max_scale = max(4, math.ceil(math.log10(s_max_mw * 1e6)))
-        controls, ratings = [0] * CONTROLS_LENGTH, [0] * RATINGS_LENGTH
+        controls, ratings = [0] * CONTROLS_LENGTH, [UNIMPLEMENTED] * RATINGS_LENGTH
         controls[LIMIT_SCALE], controls[REAL_SCALE], controls[REACTIVE_SCALE] = (sf & 0xFFFF for sf in (-2, scale, scale))
         ratings[W_MAX], ratings[W_MAX_SCALE] = 1, self.w_max_scale
         va_scale = math.ceil(math.log10(s_max_mw * 1e6 / 60_000))
@@ -57,14 +61,14 @@ class Device:
         return struct.unpack(">i", struct.pack(">HH", self._word(offset), self._word(offset + 1)))[0]
 
     def _state(self):
-        """In MW and Mvar. Each is None while its function is disabled. A curve whose middle is one point has that as its `q`."""
+        """In MW and Mvar. Each is None while its function is disabled. A session's curve has its dead band's as its `q`."""
         p, q = (self._long(f.value) * 10.0 ** (self.scale - 6) if self._word(f.enable) else None for f in (REAL, REACTIVE))
         cap = self._word(LIMIT.value) * 10.0 ** (self.w_max_scale - 10) if self._word(LIMIT.enable) else None
         curve = None
         if self.registers.get(VOLT_VAR):
             corners = struct.unpack(">8h", struct.pack(">8H", *self._curve(1)[CORNERS:]))
             curve = [[v / 1e4 for v in corners[::2]], [var * self.var_step for var in corners[1::2]]]
-            q = curve[1][1] if corners[2:4] == corners[4:6] else q
+            q = curve[1][1] if corners[4] - corners[2] <= DEAD_BAND and corners[3] == corners[5] else q
         return dict(p=p, q=q, cap=cap, curve=curve, ramp=self._word(RAMP))
 
     def _curve(self, number):
@@ -87,10 +91,10 @@ class Device:
     def write(self, address, words):
         self.registers.update(enumerate(words, address))
         for function in (LIMIT, REAL, REACTIVE):
-            if address == CONTROLS + function.enable:
+            if address <= CONTROLS + function.enable < address + len(words):
                 if timer := self.timers.pop(function, None):
                     timer.cancel()
-                if words[0] and (seconds := self._long(function.timer)):
+                if self._word(function.enable) and (seconds := self._long(function.timer)):
                     self.timers[function] = asyncio.get_running_loop().call_later(seconds, self._revert, function)
         if address == VOLT_VAR:
             self._restart_curve_timer()
