@@ -7,7 +7,7 @@ from itertools import pairwise
 import checks
 from checks import DEADLINE_S, GRACE_S, are_same, must_be_applied
 
-from . import markers
+from . import markers, modbus
 
 UNCHANGED = [
     "every_bus_voted", "limits_hold", "decided_in_time", "failed_means_never_committed", "doubt_needs_a_vote",
@@ -60,13 +60,30 @@ def devices_never_go_back(record):
         reached[change["bus"]] = max(reached[change["bus"]], min(sessions or [0]))
 
 
+def is_held_over(record, write):
+    """Whether this only renews a timer, by the host that wrote to the device last."""
+    if write["address"] not in modbus.SWITCHES or write["words"] != [1]:
+        return False
+    writers = [one["node"] for one in record.writes_to[write["device"]] if one["time"] < write["arrived"] - GRACE_S and one["address"] not in modbus.SWITCHES]
+    changes = (change for change in record.history[write["device"]] if change["node"] == write["node"] and change["cause"] == "write")
+    return writers[-1:] == [write["node"]] and not any(0 <= change["time"] - write["time"] < 0.01 for change in changes)
+
+
 @check
 def only_the_holder_acts(record):
-    """Once another host has gained a lease, its former holder writes nothing, reports nothing and shows no status."""
-    acts = [(write["arrived"] - GRACE_S, write["arrived"], write["node"], record.bus_of[write["device"]], "wrote") for write in record.notes["write"]]
-    acts += [(time, time, node, bus, "reported") for time, node, bus in record.reports]
+    """Once another host has gained a lease, its former holder writes nothing, reports nothing and shows no status.
+
+    One that cannot know of its successor may hold over. One that has just woken may still speak, and the other checks judge what it says.
+    """
+    writes = (write for write in record.notes["write"] if not is_held_over(record, write))
+    acts = [(write["arrived"] - GRACE_S, write["arrived"], write["node"], record.bus_of[write["device"]], "wrote") for write in writes]
+    acts += [(time, time, node, bus, "reported") for time, node, bus in record.reports if not record.is_woken(node, bus, time)]
     for bus, views in record.views.items():
-        acts += [(view.last_asked, max(view.first_answered, view.last_asked + GRACE_S), view.node, bus, "showed a status") for view in views]
+        for view in views:
+            start, end = view.last_asked, max(view.first_answered, view.last_asked + GRACE_S)
+            is_doubt = view.phase == "in_doubt" and not view.applied and record.may_be_cut_off(view.node, start)
+            if not is_doubt and not record.is_woken(view.node, bus, max(view.first_answered, view.last_asked)):
+                acts.append((start, end, view.node, bus, "showed a status"))
     for start, end, node, bus, verb in acts:
         if node not in record.holders(bus, start, end):
             yield f"host {node} {verb} for bus {bus} at {end:.3f}, when host {record.holders(bus, end, end)} had its lease"
@@ -182,7 +199,7 @@ def votes_rest_on_a_posted_forecast(record):
 
 @check
 def status_shows_the_commit(record):
-    """With the devices that it leaves out and the forecast that it rests on, and never one that the devices have passed."""
+    """With the devices that it leaves out and the forecast that it rests on, and never one that the devices have passed, unless it has just woken."""
     for bus, views in record.views.items():
         for view in (view for view in views if view.applied):
             vote = record.chosen.get(view.applied, {}).get(bus)
@@ -190,5 +207,6 @@ def status_shows_the_commit(record):
             is_true = vote and are_same(view.setpoints, record.plans[view.applied][bus])
             if not is_true or (view.left_out, view.is_provisional) != (left_out, vote.get("is_provisional", False)):
                 yield f"host {view.node} showed for bus {bus} what session {view.applied} did not commit"
-            if any((order["session"] or 0) > view.applied and order["time"] < view.last_asked for order in record.orders[bus]):
+            is_passed = any((order["session"] or 0) > view.applied and order["time"] < view.last_asked for order in record.orders[bus])
+            if is_passed and not record.is_woken(view.node, bus, view.last_asked):
                 yield f"host {view.node} showed session {view.applied} for bus {bus}, whose devices had a newer one"

@@ -51,7 +51,8 @@ class FleetRecord(Record):
             self._read_leases(int(path.stem[1:]), path)
         for gains in self.gains.values():
             gains.sort()
-        self._set_aside_the_woken()
+        self.pauses = {node: self.faults_between(node, 0, math.inf, "pause") * ("halting" in self.features) for node in self.candidates}
+        self._find_strays()
         self.excuse_mended_strays()
         marked = (change for change in self.notes["device"] if markers.is_marker(change["device"]))
         self.notes["order"] = [change | dict(session=markers.session_of(change["p"])) for change in marked]
@@ -72,25 +73,17 @@ class FleetRecord(Record):
         """The pause with stopped clocks that this machine was in, or had only just woken from."""
         return next((pause for pause in reversed(self.pauses[node]) if pause["time"] <= time <= pause["ended"] + LEASE_S + GRACE_S), None)
 
-    def _set_aside_the_woken(self):
-        """What docs/operate/guarantees.md allows a machine that has lost its lease in such a pause: a false status and log, and `strays`."""
-        self.pauses = {node: self.faults_between(node, 0, math.inf, "pause") * ("halting" in self.features) for node in self.candidates}
+    def is_woken(self, node, bus, time):
+        """Whether this machine has lost the bus's lease in such a pause, and cannot know that yet."""
+        return bool(self.pause_of(node, time)) and node not in self.holders(bus, time, time)
 
-        def is_woken(node, bus, time):
-            return bool(self.pause_of(node, time)) and node not in self.holders(bus, time, time)
-
-        for bus, views in self.views.items():
-            for view in (view for view in views if is_woken(view.node, bus, max(view.first_answered, view.last_asked))):
-                view.last_asked = self.pause_of(view.node, max(view.first_answered, view.last_asked))["time"]
-            views[:] = [view for view in views if not is_woken(view.node, bus, view.first_answered)]
-        self.reports = [(time, node, bus) for time, node, bus in self.reports if not is_woken(node, bus, time)]
-        for events in (events for (_, kind), events in self.events.items() if kind == "failed"):
-            events[:] = [event for event in events if not is_woken(event["node"], event["bus"], event["time"])]
+    def _find_strays(self):
+        """The writes of woken machines, which `woken_holders_write_once` judges."""
         for change in self.notes["device"]:
-            change["is_stray"] = change["cause"] == "write" and is_woken(change["node"], change["bus"], change["time"])
+            change["is_stray"] = change["cause"] == "write" and self.is_woken(change["node"], change["bus"], change["time"])
         writes, self.notes["write"], self.strays = self.notes["write"], [], []
         for write in writes:
-            (self.strays if is_woken(write["node"], self.bus_of[write["device"]], write["arrived"]) else self.notes["write"]).append(write)
+            (self.strays if self.is_woken(write["node"], self.bus_of[write["device"]], write["arrived"]) else self.notes["write"]).append(write)
 
     def excuse_mended_strays(self):
         """Drops the changes in which a device holds the value of a stray write, if the holder put that right in time."""
@@ -118,6 +111,16 @@ class FleetRecord(Record):
         for change in self.notes["device"]:
             history[change["device"]].append(change)
         return history
+
+    @cached_property
+    def writes_to(self):
+        writes = defaultdict(list)
+        for write in self.notes["write"]:
+            writes[write["device"]].append(write)
+        return writes
+
+    def may_be_cut_off(self, node, time):
+        return bool(self.faults_between(node, time - LEASE_S, time)) or self.is_stormy(time, time)
 
     def state(self, device, time):
         before = [change for change in self.history[device] if change["time"] <= time]
