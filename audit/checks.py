@@ -186,7 +186,10 @@ def no_going_back(record):
 
 @check
 def confirmed_forecasts_survive(record):
-    """Unless its disk is damaged, a node never again shows an older forecast than one it has confirmed."""
+    """Unless its disk is damaged, a node never again shows an older forecast than one it has confirmed.
+
+    One that comes after its deadline shows only once the bus has learnt the tree's time.
+    """
     for node in set(record.node_of.values()):
         posts = [post for post in record.notes["post"] if (post["node"], post["status"]) == (node, 200)]
         damages = [fault["time"] for fault in record.faults[node] if fault["disk"] not in (None, "intact")]
@@ -194,8 +197,12 @@ def confirmed_forecasts_survive(record):
         for bus in (bus for bus, at in record.node_of.items() if at == node):
             for view in record.views[bus]:
                 for post, until in spans:
-                    if view.forecast < post["session"] and post["time"] < view.last_asked < until:
+                    if view.forecast < post["session"] and post["time"] < view.last_asked < until and not is_undated(record, post, view):
                         yield f"bus {bus} showed forecast {view.forecast} after confirming {post['session']}"
+
+
+def is_undated(record, post, view):
+    return view.phase == "joining" and post["time"] > record.issues[post["session"]]["time"] + DEADLINE_S
 
 
 @check

@@ -94,7 +94,7 @@ class Record:
         clocks = [note for note in self.notes["clock"] if note["node"] == int(path.stem[1:])]
 
         def put_right(stamp):
-            errors_s = [0, *(note["behind_s"] for note in clocks if note["time"] - note["behind_s"] - 0.01 <= int(stamp[0]) / 1e6)]
+            errors_s = [0, *(note["behind_s"] for note in clocks if note["time"] - note["behind_s"] - 0.001 <= int(stamp[0]) / 1e6)]
             return b"%d" % (int(stamp[0]) + errors_s[-1] * 1e6)
 
         with open(path, "rb") as logbook:
