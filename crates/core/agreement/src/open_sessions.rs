@@ -188,7 +188,9 @@ impl<O: Copy> Entry<O> {
             (self.deadline, self.blocker) = (Deadline::Passed, blocker);
         }
         let failure = self.failure(past.covers(session, issued));
-        let doubt_due = self.doubt_due(past.sole.is_some());
+        // It owes no word on another tree's session that had ended before its boot.
+        let had_ended = calendar.booted.is_some_and(|booted| booted - session.issued() >= DEADLINE);
+        let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| !(self.may_be_foreign && had_ended));
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));
         }

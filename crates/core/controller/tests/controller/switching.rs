@@ -111,7 +111,8 @@ fn a_bus_that_is_moved_and_loses_its_disk_does_not_report_its_new_trees_failure(
         switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
         feeder.watch(70.0, |feeder| assert_ne!(feeder.status(2).phase, Phase::Failed));
         assert!(feeder.reported(2, EventKind::Failed, 2).is_none());
-        assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some());
+        assert_eq!(feeder.status(2).phase, Phase::InDoubt);
+        assert_eq!(feeder.reported(2, EventKind::InDoubt, 2).is_some(), moved_after_s < 60.0);
         feeder.named_trees = None;
         assert!(feeder.commits(3));
     }
