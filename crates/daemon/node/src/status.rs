@@ -142,18 +142,24 @@ impl BusStatus {
     }
 }
 
+/// The time that a device has to take its order, and a regulator to get to its position, before that is shown.
+const TAKING_S: f64 = 5.0;
+const MOVING_S: f64 = 30.0;
+
 /// Says so if a device is not known to do what the proof of these setpoints counts on.
 fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
     let DeviceStatus { device, state, position, problem, .. } = status;
     if let Some(&committed) = applied.positions.get(&device.to_string()) {
-        let is_moving = *state == DeviceState::Unconfirmed && problem.is_none();
+        let is_moving = *state == DeviceState::Unconfirmed && problem.is_none() && applied.age_s < MOVING_S;
         (*position != Some(committed) && !is_moving)
             .then(|| format!("device {device} has not been found in position {committed}"))
     } else if applied.left_out.contains(device) {
         (applied.unsure_caps.contains(device))
             .then(|| format!("device {device} is left out, and may keep another cap than the proof assumes"))
     } else {
-        Some(format!("device {device} may not be following its setpoint: {}", problem.as_ref()?))
+        let is_late = *state != DeviceState::Following && applied.age_s >= TAKING_S;
+        let why = problem.as_deref().or(is_late.then_some("it has not taken that yet"))?;
+        Some(format!("device {device} may not be following its setpoint: {why}"))
     }
 }
 
@@ -193,5 +199,33 @@ impl Powers {
             highest_v_pu: voltages().reduce(f64::max),
             highest_loading_share: meters().flat_map(|meter| meter.loading_share).reduce(f64::max),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As when its writes wait for the lease.
+    #[test]
+    fn an_order_that_is_not_taken_voids_the_proof_although_no_visit_has_failed() {
+        let is_void = |device, state, age_s: f64| {
+            let applied = serde_json::json!({
+                "session": 4, "age_s": age_s, "is_provisional": false, "is_unproved": false,
+                "left_out": [1], "positions": {"2": 3},
+            });
+            let status = DeviceStatus {
+                device: DeviceId(device),
+                state,
+                position: Some(0),
+                ..DeviceStatus::default()
+            };
+            deviation(&serde_json::from_value(applied).unwrap(), &status).is_some()
+        };
+        for state in [DeviceState::Unconfirmed, DeviceState::Released] {
+            assert!(!is_void(0, state, 1.0) && is_void(0, state, 6.0) && !is_void(1, state, 6.0));
+        }
+        assert!(!is_void(0, DeviceState::Following, 600.0));
+        assert!(!is_void(2, DeviceState::Unconfirmed, 6.0) && is_void(2, DeviceState::Unconfirmed, 60.0));
     }
 }
