@@ -21,11 +21,11 @@ that has lost power. We tried four designs on five hosts, with the middle site l
 
 The standby does not wait if it has marked the device, if that was left out already, or if every other candidate has granted its lease.
 
-**Cost.** A site that is lost together with its devices now fails its tree's sessions for six minutes. After a takeover from a silent host, a release is confirmed up to 2 s later.
+**Cost.** A site that is lost together with its devices now fails its tree's sessions for six minutes. So does one device that is out of reach at a takeover, unless the last commit had left it out. After a takeover from a silent host, a release is confirmed up to 2 s later.
 In 400 seeds with standbys, curves and meters, 1,549 sessions were applied, against 1,557 a few commits before.
 
-**What remains.** After six minutes the devices fall back. The two cases cannot be told apart, so a hold without end would stop a tree for as long as any one site is lost, which is what standbys
+**What remains.** After six minutes the devices fall back, and so they do if the host restarts. The two cases cannot be told apart, so a hold without end would stop a tree for as long as any one site is lost, which is what standbys
 are there to prevent. The report is in the status and the metrics, but is no event in the log, since the bus has no controller.
 
 **Tests.** `in_a_split_network_every_bus_keeps_its_setpoints_and_reports_the_session`, `a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back`,
-and `known_issue_a_split_of_over_six_minutes_drops_the_setpoints`.
+`known_issue_a_split_of_over_six_minutes_drops_the_setpoints` and `known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints`.

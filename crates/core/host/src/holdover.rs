@@ -65,7 +65,10 @@ impl<T: Tap> Host<T> {
         let Some(Holdover { confirmed_at, is_renewing }) = shard.holdover else { return };
         let has_successor =
             shard.epoch().is_some() || self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
-        let is_over = has_successor || confirmed_at + HOLDOVER <= now;
+        // The monotonic clock of a paused virtual machine stands still, while a successor's wait runs on.
+        let is_time_over =
+            confirmed_at + HOLDOVER <= now || self.last_step.wall - shard.renewed_by_wall >= HOLDOVER;
+        let is_over = has_successor || is_time_over || !is_renewing;
         if is_over && is_renewing {
             shard.places.iter().for_each(|&place| self.buses[place].stop());
             out.push(Output::LeftDevices(shard.home));

@@ -44,7 +44,7 @@ pub struct Host<T = ()> {
     pub(crate) has_boots_pending: bool,
     pub(crate) has_seen_second_copy: bool,
     /// The clocks at the last step.
-    last_step: Now,
+    pub(crate) last_step: Now,
     /// When the wall clock last leapt ahead of the monotonic one, as it does when a virtual machine has been paused.
     pub(crate) woke_at: Option<Instant>,
     /// Other hosts' datagrams, which leave with the next review.
@@ -210,7 +210,7 @@ impl<T: Tap> Host<T> {
     pub fn step(&mut self, now: Now, out: &mut Vec<Output>) -> bool {
         let before = std::mem::replace(&mut self.last_step, now);
         if now.shows_pause_since(before) {
-            self.woke_at = Some(now.instant);
+            (self.woke_at, self.review_due) = (Some(now.instant), now.instant);
         }
         let now = self.corrected(now);
         if self.review_due <= now.instant {

@@ -8,7 +8,7 @@ use feederwide_model::{
     BusId, DeviceId, DeviceTiming, Fingerprint, HostId, Instant, Policy, Resolution, Session, UnixTime,
 };
 use feederwide_plant::{Mode, Registers};
-use feederwide_supervisor::Failure;
+use feederwide_supervisor::{Failure, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,7 +22,23 @@ pub struct Machine {
     pub is_cut: bool,
     /// The machines whose buses' devices it cannot reach.
     pub out_of_reach: BTreeSet<usize>,
+    /// For how long its monotonic clock has stood still.
+    lost: Duration,
+    /// How far its wall clock is behind.
+    pub wall_lag_s: f64,
+    is_paused: bool,
     writes: u64,
+}
+
+impl Machine {
+    fn new(config: Config, disk: BTreeMap<BusId, BTreeMap<Slot, Record>>) -> Self {
+        let (host, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes) = Default::default();
+        Self { config, host, disk, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes }
+    }
+
+    fn clock(&self, now: Instant) -> Instant {
+        Instant::from_micros(now.as_micros() - self.lost.as_micros() as u64)
+    }
 }
 
 pub struct Fleet {
@@ -58,9 +74,7 @@ impl Fleet {
             began_unix_s: 1.8e9,
         };
         for machine in 0..=*homes.iter().max().unwrap() {
-            let (config, (host, disk, is_cut, out_of_reach, writes)) =
-                (fleet.config(machine, has_standbys), Default::default());
-            fleet.machines.push(Machine { config, host, disk, is_cut, out_of_reach, writes });
+            fleet.machines.push(Machine::new(fleet.config(machine, has_standbys), BTreeMap::new()));
             fleet.start(machine);
         }
         fleet.run_for(25);
@@ -106,12 +120,14 @@ impl Fleet {
         UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64())
     }
 
-    fn clocks(&self) -> Now {
-        Now { instant: self.now, wall: self.wall() }
+    fn clocks(&self, machine: usize) -> Now {
+        let own = &self.machines[machine];
+        let wall = UnixTime::from_secs_f64(self.began_unix_s + self.now.as_secs_f64() - own.wall_lag_s);
+        Now { instant: own.clock(self.now), wall }
     }
 
     pub fn start(&mut self, machine: usize) {
-        let (now, own, mut out) = (self.clocks(), &mut self.machines[machine], Vec::new());
+        let (now, own, mut out) = (self.clocks(machine), &mut self.machines[machine], Vec::new());
         let Key(seed) = Key([1; 32]).derive(&(machine, now.instant));
         (own.host, own.writes) =
             (Some(Host::boot(own.config.clone(), own.disk.clone(), seed, (), now, &mut out)), 0);
@@ -121,9 +137,7 @@ impl Fleet {
     /// Starts a second copy of a machine, from the same disk. Returns its index.
     pub fn copy(&mut self, machine: usize) -> usize {
         let Machine { config, disk, .. } = &self.machines[machine];
-        let (config, disk, (host, is_cut, out_of_reach, writes)) =
-            (config.clone(), disk.clone(), Default::default());
-        self.machines.push(Machine { config, host, disk, is_cut, out_of_reach, writes });
+        self.machines.push(Machine::new(config.clone(), disk.clone()));
         self.start(self.machines.len() - 1);
         self.machines.len() - 1
     }
@@ -132,8 +146,16 @@ impl Fleet {
         self.machines[machine].host = None;
     }
 
+    /// Pauses a machine that is cut off, with its monotonic clock.
+    pub fn pause(&mut self, machine: usize, seconds: u64) {
+        self.machines[machine].is_paused = true;
+        self.run_for(seconds);
+        let own = &mut self.machines[machine];
+        (own.is_paused, own.lost) = (false, own.lost + Duration::from_secs(seconds));
+    }
+
     pub fn reload(&mut self, machine: usize, config: Config) {
-        let (now, own, mut out) = (self.clocks(), &mut self.machines[machine], Vec::new());
+        let (now, own, mut out) = (self.clocks(machine), &mut self.machines[machine], Vec::new());
         own.config = config.clone();
         own.host.as_mut().unwrap().reload(config, now, &mut out);
         self.carry_out(machine, out);
@@ -148,8 +170,8 @@ impl Fleet {
     pub fn publish(&mut self, session: u32, issued: UnixTime) {
         let trees = Fingerprint::of_trees(self.case.sites());
         for machine in 0..self.machines.len() {
-            let now = self.clocks();
-            let (Machine { config, host: Some(host), .. }, mut out) =
+            let now = self.clocks(machine);
+            let (Machine { config, host: Some(host), wall_lag_s, .. }, mut out) =
                 (&mut self.machines[machine], Vec::new())
             else {
                 continue;
@@ -159,7 +181,8 @@ impl Fleet {
                 let (trees, forecast) =
                     (Vec::from_iter(trees[bus]), self.case.forecast_at(Session(session), bus));
                 let record = ForecastRecord::new(site, ForecastKind::Real, issued, trees, forecast);
-                host.on_forecast(now, site.bus, record, &mut out).unwrap();
+                let taken = host.on_forecast(now, site.bus, record, &mut out);
+                assert!(taken.is_ok() || *wall_lag_s > 0.0, "{taken:?}");
             }
             self.carry_out(machine, out);
         }
@@ -177,12 +200,13 @@ impl Fleet {
         self.now = self.now + STEP;
         for (to, datagram) in std::mem::take(&mut self.in_flight) {
             for own in self.machines.iter_mut().filter(|own| own.config.failover.host == to && !own.is_cut) {
-                let _ = own.host.as_mut().map(|host| host.on_datagram(self.now, &datagram));
+                let now = own.clock(self.now);
+                let _ = own.host.as_mut().map(|host| host.on_datagram(now, &datagram));
             }
         }
         for machine in 0..self.machines.len() {
-            let (now, mut out) = (self.clocks(), Vec::new());
-            if let Some(host) = &mut self.machines[machine].host {
+            let (now, mut out) = (self.clocks(machine), Vec::new());
+            if let Machine { host: Some(host), is_paused: false, .. } = &mut self.machines[machine] {
                 host.wake(now.instant);
                 while host.step(now, &mut out) {}
             }
@@ -204,7 +228,7 @@ impl Fleet {
     fn carry_out(&mut self, machine: usize, outputs: Vec<Output>) {
         let (count, own) = (self.machines.len() as u32, &mut self.machines[machine]);
         for output in outputs {
-            let host = own.host.as_mut().unwrap();
+            let (now, host) = (own.clock(self.now), own.host.as_mut().unwrap());
             match output {
                 Output::ToBus { host: to, datagram, .. } if !own.is_cut => {
                     let hosts = (0..count).map(HostId).filter(|&host| to.is_none_or(|to| to == host));
@@ -214,9 +238,12 @@ impl Fleet {
                 Output::Write { bus, slot, record } => {
                     own.disk.entry(bus).or_default().insert(slot, record);
                     own.writes += 1;
-                    host.on_synced(self.now, own.writes);
+                    host.on_synced(now, own.writes);
                 }
-                Output::Request { asker, device, request } => {
+                Output::Request { asker, device, mut request } => {
+                    if let Request::Write { until, .. } = &mut request {
+                        *until = *until + own.lost;
+                    }
                     let (bus, registers, _) = self.devices.get_mut(&device).unwrap();
                     let is_in_reach = !own.out_of_reach.contains(&self.homes[*bus]);
                     let answer = is_in_reach.then(|| registers.serve(self.now, request)).flatten();
@@ -238,7 +265,7 @@ impl Fleet {
 
     /// What one machine shows of its buses.
     pub fn statuses(&self, machine: usize) -> Vec<Status> {
-        let host = self.machines[machine].host.iter();
-        host.flat_map(|host| host.bus_statuses(None, self.now)).map(|status| status.controller).collect()
+        let (host, now) = (self.machines[machine].host.iter(), self.clocks(machine).instant);
+        host.flat_map(|host| host.bus_statuses(None, now)).map(|status| status.controller).collect()
     }
 }

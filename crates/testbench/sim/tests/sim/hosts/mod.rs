@@ -182,6 +182,17 @@ fn known_issue_a_split_of_over_six_minutes_drops_the_setpoints() {
     assert_eq!(fleet.held(0..5), [Some(1)], "the setpoints are kept");
 }
 
+#[test]
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    fleet.run_for(20);
+    fleet.start(2);
+    fleet.run_for(60);
+    assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
+}
+
 /// Its standby cannot tell the two apart. Every step of the fleet checks the second promise.
 #[test]
 fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back() {
@@ -201,6 +212,44 @@ fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_f
         fleet.run_session(3);
         assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
     }
+}
+
+/// Each pause is too short for the devices to revert. Every step of the fleet checks the second promise.
+fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
+    let mut fleet = with_standbys();
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet.machines[2].is_cut = true;
+    for _ in 0..6 {
+        fleet.pause(2, 12);
+        fleet.machines[2].wall_lag_s += if stops_wall_clock { 12.0 } else { 0.0 };
+        fleet.run_for(12);
+    }
+    assert_eq!(fleet.held([2]), [Some(1)]);
+    fleet.run_for(226);
+    fleet.run_session(2);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(2)], vec![None]));
+}
+
+#[test]
+fn pauses_do_not_lengthen_a_holdover() {
+    pause_a_lost_site_now_and_then(false);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_pauses_that_no_clock_shows_lengthen_a_holdover() {
+    pause_a_lost_site_now_and_then(true);
+}
+
+#[test]
+fn a_device_that_was_left_out_already_holds_up_no_session_after_a_takeover() {
+    let mut fleet = with_standbys();
+    fleet.machines.iter_mut().for_each(|machine| _ = machine.out_of_reach.insert(2));
+    fleet.run_for(60);
+    fleet.run_session(2);
+    fleet.kill(2);
+    fleet.run_session(3);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
 }
 
 #[test]
