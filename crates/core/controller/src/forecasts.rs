@@ -1,6 +1,7 @@
 //! The record in which a forecast reaches a bus, and the one rule for keeping such records.
 
 use crate::store::{ITERATE_SLOT, Records};
+use crate::voting::Record;
 use crate::{Event, EventKind, ForecastError, LONGEST_LEAD, Slot, forecast};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, DeviceId, Fingerprint, Forecast, Session, SessionId, Site, UnixTime};
@@ -113,6 +114,8 @@ pub struct Forecasts {
     /// The sessions that a controller has taken and not yet put on record. One that is catching up, or is cut off by an
     /// old bundle, may have no true answer. Its successor may, so these are kept even when newer ones come.
     unrecorded: Vec<SessionId>,
+    /// The session of the last real one that lacked a device of the one before.
+    shrunk_in: SessionId,
 }
 
 impl Forecasts {
@@ -143,7 +146,26 @@ impl Forecasts {
         }
         self.records.extend(others);
         self.records.sort_by_key(|kept| kept.kind == ForecastKind::Provisional);
+        if let Some((old, new)) = before.newest_real().zip(self.newest_real()) {
+            let has_shrunk = old.devices.iter().any(|device| !new.devices.contains(device));
+            self.shrunk_in = if has_shrunk { new.session() } else { self.shrunk_in.min(new.session()) };
+        }
         *self != before
+    }
+
+    fn newest_real(&self) -> Option<&ForecastRecord> {
+        self.iter().find(|kept| kept.kind == ForecastKind::Real)
+    }
+
+    /// Whether the bus has had a device that `site` lacks, and may not have applied any session since. `commit` is its
+    /// record in slot 0.
+    pub fn tell_of_removed_device(&self, site: &Site, commit: Option<&[u8]>) -> bool {
+        let applied = match commit.and_then(|record| Records::of_bus(site.bus).open(Slot(0), record)) {
+            Some(Record::Commit(commit)) => commit.applied,
+            _ => SessionId(0),
+        };
+        let mut named = self.newest_real().into_iter().flat_map(|kept| &kept.devices);
+        applied < self.shrunk_in || named.any(|&id| site.equipment().all(|own| own != id))
     }
 
     /// Refuses what a controller with these records would, for a host that is not running one and has this `time`.

@@ -91,10 +91,8 @@ impl Bus {
     /// Starts a supervisor, if it needs one and has none.
     pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, now: Instant) {
         let site = &self.config.site;
-        // The forecasts that it holds, also on its disk, tell which devices it had before a change.
-        let former =
-            self.held.iter().filter(|held| held.kind == ForecastKind::Real).flat_map(|held| &held.devices);
-        let has_lost_device = former.copied().any(|id| site.equipment().all(|own| own != id));
+        let commit = self.records.durable().get(&Slot(0));
+        let has_lost_device = self.held.tell_of_removed_device(site, commit.map(|record| &record[..]));
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
         if let Some(timing) = settings.devices.filter(|_| is_needed) {
             let steppers = Vec::from_iter(site.steppers().iter().map(|stepper| stepper.id));

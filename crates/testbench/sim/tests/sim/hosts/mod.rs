@@ -352,12 +352,7 @@ fn a_record_of_any_length_on_the_disk_does_not_stop_its_host() {
 #[test]
 fn a_removed_device_is_waited_out_after_a_reload_or_a_restart() {
     for (has_standbys, restarts) in [(false, false), (false, true), (true, false)] {
-        let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
-        fleet.run_session(1);
-        fleet.case = chains_without(&[4], Some(2));
-        for machine in 0..3 {
-            fleet.reload(machine, fleet.config(machine, has_standbys));
-        }
+        let mut fleet = remove_a_battery(has_standbys);
         if restarts {
             fleet.start(1);
         }
@@ -381,4 +376,52 @@ fn a_device_that_is_removed_while_its_home_is_dead_costs_no_session() {
     fleet.run_for(2);
     fleet.run_session(2);
     assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(2)], vec![None]));
+}
+
+/// The forecasts on the disks no longer name the battery.
+#[test]
+fn a_removed_device_is_waited_out_by_a_host_that_starts_after_the_next_forecast() {
+    for (has_standbys, takes_over) in [(false, false), (true, false), (true, true)] {
+        let mut fleet = remove_a_battery(has_standbys);
+        fleet.publish(2, fleet.wall());
+        fleet.step();
+        if takes_over {
+            fleet.kill(1)
+        } else {
+            fleet.start(1)
+        }
+        fleet.run_for(420);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
+}
+
+#[test]
+fn a_removed_device_is_forgotten_once_a_session_has_been_applied_without_it() {
+    let mut fleet = remove_a_battery(true);
+    fleet.run_session(2);
+    fleet.kill(1);
+    fleet.run_session(3);
+    assert_eq!(fleet.held([0, 1, 3]), [Some(3)]);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_a_host_that_loses_its_disk_does_not_wait_out_a_removed_device() {
+    let mut fleet = remove_a_battery(false);
+    fleet.machines[1].disk.clear();
+    fleet.start(1);
+    fleet.run_for(1);
+    fleet.run_session(2);
+}
+
+/// Takes the battery of bus 2 out of the case, while it holds session 1.
+fn remove_a_battery(has_standbys: bool) -> Fleet {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
+    fleet.run_session(1);
+    fleet.case = chains_without(&[4], Some(2));
+    for machine in 0..3 {
+        fleet.reload(machine, fleet.config(machine, has_standbys));
+    }
+    fleet
 }
