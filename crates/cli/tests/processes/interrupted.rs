@@ -256,3 +256,18 @@ fn whoever_may_read_a_folder_can_see_that_it_is_half_changed() {
     assert_eq!(mode("case/.feederwide"), mode("case"));
     assert_eq!(mode("case/.feederwide/files"), 0o700);
 }
+
+#[test]
+fn bundles_of_another_version_are_left_alone() {
+    let bench = small_bench();
+    bench.succeed(PROVISION);
+    let last = files(&bench).into_keys().rfind(|name| name.ends_with("node.toml")).unwrap();
+    bench.edit(last.to_str().unwrap(), |text| text.replacen("version = ", "version = 9", 1));
+    let before = files(&bench);
+    for line in
+        ["change case --bundles bundles --remove-device 0", "rotate-keys bundles", "access-list bundles"]
+    {
+        bench.refuses(line, "the bundle has version 9");
+    }
+    assert_eq!(files(&bench), before);
+}

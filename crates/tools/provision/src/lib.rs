@@ -243,12 +243,13 @@ impl Settings {
     }
 }
 
-/// The folders of all the bundles in `dir`, by name. No host has a hidden one.
+/// The folders of all the bundles in `dir`, by name, if they are of this version. No host has a hidden one.
 pub fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
     let mut bundles = Vec::new();
     for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
         let path = entry?.path();
         if path.is_dir() && !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".")) {
+            Bundle::check_version(&path)?;
             bundles.push(path);
         }
     }

@@ -23,6 +23,7 @@ pub(crate) type Shares = BTreeMap<HostId, Share>;
 
 impl Share {
     pub fn read(dir: &Path) -> Result<Self> {
+        Bundle::check_version(dir)?;
         Ok(Self { part: Part::read(dir)?, keys: Keys::read(dir)? })
     }
 

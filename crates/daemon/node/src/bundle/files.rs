@@ -53,8 +53,7 @@ pub fn read_certificates(path: &Path) -> Result<Trust, BundleError> {
     if is_empty { Err(BundleError::new(path, "it holds no certificate")) } else { Ok(trust) }
 }
 
-/// The version is read first, so that a newer file is reported as newer and not as full of unknown keys.
-pub(super) fn parse_config(path: &Path, text: &str) -> Result<NodeConfig, BundleError> {
+pub(super) fn check_version(path: &Path, text: &str) -> Result<(), BundleError> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u32,
@@ -67,6 +66,12 @@ pub(super) fn parse_config(path: &Path, text: &str) -> Result<NodeConfig, Bundle
         );
         return Err(BundleError::new(path, problem));
     }
+    Ok(())
+}
+
+/// The version is read first, so that a newer file is reported as newer and not as full of unknown keys.
+pub(super) fn parse_config(path: &Path, text: &str) -> Result<NodeConfig, BundleError> {
+    check_version(path, text)?;
     if let Some(setting) = test_bench_setting(text) {
         let problem = format!(
             "{setting} is a setting of the test bench, which this daemon does not contain. Remove it, \

@@ -155,6 +155,12 @@ impl Bundle {
         Ok(bundle)
     }
 
+    /// Refuses the bundle in `dir` if it is of another version. Its other files do not say, so whoever rewrites one asks this.
+    pub fn check_version(dir: &Path) -> Result<(), BundleError> {
+        let path = dir.join(CONFIG_FILE);
+        files::check_version(&path, &files::read_text(&path)?)
+    }
+
     /// Reads only the name of the node whose bundle is in `dir`.
     pub fn read_name(dir: &Path) -> Result<String, BundleError> {
         #[derive(Deserialize)]
