@@ -252,3 +252,21 @@ fn a_flood_of_bad_messages_from_the_broker_does_not_fill_the_log() {
     wait_until("the session is logged", || host.read("log").contains("\"session\":1"));
     assert!((1..20).contains(&host.read("log").matches("is no forecast").count()));
 }
+
+#[test]
+fn a_hosts_huge_receipt_is_neither_kept_by_the_broker_nor_read_by_the_publisher() {
+    let bench = Bench::new(1);
+    let (broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    let (_broker, host) = (broker.start(), &hosts[0]);
+    host.start();
+    let issued = unix_s().floor();
+    let is_retained = |bytes| {
+        let id = format!(r#""topic":"forecast","session":1,"issued_unix_s":{issued}"#);
+        bench.write("receipt", &format!(r#"{{{id},"error":"{}"}}"#, "x".repeat(bytes)));
+        let line = format!("mosquitto_pub -q 1 -r -t feederwide/{}/receipt -f receipt", host.name());
+        broker.client(Some(host), &line).status.success()
+    };
+    assert_eq!([100_000, 17 << 20].map(is_retained), [true, false]);
+    let said = bench.output(&to_broker(&bench, 1, &format!("--issued-unix-s {issued}")));
+    assert!(said.status.success() && said.stdout.len() < 1000);
+}

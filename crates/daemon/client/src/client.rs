@@ -18,7 +18,9 @@ const BENCH_SEATS: usize = 8192;
 
 const ANSWER_TIME: Duration = Duration::from_secs(5);
 /// One host must not be able to fill the memory of a client of all. This is more than the longest history.
-const ANSWER_BYTES_MAX: usize = 64 << 20;
+const LONG_ANSWER_BYTES_MAX: usize = 64 << 20;
+/// The same for answers that do not grow with the buses. Parsing one can take sixteen times its length.
+const SHORT_ANSWER_BYTES_MAX: usize = 1 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
@@ -108,7 +110,7 @@ impl Client {
     /// The node at a glance.
     pub async fn status(&self) -> Result<NodeStatus> {
         let _seat = self.transport.seats.acquire().await?;
-        Ok(serde_json::from_slice(&self.get("/v1/status").await?)?)
+        Ok(serde_json::from_slice(&self.get("/v1/status", SHORT_ANSWER_BYTES_MAX).await?)?)
     }
 
     /// The node and its buses. If it refuses the token, they are as it shows them to anybody.
@@ -124,21 +126,26 @@ impl Client {
 
     async fn try_snapshot(&self) -> Result<Snapshot> {
         let _seat = self.transport.seats.acquire().await?;
-        let status: serde_json::Value = serde_json::from_slice(&self.get("/v1/status").await?)?;
+        let status: serde_json::Value =
+            serde_json::from_slice(&self.get("/v1/status", SHORT_ANSWER_BYTES_MAX).await?)?;
         let (theirs, ours) = (status["version"].as_str().unwrap_or("unknown"), env!("CARGO_PKG_VERSION"));
         let mismatch = format!("it runs version {theirs}, whose status this build of {ours} cannot read");
         let node = serde_json::from_value(status).context(mismatch)?;
-        Ok(Snapshot { node, buses: serde_json::from_slice(&self.get("/v1/buses").await?)? })
+        Ok(Snapshot {
+            node,
+            buses: serde_json::from_slice(&self.get("/v1/buses", LONG_ANSWER_BYTES_MAX).await?)?,
+        })
     }
 
     /// Its history from this time on, as CSV.
     pub async fn history(self, since_unix_s: f64) -> Result<String> {
         let _seat = self.transport.seats.acquire().await?;
-        Ok(String::from_utf8(self.get(&format!("/v1/history.csv?since_unix_s={since_unix_s}")).await?)?)
+        let path = format!("/v1/history.csv?since_unix_s={since_unix_s}");
+        Ok(String::from_utf8(self.get(&path, LONG_ANSWER_BYTES_MAX).await?)?)
     }
 
-    async fn get(&self, path: &str) -> Result<Vec<u8>> {
-        body_of(self.request(Method::GET, path).send().await?.error_for_status()?).await
+    async fn get(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>> {
+        body_of(self.request(Method::GET, path).send().await?.error_for_status()?, bytes_max).await
     }
 
     /// Posts a forecast until the node answers or it is too late. A forecast that a newer one has overtaken is
@@ -174,7 +181,10 @@ impl Client {
         let _seat = self.transport.seats.acquire().await?;
         let request = self.request(Method::POST, path);
         let answer = request.header(CONTENT_TYPE, "application/json").body(json).send().await?;
-        Ok((answer.status(), String::from_utf8_lossy(&body_of(answer).await?).into_owned()))
+        Ok((
+            answer.status(),
+            String::from_utf8_lossy(&body_of(answer, SHORT_ANSWER_BYTES_MAX).await?).into_owned(),
+        ))
     }
 
     /// The node is asked to close first, so that the closed connection ties up no port at this end.
@@ -186,10 +196,10 @@ impl Client {
     }
 }
 
-async fn body_of(mut answer: Response) -> Result<Vec<u8>> {
+async fn body_of(mut answer: Response, bytes_max: usize) -> Result<Vec<u8>> {
     let mut body = Vec::new();
     while let Some(chunk) = answer.chunk().await? {
-        ensure!(body.len() + chunk.len() <= ANSWER_BYTES_MAX, "its answer is too long");
+        ensure!(body.len() + chunk.len() <= bytes_max, "its answer is too long");
         body.extend(chunk);
     }
     Ok(body)

@@ -107,6 +107,8 @@ acl_file {BROKER_INSTALL_DIR}/acl
 set_tcp_nodelay true
 # The receipts of a whole fleet wait here for the publisher.
 max_queued_messages 100000
+# No forecast is this long. A host could otherwise leave 256 MB here, which every publisher would have to read.
+max_packet_size 16777216
 ",
         listener.trim_end()
     )

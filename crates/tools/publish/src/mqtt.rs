@@ -16,6 +16,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// The limit of the protocol itself. With less, one host could break the connection by sending a large receipt.
 const MESSAGE_BYTES_MAX: usize = 1 << 28;
 
+/// No true receipt is this long. Parsing one can take sixteen times its length.
+const RECEIPT_BYTES_MAX: usize = 64 << 10;
+
 /// Publishes the batches at the broker whose files are in `dir`, and waits for every receipt, but at most for `wait`.
 ///
 /// Whenever the connection is made anew, all is published anew, because a broker that has restarted may have lost
@@ -141,7 +144,8 @@ impl<'a> Delivery<'a> {
 
     fn note(&mut self, message: &Publish) -> Option<()> {
         let host = *self.places.get(Topic::host_in(&message.topic)?)?;
-        let Receipt { id, error, stands_in_for } = serde_json::from_slice(&message.payload).ok()?;
+        let payload = Some(&message.payload).filter(|payload| payload.len() <= RECEIPT_BYTES_MAX)?;
+        let Receipt { id, error, stands_in_for } = serde_json::from_slice(payload).ok()?;
         self.is_overtaken |= error.is_none() && id.issued_unix_s > self.batches[0].id.issued_unix_s;
         let (batch, elapsed) = (self.batches.iter().position(|batch| batch.id == id)?, self.began.elapsed());
         self.settle(batch, host, error.map_or(Outcome::Saved(elapsed), Outcome::Refused));
