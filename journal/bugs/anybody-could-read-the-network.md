@@ -9,6 +9,7 @@ H9.
 **Fix.** Without a token a node tells how it is, and no more: `http/access.rs` names the fields that stay, so a new one is withheld. Two tokens follow from the bundle's. The publisher's can post and read the history,
 and the reader's can read everything and post nothing. Each is for one host, since a token for the whole fleet would let any host read all the others.
 Refusing all reading was rejected, because probes, the alerts and `status` need no secret to tell that a node is unwell.
+The first fix left the `residual` open, which after a forecast is the share by which a bus's load has changed: for a customer who went from 1 to 2 to 4 to 1 kW, a stranger read 0.5, 0.5 and 3. It needs the token too.
 
 **Test.** `lines_and_powers_are_shown_only_to_a_reader_and_a_reader_cannot_post`.
 

@@ -26,11 +26,18 @@ fn lines_and_powers_are_shown_only_to_a_reader_and_a_reader_cannot_post() {
         let tells = |token| {
             let (status, text) = host.get_with(token, path);
             assert_eq!(status, 200, "{text}");
-            ["\"neighbour\"", "neighbour=", "_kw", "_pu"].iter().any(|part| text.contains(part))
+            ["\"neighbour\"", "neighbour=", "_kw", "_pu", "residual"].iter().any(|part| text.contains(part))
         };
         assert_eq!(["", &publisher, &reader, &host.token].map(tells), [false, false, true, true], "{path}");
     }
-    let history = |token| host.get_with(token, "/v1/history.csv").0;
+    let history = |token| {
+        let mut status = 0;
+        wait_until("the disk is not too slow", || {
+            status = host.get_with(token, "/v1/history.csv").0;
+            status != 503
+        });
+        status
+    };
     assert_eq!(["", &hosts[1].token, &publisher, &reader].map(history), [401, 401, 200, 200]);
     let mut client = host.clone();
     client.token = reader;
@@ -39,7 +46,10 @@ fn lines_and_powers_are_shown_only_to_a_reader_and_a_reader_cannot_post() {
     // Without a token, `status` still tells whether all is well, and the alerts have their metrics.
     std::fs::remove_file(bench.path("bundles/read-tokens.json")).unwrap();
     let status = format!("feederwided status {}", host.address);
-    assert_says(&bench.succeed(&status), "without its token");
+    wait_until("all is well", || {
+        let output = bench.output(&status);
+        output.status.success() && String::from_utf8_lossy(&output.stderr).contains("without its token")
+    });
     let metrics = host.get_with("", "/metrics").1;
     let words =
         include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_alphabetic() && c != '_');
@@ -110,6 +120,14 @@ fn a_hosts_history_counts_only_for_its_own_plants() {
     pose_as(&hosts[0], "unix_s,device,p_kw\n".to_owned() + &String::from_iter(rows));
     let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 1)), 1);
     assert_says(&said, &format!("\n{own} solar plants are planned"));
+}
+
+#[test]
+fn a_host_cannot_make_a_client_read_a_huge_status() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    pose_as(&host, format!("[{}0]", "0,".repeat(1 << 20)));
+    assert_says(&bench.exits(&format!("status {}", host.address), 1), "its answer is too long");
 }
 
 #[test]

@@ -88,7 +88,6 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
         "phase": bus.phase,
         "is_centre": bus.is_centre,
         "tree": bus.tree,
-        "residual": bus.residual,
         "applied": applied,
         "proof_void": withheld(&bus.proof_void),
         "reason": withheld(&bus.reason),

@@ -79,8 +79,6 @@ impl Page {
         self.gauges("failed_buses", "Buses whose newest session failed or is in doubt, by cause", causes);
         let events = each("kind", |kind: EventKind| node.events.get(&kind).copied().unwrap_or(0));
         self.counters("events", "Steps of sessions that the buses have reported", events);
-        let residuals = buses.iter().filter_map(|bus| bus.residual);
-        self.gauge("residual", "The largest distance of an iterate from its neighbours", residuals);
     }
 
     fn setpoints(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
@@ -123,6 +121,9 @@ impl Page {
     }
 
     fn powers(&mut self, buses: &[BusStatus]) {
+        // After a forecast, this is the share by which a bus's load has changed.
+        let residuals = buses.iter().filter_map(|bus| bus.residual);
+        self.gauge("residual", "The largest distance of an iterate from its neighbours", residuals);
         let powers = Powers::of(buses);
         let Powers { planned_kw, measured_kw, curtailed_kw, .. } = powers;
         self.gauge("planned_kw", "What the setpoints in force plan for the devices to inject", planned_kw);

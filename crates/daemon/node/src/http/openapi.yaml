@@ -234,9 +234,9 @@ components:
             busy_s: { type: number }
     Bus:
       type: object
-      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, tree, residual, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices]
+      required: [bus, session, forecast, provisional_forecast, is_provisional, phase, is_centre, tree, applied, proof_void, reason, cause, clock_error_s, corrupt_records, devices]
       properties:
-        is_withheld: { const: true, description: "For want of a token, its links, setpoints, positions, limits and measurements are left out, and its reasons and problems say only that there is one." }
+        is_withheld: { const: true, description: "For want of a token, its links, residual, setpoints, positions, limits and measurements are left out, and its reasons and problems say only that there is one." }
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
         forecast: { type: integer, description: The session of its newest real forecast. }
