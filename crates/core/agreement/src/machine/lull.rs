@@ -43,11 +43,14 @@ impl<P: Payload> Agreement<P> {
         (end <= now + LULL + LONGEST_LEAD + CLOCK_ERROR).then_some(end)
     }
 
-    /// Whether some voter of the newest commit had booted by the end of its lull.
+    /// Whether some voter of the newest commit has booted in its lull.
+    ///
+    /// A stamp from before the session proves nothing here. It is either that of a survivor, whose answer will do, or comes
+    /// from clocks that are behind, as they often are on a machine that has just been restored.
     pub(super) fn has_boot_in_lull(&self) -> bool {
         let oldest_boot = self.boots(None).flatten().min().filter(|_| self.sees_tree_of_commit());
-        oldest_boot
-            .zip(self.lull())
-            .is_some_and(|(boot, (issued, lull))| (boot - issued) + CLOCK_ERROR <= lull)
+        oldest_boot.zip(self.lull()).is_some_and(|(boot, (issued, lull))| {
+            issued - boot <= LONGEST_LEAD + CLOCK_ERROR && (boot - issued) + CLOCK_ERROR <= lull
+        })
     }
 }

@@ -50,6 +50,28 @@ fn a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed(
     }
 }
 
+/// Hosts without a clock of their own start at some time in the past, and are put right later.
+#[test]
+fn a_tree_with_old_disks_and_clocks_that_are_behind_goes_back_to_no_session() {
+    for behind_s in [3600.0, 1e9] {
+        let mut feeder = Feeder::after(1);
+        feeder.run(300.0);
+        feeder.run_session(2, 300.0);
+        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+        assert!(feeder.commits(3));
+        for (bus, disk) in disks.into_iter().enumerate() {
+            (feeder.buses[bus].disk, feeder.buses[bus].clock.1) = (disk, -behind_s);
+            feeder.restart(bus);
+        }
+        feeder.run(5.0);
+        feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+        feeder.run(5.0);
+        let applies = feeder.buses[0].events.iter().filter(|event| event.kind == EventKind::Apply);
+        assert!(applies.map(|event| event.session).is_sorted(), "it has gone back");
+        assert!(feeder.commits(4));
+    }
+}
+
 /// Bus 1 holds the demand of everything beyond it. Three blank buses must never make that jump.
 #[test]
 fn adjacent_buses_that_lost_their_disks_say_nothing_reset() {
