@@ -1,6 +1,7 @@
 //! All that one bus has to say to a neighbour.
 
 use crate::{Commit, Outcomes, Reason, RecoveryReply, Subtree, VoteRef};
+use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +97,32 @@ pub struct OfferedVote<S> {
     pub vote: VoteRef,
     /// What it says about the sender and all behind it.
     pub summary: S,
+}
+
+impl<S, O: Copy + Ord> Message<S, O> {
+    /// Whether it speaks of no session much later than the sender's own, which is all that is held against the clocks.
+    /// An honest sender gets no further ahead than a namesake that it has not followed, or its neighbour's.
+    pub fn is_coherent(&self) -> bool {
+        let RecoveryReply { voted, seen_vote, unknown_up_to, watermark, released, side_released, .. } =
+            self.recovery_reply.unwrap_or_default();
+        let decided = self.verdict.map(|verdict| match verdict {
+            Verdict::Proposed(Proposal { commit, .. }) | Verdict::Refused(Refusal { commit, .. }) => {
+                commit.session
+            }
+        });
+        [
+            self.outcomes.newest(),
+            self.outcomes.forgotten,
+            self.released,
+            voted,
+            seen_vote,
+            released,
+            side_released,
+        ]
+        .into_iter()
+        .chain([unknown_up_to, watermark, decided].into_iter().flatten())
+        .all(|session| session.issued() - self.session.issued() <= 2 * DEADLINE)
+    }
 }
 
 impl<S, O> Default for Message<S, O> {

@@ -353,7 +353,7 @@ fn encode(timing: MessageTiming, message: &Message, with_versions: bool) -> Vec<
 fn decode(bytes: &[u8], before: Versions) -> Option<(MessageTiming, Message)> {
     let ((timing, message), rest) = postcard::take_from_bytes(bytes).ok()?;
     let versions = if rest.is_empty() { before } else { store::decode(rest)? };
-    Some((timing, Message { versions, ..message }))
+    Some((timing, Message { versions, ..message })).filter(|(_, message)| message.is_coherent())
 }
 
 fn applied_plan(record: &Record, footing: Fingerprint) -> Option<(SessionId, Plan)> {
@@ -361,4 +361,53 @@ fn applied_plan(record: &Record, footing: Fingerprint) -> Option<(SessionId, Pla
     let vote =
         commit.chosen.as_ref().filter(|vote| vote.session == commit.applied && vote.footing == footing)?;
     Some((vote.session, vote.setpoints.clone()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_agreement::{Commit, Proposal, Reason, RecoveryReply, VoteId};
+    use feederwide_model::{Session, UnixTime};
+
+    /// Only its own session is held against the clocks, so no other may lie far beyond that.
+    #[test]
+    fn a_message_that_speaks_of_a_much_later_session_than_its_own_is_malformed() {
+        fn commit(session: SessionId) -> Commit {
+            Commit { session, candidate: VoteId(1), unproved: None, lull_s: None }
+        }
+        fn reply(message: &mut Message) -> &mut RecoveryReply {
+            message.recovery_reply.insert(RecoveryReply { border: SessionId::MAX, ..Default::default() })
+        }
+        let claims: [fn(&mut Message, SessionId); 12] = [
+            |message, session| message.outcomes.commit = Some(commit(session)),
+            |message, session| message.outcomes.closed = session,
+            |message, session| message.outcomes.forgotten = session,
+            |message, session| {
+                message.outcomes.failure = Some(Failure { session, reason: Reason::OutOfTime })
+            },
+            |message, session| message.released = session,
+            |message, session| reply(message).voted = session,
+            |message, session| reply(message).seen_vote = session,
+            |message, session| reply(message).unknown_up_to = Some(session),
+            |message, session| reply(message).watermark = Some(session),
+            |message, session| reply(message).released = session,
+            |message, session| reply(message).side_released = session,
+            |message, session| {
+                let (commit, tree) = (commit(session), Fingerprint(1));
+                let proposal = Proposal { commit, tree, chosen: None, machine: None, is_for_relay: false };
+                message.verdict = Some(Verdict::Proposed(proposal));
+            },
+        ];
+        let issued_at = |seconds| SessionId::new(UnixTime::from_secs_f64(seconds), Session(7));
+        for (index, claim) in claims.into_iter().enumerate() {
+            for (claimed, is_readable) in
+                [(issued_at(1059.0), true), (issued_at(1200.0), false), (SessionId::MAX, false)]
+            {
+                let mut message = Message { session: issued_at(1000.0), ..Message::default() };
+                claim(&mut message, claimed);
+                let bytes = encode(MessageTiming::default(), &message, true);
+                assert_eq!(decode(&bytes, Versions::default()).is_some(), is_readable, "claim {index}");
+            }
+        }
+    }
 }
