@@ -2,7 +2,7 @@
 //! the number of buses or devices.
 
 use feederwide_controller::{Event, EventKind};
-use feederwide_model::{BusId, DeviceId, Instant, Session};
+use feederwide_model::{BusId, DeviceId, Instant, SessionId};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -16,8 +16,7 @@ const DEVICE_INTERVAL: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct EventLog {
     pub counts: BTreeMap<EventKind, u64>,
-    /// Session numbers need not rise, since one may have been mistyped.
-    logged: VecDeque<(EventKind, Session)>,
+    logged: VecDeque<(EventKind, SessionId)>,
     device_lines: usize,
     device_interval_ends: Instant,
 }
@@ -26,10 +25,10 @@ impl EventLog {
     /// Only the first bus to report each step of a session is logged.
     pub fn note(&mut self, bus: BusId, event: &Event) {
         *self.counts.entry(event.kind).or_default() += 1;
-        if self.logged.contains(&(event.kind, event.session)) {
+        if self.logged.contains(&(event.kind, event.id)) {
             return;
         }
-        self.logged.push_front((event.kind, event.session));
+        self.logged.push_front((event.kind, event.id));
         self.logged.truncate(STEPS_KEPT);
         let (bus, session, step): (_, _, &str) = (bus.0, event.session.0, event.kind.into());
         let Event { reason, gap_share, .. } = event;
@@ -59,7 +58,12 @@ impl EventLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use feederwide_model::Session;
     use std::sync::Arc;
+
+    fn event(kind: EventKind, issued_ms: u64, number: u32) -> Event {
+        Event { id: SessionId::from((issued_ms, Session(number))), ..Event::new(kind, Session(number)) }
+    }
 
     fn lines_of(act: impl FnOnce(&mut EventLog)) -> usize {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -76,10 +80,20 @@ mod tests {
             }
         });
         let of_buses = lines_of(|log| {
-            for event in [7, 900, 9].map(|number| Event::new(EventKind::Apply, Session(number))) {
+            for event in [7, 900, 9].map(|number| event(EventKind::Apply, 0, number)) {
                 (0..100).for_each(|bus| log.note(BusId(bus), &event));
             }
         });
         assert_eq!((of_devices, of_buses), (2 * (DEVICE_LINES + 1), 3));
+    }
+
+    #[test]
+    fn a_session_is_logged_although_an_earlier_one_had_its_number() {
+        let lines = lines_of(|log| {
+            for issued_ms in [300_000, 600_000] {
+                log.note(BusId(0), &event(EventKind::Failed, issued_ms, 7));
+            }
+        });
+        assert_eq!(lines, 2);
     }
 }
