@@ -122,16 +122,24 @@ impl Deliveries {
         })
     }
 
-    /// Whether some buses were given another time of issue for `session`, and one has restarted since. That one cannot
-    /// rule out a commit of the other version.
+    /// Whether the buses were given two times of issue for `session`, and one restarted between then and the last doubt.
+    /// That one cannot rule out a commit of the other version.
     pub fn may_hide_namesake(&self, session: Session) -> bool {
-        let is_namesake = |fault: &ScheduledFault| {
-            fault.session == session
-                && matches!(fault.effect, Effect::WrongIssueTime { ahead_s } if ahead_s <= LONGEST_LEAD.as_secs_f64())
+        let error_s = |faults: &Vec<ScheduledFault>| {
+            let error_s = |fault: &ScheduledFault| match fault.effect {
+                Effect::WrongIssueTime { ahead_s } if fault.session == session => Some(ahead_s),
+                _ => None,
+            };
+            faults.iter().find_map(error_s).unwrap_or(0.0)
         };
-        let mut outages = self.buses.iter().flat_map(|bus| &bus.outages);
-        self.scheduled_faults.iter().flatten().any(is_namesake)
-            && outages.any(|outage| outage.end >= self.issued(session))
+        let errors_s = Vec::from_iter(self.scheduled_faults.iter().map(error_s));
+        let are_namesakes =
+            |one: f64, other: f64| one != other && (one - other).abs() < DEADLINE.as_secs_f64();
+        let is_between = |outage: &Range<Instant>| {
+            outage.end >= self.issued(session) && self.doubted.get(&session) >= Some(&outage.start)
+        };
+        errors_s.iter().any(|&other| are_namesakes(errors_s[0], other))
+            && self.buses.iter().flat_map(|bus| &bus.outages).any(is_between)
     }
 
     fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
