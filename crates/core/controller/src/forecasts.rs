@@ -111,8 +111,8 @@ impl ForecastRecord {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Forecasts {
     records: Vec<ForecastRecord>,
-    /// The sessions that a controller has taken and not yet put on record. One that is catching up, or is cut off by an
-    /// old bundle, may have no true answer. Its successor may, so these are kept even when newer ones come.
+    /// The sessions that were taken and are not on record yet. A controller may not be running, or may have no true answer
+    /// while it is catching up or is cut off by an old bundle. Its successor may, so these are kept even when newer ones come.
     unrecorded: Vec<SessionId>,
     /// The session of the last real one that lacked a device of the one before.
     shrunk_in: SessionId,
@@ -186,7 +186,7 @@ impl Forecasts {
         }
     }
 
-    /// Notes that a controller has taken the real forecast of `session`.
+    /// Notes that the real forecast of `session` has been taken, and is to be put on record.
     pub fn note_taken(&mut self, session: SessionId) {
         if !self.unrecorded.contains(&session) {
             self.unrecorded.push(session);

@@ -162,6 +162,12 @@ impl<T: Tap> Host<T> {
         } else {
             bus.check(&record, now)?;
         }
+        // If no controller has it, whichever starts next must report it, even after newer ones have come.
+        let has_holder =
+            self.failover.holder(shard.home, now.instant).is_some_and(|host| host != self.number);
+        if record.kind == ForecastKind::Real && !has_holder {
+            bus.held.note_taken(record.session());
+        }
         bus.expect_report(&record, now);
         bus.keep(record, now, &mut self.disk, out);
         Ok(())

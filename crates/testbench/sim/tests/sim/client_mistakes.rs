@@ -5,6 +5,7 @@ use feederwide_model::Session;
 use feederwide_record::Kind;
 use feederwide_sim::Options;
 use feederwide_sim::Verdict::{Applied, Failed, Withheld};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 fn every(period_s: u64, options: Options) -> Options {
@@ -127,4 +128,22 @@ fn known_issue_of_two_hosts_one_clock_that_is_ahead_fails_every_session() {
     let ahead = at_bus(1, "session = 1; after_s = 100; for_s = 1000", "'wall_clock', ahead_s = 100");
     let (_, summary) = unchecked(&sunny(2, 1, 2), &with_script(&ahead));
     assert!(verdicts(&summary.sessions) == [Applied; 2], "the clock has cost a session");
+}
+
+#[test]
+fn a_forecast_that_is_confirmed_while_no_controller_runs_is_reported_although_the_next_overtakes_it() {
+    let split: String = (0..5)
+        .map(|machine| {
+            script(
+                &format!("session = 1; after_s = 100; for_s = 600; who = {{ machine = {machine} }}"),
+                "'cut'",
+            )
+        })
+        .collect();
+    let record = passed(&sunny(12, 4, 4), &on_machines(5, &split)).record;
+    for session in [2, 3].map(Session) {
+        let reports = [Kind::Failed, Kind::InDoubt].into_iter().flat_map(|kind| events(&record, kind));
+        let reporters = reports.filter(|row| row.session == Some(session)).map(|row| row.bus);
+        assert_eq!(BTreeSet::from_iter(reporters).len(), 12, "session {session}");
+    }
 }
