@@ -9,6 +9,7 @@ D10, K20, K21, K30, X9 and X10.
 **Fix.** Three parts.
 
 - A *fuse*: a kernel timer is lit before the last look at the clocks, and its signal shuts the socket before the thread runs again. That ends the bug wherever the clock runs on. It takes the daemon's only `unsafe`.
+  At first it did nothing in a process that had inherited that signal blocked (`it_blows_although...` in `fuse.rs`).
 - If the clocks stand still, only the other end can help, by closing idle connections. The node tests each address for that, and reports it.
 - With standbys, a setpoint or a step waits until the lease has been confirmed after its connection was opened. So a pause either comes before, and the lease is refused, or leaves that connection idle.
 

@@ -11,6 +11,9 @@ share one place, so that they cannot starve the rest. The node raises its limit 
 
 One connection for each address would be simpler, but each dead unit would then hold up all the others for 2 s.
 
-**Left over.** A gateway that accepts a surplus connection and ignores it cannot be told from a dead unit.
+A gateway that accepts a surplus connection and ignores it at first looked like a dead unit. So a unit whose connection brings nothing tries again, and first repeats there a read that another unit has just answered.
+If that gets no answer either, while the gateway serves others, it is limited to the connections that were open before.
 
-**Tests.** `units_take_turns_at_a_gateway...` and `they_also_take_turns_at_the_open_files...`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
+**Cost.** Beside live units, a dead one is first found after two timeouts of 2 s, and not one. A gateway that ignores connections costs as much once in ten minutes.
+
+**Tests.** `units_take_turns_at_a_gateway...`, `they_do_so_too_if_it_accepts_surplus...`, `a_dead_unit_does_not_narrow...` and `they_also_take_turns_at_the_open_files...`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.

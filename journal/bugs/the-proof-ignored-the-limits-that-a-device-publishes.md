@@ -11,4 +11,4 @@ A device now has a range of reactive power, in the solver, both certificates, th
 
 **Cost.** One more request in each reading of a device that did not need model 702.
 
-**Tests.** `obedience::a_session_is_solved_and_proved_within_the_limits_that_its_devices_publish` in the simulator, and `a_reading_has_the_limits_of_model_702_and_an_installer_s_limit` for the driver.
+**Tests.** `obedience::a_session_is_solved_and_proved_within_the_limits_that_its_devices_publish` in the simulator, and `a_reading_has_the_limits_of_model_702_and_an_installer_s_limit` and `a_reading_has_the_limits_of_model_121` for the driver.

@@ -2,12 +2,13 @@
 //!
 //! Each unit gets a connection of its own while it is visited, so that a dead one holds up no other. But many gateways take
 //! only a few. One that turns a connection away while it serves others is *narrowed* to those, and its units take turns.
+//! One that accepts a connection and ignores it is told from a dead unit by asking there for a unit that has just answered.
 //!
 //! A machine whose clocks stand still between a check and a write can be stopped only by the other end, if that closes a
 //! connection which has been idle for less than the write delay. So each gateway is tested for that, once.
 
 use super::Fault;
-use super::modbus::Connection;
+use super::modbus::{Connection, Witness};
 use crate::clock;
 use feederwide_model::{DeviceTiming, Instant};
 use rustix::process::{Resource, getrlimit};
@@ -29,6 +30,9 @@ const CLOSING_TIME: Duration = Duration::from_millis(50);
 
 /// The cause may pass, so after this time a gateway is offered more connections again.
 const NARROWED_FOR: Duration = Duration::from_secs(600);
+
+/// A unit that has answered is taken to be alive for this long, which outlasts an idle test and a timeout.
+const ALIVE_FOR: Duration = Duration::from_secs(10);
 
 /// How long a connection is kept for the next request of the same visit, and how long if others may be waiting for it.
 const LINGER: Duration = Duration::from_millis(100);
@@ -56,7 +60,7 @@ struct Gateway {
     doubtful: Arc<Mutex<()>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct State {
     units: usize,
     open: usize,
@@ -65,6 +69,8 @@ struct State {
     /// How many connections it takes, and until when that is believed.
     narrowed: (usize, Instant),
     answered_at: Instant,
+    /// The last read that was answered.
+    witness: Option<Witness>,
     drops_idle: Option<bool>,
     idle_test_due: Instant,
 }
@@ -74,13 +80,28 @@ pub(super) struct Route {
     gateway: Arc<Gateway>,
     unit: u8,
     has_failed: bool,
+    /// Whether, since it was last read, a connection has stayed open and brought nothing.
+    was_unanswered: bool,
     connected_at: Instant,
     idle_test: Duration,
+}
+
+/// What kept a connection from reading its unit.
+enum Setback {
+    /// It was refused, or has ended.
+    Cut,
+    /// Not even a witness answers over it.
+    Ignored,
+    /// Nothing came over it, and no witness has been asked yet.
+    Unanswered,
+    Unit,
 }
 
 /// The right to one connection.
 pub(super) struct Place {
     gateway: Arc<Gateway>,
+    /// How many others were open when it was given.
+    rank: usize,
     _file: OwnedSemaphorePermit,
     _doubtful: Option<OwnedMutexGuard<()>>,
 }
@@ -107,6 +128,7 @@ impl Gateways {
             gateway: Arc::clone(gateway),
             unit,
             has_failed: false,
+            was_unanswered: false,
             connected_at: Instant::default(),
             idle_test: self.write_delay.min(LONGEST_IDLE_TEST),
         }
@@ -130,20 +152,68 @@ impl Route {
         loop {
             attempts += 1;
             let place = timeout(REQUEST_TIME, self.wait_for_place()).await.map_err(|_| Fault::Busy)?;
-            let began = clock::now();
-            let (outcome, was_cut) = match Connection::open(self.gateway.address, self.unit, place).await {
-                Ok(connection) => {
-                    self.connected_at = clock::now();
-                    let outcome = timeout(REQUEST_TIME, read(connection.clone())).await;
-                    (outcome.unwrap_or(Err(Fault::Silent)), connection.is_cut().await)
+            let (began, rank) = (clock::now(), place.rank);
+            let (fault, setback) = match self.attempt(place, &read).await {
+                Ok(found) => {
+                    self.has_failed = false;
+                    return Ok(found);
                 }
-                Err(fault) => (Err(fault), true),
+                Err(failure) => failure,
             };
-            if outcome.is_ok() || !was_cut || attempts == ATTEMPTS || !self.make_room(began, attempts).await {
-                self.has_failed = outcome.is_err();
-                return outcome;
+            let is_worth_another = attempts < ATTEMPTS
+                && match setback {
+                    Setback::Unit => false,
+                    Setback::Unanswered => self.witness().is_some(),
+                    Setback::Ignored => self.make_room(began, rank).await,
+                    Setback::Cut => {
+                        // One cut says nothing of its width, since it may have dropped all its connections.
+                        let is_telling = attempts > 1 && !self.has_failed;
+                        let others = if is_telling { self.gateway.state.borrow().open } else { 0 };
+                        self.make_room(began, others).await
+                    }
+                };
+            if !is_worth_another {
+                self.has_failed = true;
+                return Err(fault);
             }
         }
+    }
+
+    async fn attempt<T, F>(
+        &mut self,
+        place: Place,
+        read: impl Fn(Connection) -> F,
+    ) -> Result<T, (Fault, Setback)>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let connection = Connection::open(self.gateway.address, self.unit, place).await;
+        let connection = connection.map_err(|fault| (fault, Setback::Cut))?;
+        self.connected_at = clock::now();
+        if let Some(witness) = self.witness().filter(|_| self.was_unanswered) {
+            connection.ask(witness).await;
+            if connection.is_unanswered().await {
+                return Err((Fault::Silent, Setback::Ignored));
+            }
+        }
+        let outcome = timeout(REQUEST_TIME, read(connection.clone())).await.unwrap_or(Err(Fault::Silent));
+        let (is_cut, is_unanswered) = (connection.is_cut().await, connection.is_unanswered().await);
+        let is_news = is_unanswered && !self.was_unanswered;
+        // A unit that is dead goes on asking for the witness first, so that it costs only one timeout.
+        self.was_unanswered = outcome.is_err() && (self.was_unanswered || is_unanswered);
+        let setback = match (is_cut, is_news) {
+            (true, _) => Setback::Cut,
+            (false, true) => Setback::Unanswered,
+            (false, false) => Setback::Unit,
+        };
+        outcome.map_err(|fault| (fault, setback))
+    }
+
+    /// Of another unit, if that has just answered.
+    fn witness(&self) -> Option<Witness> {
+        let state = self.gateway.state.borrow();
+        let is_fresh = clock::now() < state.answered_at + ALIVE_FOR;
+        state.witness.clone().filter(|witness| is_fresh && witness.unit != self.unit)
     }
 
     /// Waits for the next request, and meanwhile closes what is `open`.
@@ -203,7 +273,7 @@ impl Route {
 
     /// How many units share each connection when all are visited.
     pub fn crowd(&self) -> f64 {
-        let state = *self.gateway.state.borrow();
+        let state = self.gateway.state.borrow();
         state.width().map_or(1.0, |width| (state.units as f64 / width as f64).max(1.0))
     }
 
@@ -217,16 +287,16 @@ impl Route {
         let has_room = |state: &State| state.width().is_none_or(|width| state.open < width);
         drop(gateway.state.subscribe().wait_for(has_room).await);
         let _file = Arc::clone(&gateway.files).acquire_owned().await.expect("it is never closed");
+        let rank = gateway.state.borrow().open;
         gateway.state.send_modify(|state| (state.open, state.is_awaited) = (state.open + 1, false));
-        Place { gateway: Arc::clone(gateway), _file, _doubtful }
+        Place { gateway: Arc::clone(gateway), rank, _file, _doubtful }
     }
 
-    /// A connection that `began` then was refused or cut. Returns whether the gateway is alive, and so worth another try.
-    /// One cut says nothing of its width, since it may have dropped all its connections.
-    async fn make_room(&self, began: Instant, attempts: u32) -> bool {
+    /// A connection that `began` then was not served. Returns whether the gateway is alive, and so worth another try. It is
+    /// then narrowed to the `others` that it did take, if any are known.
+    async fn make_room(&self, began: Instant, others: usize) -> bool {
         let state = &self.gateway.state;
         let is_alive = |state: &State| state.answered_at + 4 * CLOSING_TIME >= began;
-        let others = state.borrow().open;
         sleep(CLOSING_TIME).await;
         let mut news = state.subscribe();
         drop(
@@ -237,7 +307,7 @@ impl Route {
         state.send_modify(|state| {
             if !is_alive {
                 state.narrowed = Default::default();
-            } else if attempts > 1 && others > 0 && !self.has_failed {
+            } else if others > 0 {
                 let width = state.width().map_or(others, |width| width.min(others));
                 state.narrowed = (width, clock::now() + NARROWED_FOR);
             }
@@ -247,8 +317,10 @@ impl Route {
 }
 
 impl Place {
-    pub fn note_answer(&self) {
-        self.gateway.state.send_modify(|state| state.answered_at = clock::now());
+    pub fn note_answer(&self, witness: Option<Witness>) {
+        self.gateway.state.send_modify(|state| {
+            (state.answered_at, state.witness) = (clock::now(), witness.or(state.witness.take()));
+        });
     }
 }
 

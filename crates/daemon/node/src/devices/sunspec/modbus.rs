@@ -23,6 +23,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_modbus::client::{Client, Context, tcp};
+use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 const ANSWER_TIME: Duration = DeviceTiming::ANSWER_TIME;
@@ -81,6 +82,7 @@ pub(super) struct Connection(Arc<Mutex<Line>>);
 struct Line {
     context: Context,
     socket: RawFd,
+    unit: u8,
     /// After the socket, so that this is given up last.
     place: Place,
     /// What has been read since the last write, and when the first of it was asked for.
@@ -89,8 +91,16 @@ struct Line {
     /// The time that its requests have taken.
     busy: Duration,
     is_cut: bool,
+    has_answered: bool,
     /// A request that is known to be answered, and that changes nothing.
     last_read: Option<Request<'static>>,
+}
+
+/// A read that a unit has answered.
+#[derive(Clone)]
+pub(super) struct Witness {
+    pub unit: u8,
+    read: Request<'static>,
 }
 
 /// Makes the writes of one request.
@@ -123,11 +133,13 @@ impl Connection {
         let line = Line {
             context,
             socket,
+            unit,
             place,
             words: HashMap::new(),
             asked: None,
             busy: Duration::ZERO,
             is_cut: false,
+            has_answered: false,
             last_read: None,
         };
         Ok(Self(Arc::new(Mutex::new(line))))
@@ -138,9 +150,23 @@ impl Connection {
         self.0.lock().await.is_cut
     }
 
+    /// Whether it is open, and nothing has come over it.
+    pub async fn is_unanswered(&self) -> bool {
+        let line = self.0.lock().await;
+        !line.is_cut && !line.has_answered
+    }
+
+    /// Repeats another unit's read, only to see whether the gateway serves this connection.
+    pub async fn ask(&self, Witness { unit, read }: Witness) {
+        let line = &mut *self.0.lock().await;
+        line.context.set_slave(Slave(unit));
+        line.has_answered = timeout(ANSWER_TIME, line.context.call(read)).await.is_ok();
+        line.context.set_slave(Slave(line.unit));
+    }
+
     /// To be called before the last look at the clocks, and dropped once the write has been answered.
-    pub async fn light_fuse(&self) -> Result<Fuse, Fault> {
-        Ok(Fuse::light(self.0.lock().await.socket, ANSWER_TIME)?)
+    pub async fn light_fuse(&self) -> Result<Fuse<'_>, Fault> {
+        Ok(Fuse::light(self, self.0.lock().await.socket, ANSWER_TIME)?)
     }
 
     /// Whether the other end has closed it.
@@ -254,8 +280,9 @@ impl Connection {
         line.busy += took.min(ANSWER_TIME);
         match answer.map_err(|_| ModbusError::Timeout)? {
             Ok(answer) => {
-                line.place.note_answer();
+                line.has_answered = true;
                 line.last_read = read.filter(|_| answer.is_ok()).or(line.last_read.take());
+                line.place.note_answer(line.last_read.clone().map(|read| Witness { unit: line.unit, read }));
                 Ok(answer)
             }
             Err(tokio_modbus::Error::Transport(error)) if error.kind() != io::ErrorKind::InvalidData => {

@@ -8,7 +8,7 @@ use feederwide_supervisor::Change;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
-use sunspec::models::{model702::Model702, model704::Model704, model705::Model705};
+use sunspec::models::{model121::Model121, model702::Model702, model704::Model704, model705::Model705};
 use sunspec::{Group, Point, Value};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -43,6 +43,8 @@ struct Served {
     /// Whether a connection that has been idle for a test's length is closed.
     drops_idle: bool,
     free_connections: usize,
+    /// Whether a connection beyond those is kept open and never read, and not closed.
+    ignores_surplus: bool,
     requests: usize,
     /// After this many writes, something else changes this register.
     overwrite: Option<(usize, usize)>,
@@ -137,6 +139,7 @@ impl Rig {
             answer_time: Duration::ZERO,
             drops_idle: false,
             free_connections: 1000,
+            ignores_surplus: false,
             requests: 0,
             overwrite: None,
             history: Vec::new(),
@@ -147,9 +150,14 @@ impl Rig {
             gateways: Gateways::new(WRITE_DELAY),
         };
         tokio::spawn(async move {
+            let mut ignored = Vec::new();
             while let Ok((mut stream, _)) = listener.accept().await {
                 let served = Arc::clone(&served);
-                let Some(free) = served.lock().unwrap().free_connections.checked_sub(1) else { continue };
+                let free = served.lock().unwrap().free_connections.checked_sub(1);
+                let Some(free) = free else {
+                    ignored.extend(served.lock().unwrap().ignores_surplus.then_some(stream));
+                    continue;
+                };
                 served.lock().unwrap().free_connections = free;
                 tokio::spawn(async move {
                     let _ = converse(&mut stream, &served).await;
@@ -286,6 +294,27 @@ async fn units_take_turns_at_a_gateway_with_few_connections_though_one_is_dead()
         rig.served().silent_units = 0..dead;
         assert_eq!(rig.probe(8).await, usize::from(8 - dead), "with {connections} connections");
     }
+}
+
+#[tokio::test]
+async fn they_do_so_too_if_it_accepts_surplus_connections_and_ignores_them() {
+    let probes = [(1, 0), (4, 0), (2, 1)].map(|(connections, dead)| async move {
+        let mut rig = Rig::new().await;
+        rig.served().free_connections = connections;
+        rig.served().ignores_surplus = true;
+        rig.served().answer_time = Duration::from_millis(2);
+        rig.served().silent_units = 0..dead;
+        assert_eq!(rig.probe(12).await, usize::from(12 - dead), "with {connections} connections");
+    });
+    JoinSet::from_iter(probes).join_all().await;
+}
+
+#[tokio::test]
+async fn a_dead_unit_does_not_narrow_its_gateway() {
+    let mut rig = Rig::new().await;
+    rig.served().silent_units = 2..5;
+    assert_eq!(rig.probe(8).await, 5);
+    assert!(!rig.unit(DEVICE, 0).route.is_narrowed());
 }
 
 #[tokio::test]
@@ -505,6 +534,32 @@ async fn a_reading_has_the_limits_of_model_702_and_an_installer_s_limit() {
     rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT)] = 50;
     let reading = rig.unit(battery, 1).read().await.unwrap();
     assert_eq!((reading.resolution.capability.p_max, reading.cap_mw), (0.004, Some(0.004)));
+}
+
+#[tokio::test]
+async fn a_reading_has_the_limits_of_model_121() {
+    let (settings, controls) = (BASE + 4, BASE + 4 + 30 + 2);
+    let mut words = vec![0; controls + 24 + 2];
+    words[BASE..settings].copy_from_slice(&[0x5375, 0x6e53, 121, 30]);
+    words[controls - 2..controls].copy_from_slice(&[123, 24]);
+    words[controls + 24] = 0xffff;
+    for (address, value) in [
+        (at(settings, Model121::W_MAX), 800),
+        (at(settings, Model121::W_MAX_SF), 1),
+        (at(settings, Model121::VA_MAX), 9000),
+        (at(settings, Model121::V_AR_MAX_Q1), 30),
+        (at(settings, Model121::V_AR_MAX_SF), 2),
+    ] {
+        words[address] = value;
+    }
+    // Makes differ in the sign that they give it, and some do not implement it.
+    for (absorbed, q_min) in [(-44, -0.0044), (44, -0.0044), (i16::MIN, f64::MIN)] {
+        let mut rig = Rig::new().await;
+        words[at(settings, Model121::V_AR_MAX_Q4)] = absorbed.cast_unsigned();
+        rig.served().words = words.clone();
+        let expected = Capability { p_min: f64::MIN, p_max: 0.008, q_min, q_max: 0.003, s_max: 0.009 };
+        assert_eq!(rig.unit(DEVICE, 1).read().await.unwrap().resolution.capability, expected);
+    }
 }
 
 #[tokio::test]
