@@ -97,8 +97,8 @@ pub(crate) struct DeviceVisits {
     cuts: u8,
     fitness: Fitness,
     resolution: Resolution,
-    /// Whether the last reading found its fallback not set up, so that any write may change it.
-    lacks_fallback: bool,
+    /// Whether the last reading found its cap not set up, so that any write may change it.
+    lacks_cap: bool,
     pub shedding: Shedding,
     /// The cap that sheds, as it was last read back and as it was last written. Either may be in the device.
     shed_read: Option<f64>,
@@ -129,7 +129,7 @@ impl DeviceVisits {
             cuts: 0,
             fitness: Fitness::default(),
             resolution: Resolution::default(),
-            lacks_fallback: false,
+            lacks_cap: false,
             shedding: Shedding::new(device),
             shed_read: None,
             shed_written: None,
@@ -247,7 +247,7 @@ impl DeviceVisits {
             self.lapse.note_in_force(asked, turn.terms);
         }
         self.recognise(&reading, turn);
-        (self.resolution, self.lacks_fallback) = (reading.resolution, reading.lacks_fallback);
+        (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);
         self.reporter.tell_cap(reading.cap_mw, turn.out);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.reporter.status.fallback_problem.clone_from(&reading.fallback_problem);
@@ -454,7 +454,7 @@ impl DeviceVisits {
         self.permitted_until = None;
         if let Some(change) = change {
             self.note_writes(change, failure.writes, turn);
-            if self.lacks_fallback && failure.writes == Writes::InDoubt {
+            if self.lacks_cap && failure.writes == Writes::InDoubt {
                 self.reporter.tell_cap(None, turn.out);
             }
             if self.is_mark_of_released(change) {

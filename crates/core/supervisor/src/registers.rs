@@ -66,6 +66,9 @@ pub struct Reading {
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.
     pub lacks_fallback: bool,
+    /// Whether that may be the cap, which a write would then change. A session's curve displaces only the fallback curve.
+    #[serde(default)]
+    pub lacks_cap: bool,
     /// The most that it injects without a setpoint, as its registers show, if they show that.
     pub cap_mw: Option<f64>,
     /// Why it cannot keep the cap that the case gives it.

@@ -6,7 +6,7 @@ use feederwide_model::{
 };
 use feederwide_plant::{Mode, Registers};
 use feederwide_supervisor::{
-    Cause, Change, DeviceState, Failure, Output, Request, Supervisor, Terms, Writes,
+    Cause, Change, DeviceState, Failure, Output, Reading, Request, Supervisor, Terms, Writes,
 };
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ struct Incarnation {
     due: Option<Instant>,
     condition: DeviceCondition,
     extended: Option<Instant>,
+    cap_mw: Option<f64>,
 }
 
 #[derive(Default)]
@@ -73,6 +74,7 @@ impl Incarnation {
             due: None,
             condition: DeviceCondition::Unknown,
             extended: None,
+            cap_mw: None,
         }
     }
 
@@ -205,7 +207,8 @@ fn poll(own: &mut Incarnation) -> Option<Request> {
             Output::Confirmed(ticket) => own.confirmed = Some(ticket),
             Output::Extend(_, until) => own.extended = Some(until),
             Output::Condition(_, condition) => own.condition = condition,
-            Output::Cap(..) | Output::Problem(..) => {}
+            Output::Cap(_, cap_mw) => own.cap_mw = cap_mw,
+            Output::Problem(..) => {}
         }
     }
     asked
@@ -217,6 +220,21 @@ fn a_changeover_of_an_untouched_device_waits_for_no_other_host() {
     own.is_cut_off = true;
     bench.change_over(&mut own, 2);
     assert!(own.now - own.confirmed_at <= 2 * TICK);
+}
+
+#[test]
+fn an_unanswered_write_puts_the_cap_in_doubt_only_if_that_was_not_set_up() {
+    for lacks_cap in [false, true] {
+        let (mut bench, mut own) = Bench::following();
+        own.release();
+        let found = bench.device.serve(bench.now, poll(&mut own).unwrap()).unwrap().unwrap();
+        own.supervisor
+            .on_answer(0, Ok(Reading { cap_mw: Some(0.5), lacks_fallback: true, lacks_cap, ..found }));
+        let write = poll(&mut own).unwrap();
+        own.supervisor.on_answer(0, Err(Failure::silence(write)));
+        poll(&mut own);
+        assert_eq!(own.cap_mw, (!lacks_cap).then_some(0.5));
+    }
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Controls {
     pub async fn read(&self, device: &Connection) -> Result<Reading, Fault> {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
-        let mut lacks_fallback = self.real.cap.is_some() && !real.is_set_up;
+        let (mut lacks_cap, mut lacks_curve) = (self.real.cap.is_some() && !real.is_set_up, false);
         if let Some(control) = &self.reactive {
             let found = control.read(device).await?;
             is_whole &= found.is_set_up && found.timer_s == real.timer_s;
@@ -61,7 +61,7 @@ impl Controls {
             let (found, keeps_fallback) = volt_var.read(device).await?;
             is_whole &= found.is_set_up && found.timer_s == real.timer_s;
             is_in_force |= found.is_in_force;
-            lacks_fallback |= !keeps_fallback;
+            lacks_curve = !keeps_fallback;
             curve = Some(found.value);
         }
         if let Some(ramp) = self.ramp {
@@ -73,10 +73,10 @@ impl Controls {
                 control.counts_of(found.value).ok() == control.counts_of(control.levels.most).ok();
             is_whole &= found.is_set_up && found.timer_s == real.timer_s && is_lifted;
             is_in_force |= found.is_in_force;
-            lacks_fallback |= !found.is_set_up;
+            lacks_cap |= !found.is_set_up;
         }
         if !device.holds(&self.leftovers).await? {
-            (is_whole, lacks_fallback) = (false, true);
+            (is_whole, lacks_cap) = (false, true);
         }
         let values = Values { p: real.value, curve };
         let fixed = self.reactive.as_ref().map(|control| control.levels);
@@ -96,7 +96,8 @@ impl Controls {
             cap_mw: Some(cap_mw),
             contents: Contents { timer_s: real.timer_s, values, is_in_force, is_whole, position: 0 },
             resolution: Resolution { p, q, lacks_curves: curved.is_none(), capability },
-            lacks_fallback,
+            lacks_fallback: lacks_cap || lacks_curve,
+            lacks_cap,
             fallback_problem: self.cap_problem.map(|problem| problem.to_string()),
             ..Reading::default()
         })

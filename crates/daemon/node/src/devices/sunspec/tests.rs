@@ -563,6 +563,15 @@ async fn a_reading_has_the_limits_of_model_121() {
 }
 
 #[tokio::test]
+async fn a_session_s_curve_does_not_put_the_cap_in_question() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(Device { fallback_mw: Some(0.002), ..CURVED }, 1);
+    assert!(unit.read().await.unwrap().lacks_cap);
+    let reading = unit.visit(hold()).await;
+    assert_eq!((reading.lacks_fallback, reading.lacks_cap), (true, false));
+}
+
+#[tokio::test]
 async fn a_reading_has_the_case_s_cap_only_once_that_is_in_the_device() {
     let mut rig = Rig::new().await;
     rig.served().words[at(CONTROLS, Model704::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
