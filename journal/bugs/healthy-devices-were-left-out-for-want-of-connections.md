@@ -13,7 +13,8 @@ One connection for each address would be simpler, but each dead unit would then 
 
 A gateway that accepts a surplus connection and ignores it at first looked like a dead unit. So a unit whose connection brings nothing tries again, and first repeats there a read that another unit has just answered.
 If that gets no answer either, while the gateway serves others, it is limited to the connections that were open before.
+If a dead unit had the only connection, none has answered, so retries are spread at random until a live one is first.
 
 **Cost.** Beside live units, a dead one is first found after two timeouts of 2 s, and not one. A gateway that ignores connections costs as much once in ten minutes.
 
-**Tests.** `units_take_turns_at_a_gateway...`, `they_do_so_too_if_it_accepts_surplus...`, `a_dead_unit_does_not_narrow...` and `they_also_take_turns_at_the_open_files...`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
+**Tests.** `units_take_turns_at_a_gateway...`, `they_do_so_too_if_it_accepts_surplus...`, those named `a_dead_unit_...` and `they_also_take_turns_at_the_open_files...`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.

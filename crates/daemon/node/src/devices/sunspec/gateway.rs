@@ -148,6 +148,11 @@ impl Route {
     where
         F: Future<Output = Result<T, Fault>>,
     {
+        if self.was_unanswered && self.witness().is_none() {
+            // Units that fail together are retried together, and a dead one may have had the only connection that is served.
+            sleep(LINGER.mul_f64(f64::from(getrandom::u32().unwrap_or_default()) / f64::from(u32::MAX)))
+                .await;
+        }
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -198,10 +203,9 @@ impl Route {
         }
         let outcome = timeout(REQUEST_TIME, read(connection.clone())).await.unwrap_or(Err(Fault::Silent));
         let (is_cut, is_unanswered) = (connection.is_cut().await, connection.is_unanswered().await);
-        let is_news = is_unanswered && !self.was_unanswered;
         // A unit that is dead goes on asking for the witness first, so that it costs only one timeout.
         self.was_unanswered = outcome.is_err() && (self.was_unanswered || is_unanswered);
-        let setback = match (is_cut, is_news) {
+        let setback = match (is_cut, is_unanswered) {
             (true, _) => Setback::Cut,
             (false, true) => Setback::Unanswered,
             (false, false) => Setback::Unit,

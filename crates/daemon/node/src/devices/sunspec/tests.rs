@@ -309,6 +309,31 @@ async fn they_do_so_too_if_it_accepts_surplus_connections_and_ignores_them() {
     JoinSet::from_iter(probes).join_all().await;
 }
 
+/// Nothing answers at first, so there is no witness.
+#[tokio::test]
+async fn a_dead_unit_that_was_first_does_not_keep_the_only_connection_that_is_served() {
+    let mut rig = Rig::new().await;
+    rig.served().free_connections = 1;
+    rig.served().ignores_surplus = true;
+    rig.served().silent_units = 0..1;
+    let mut units = Vec::from_iter((0..12).map(|unit| rig.unit(DEVICE, unit)));
+    for _ in 0..10 {
+        let reads = units.drain(..).map(|mut unit| async move {
+            let is_read = unit.read().await.is_ok();
+            unit.open = None;
+            (is_read, unit)
+        });
+        // They are taken from the set in the order of their timeouts, as they would be retried.
+        let (read, again): (Vec<_>, Vec<_>) = JoinSet::from_iter(reads).join_all().await.into_iter().unzip();
+        if read.into_iter().filter(|&is_read| is_read).count() == 11 {
+            return;
+        }
+        units = again;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the healthy units are never read");
+}
+
 #[tokio::test]
 async fn a_dead_unit_does_not_narrow_its_gateway() {
     let mut rig = Rig::new().await;
