@@ -9,10 +9,12 @@ D2.
 **Fix.** Each reading says what the registers would cap the device at without a setpoint, `WMax` included. The controller saves that with its iterate, and poses a device that it leaves out with that cap, or with none
 if it knows of none. The vote and `assumed.csv` say which was used, so `verify` judges the same problem. The saved records changed.
 
+A change of the bus discards that iterate, so a reload hands the caps to the new controller. They are not taken from the old iterate after a restart, since a device may have been given another cap in between.
+
 A write that gets no answer makes the cap unknown, if it may have been setting that. At first this held for every write to an inverter with a session's curve, so one lost answer had it proved at all its sun,
 0.015 pu beyond a lower limit. A reading now tells the cap from the curve (`an_unanswered_write_puts_the_cap_in_doubt...` and `a_session_s_curve_does_not_put...`).
 
 **Left open.** If nothing is known, the device may have all its sun or keep its cap, and the proof is only for the first. The status then has `proof_void`. To prove both would take two certificates in each vote, and to fail
 such sessions would let one inverter that has never answered stop its tree. `known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved` shows it.
 
-**Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` in the simulator, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.
+**Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.

@@ -8,7 +8,7 @@ use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
 };
-use feederwide_model::{BusId, Epoch, HostId, Instant};
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 
@@ -34,6 +34,8 @@ pub(crate) struct Bus {
     pub supervising: Option<Supervising>,
     /// Whether the supervisor that a reload has just stopped had shut out all former holders.
     pub was_sole_holder: bool,
+    /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.
+    pub former_caps: Vec<(DeviceId, f64)>,
 }
 
 /// One incarnation of a bus's controller.
@@ -67,6 +69,7 @@ impl Bus {
             piece: 0,
             supervising: None,
             was_sole_holder: false,
+            former_caps: Vec::new(),
             since: None,
             running: None,
         }
@@ -81,6 +84,7 @@ impl Bus {
     pub fn stop(&mut self) {
         self.stop_controller();
         (self.supervising, self.was_sole_holder) = (None, false);
+        self.former_caps.clear();
     }
 
     pub fn stop_controller(&mut self) {
@@ -125,6 +129,11 @@ impl Bus {
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
         controller.refuse_below(&self.followed);
+        for (id, cap_mw) in std::mem::take(&mut self.former_caps) {
+            if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
+                controller.on_device_cap(now.instant, position, Some(cap_mw));
+            }
+        }
         if let Some(Supervising { supervisor, .. }) = &mut self.supervising {
             for position in 0..self.config.site.equipment().count() {
                 controller.on_device_condition(now.instant, position, DeviceCondition::Unknown);

@@ -114,8 +114,9 @@ impl Bus {
         if !(has_same_settings && config.site == self.config.site && config.home == self.config.home) {
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
+            let caps = self.running.iter().flat_map(|running| running.controller.device_caps()).collect();
             self.stop();
-            self.was_sole_holder = was_sole_holder;
+            (self.was_sole_holder, self.former_caps) = (was_sole_holder, caps);
         }
         if let Some(running) = &mut self.running {
             config.keys.iter().enumerate().for_each(|(port, &keys)| running.controller.set_keys(port, keys));

@@ -161,7 +161,7 @@ impl<T: Tap> Host<T> {
         let mut terms = shard.terms(bus.piece, is_caught_up, self.failover.all_heard_since(shard.home, now));
         terms.former_until = terms.former_until.zip(bus.since).map(|(until, since)| until.max(since));
         // A successor may not have reached the devices yet, so after a pause only the group can say that there is none.
-        if shard.guard == Guard::Standbys && self.woke_at.is_some_and(|at| terms.confirmed_at <= at) {
+        if self.woke_at.is_some_and(|at| terms.confirmed_at <= at) {
             terms.change_until = Instant::default();
         }
         let mut outputs = Vec::new();

@@ -19,7 +19,7 @@ use crate::{
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
 use feederwide_model::{
-    BusId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session, SessionId, Site,
+    BusId, DeviceId, Epoch, Fingerprint, HostId, Instant, Measurement, Policy, Port, Session, SessionId, Site,
 };
 use feederwide_solver::{Message, Solver};
 use saved::{Saved, SavedIterate};
@@ -250,6 +250,12 @@ impl Controller {
         if self.iteration.set_device_cap(&self.site, device, cap_mw) {
             self.checkpoint_due = Some(now);
         }
+    }
+
+    /// The [caps](Self::on_device_cap) that it knows.
+    pub fn device_caps(&self) -> impl Iterator<Item = (DeviceId, f64)> {
+        let caps = self.site.devices.iter().zip(self.iteration.caps());
+        caps.filter_map(|(device, cap_mw)| Some((device.id, cap_mw?)))
     }
 
     /// Takes a reading of the bus's meter, whatever its numbers.

@@ -23,7 +23,7 @@ pub struct Machine {
     /// The machines whose buses' devices it cannot reach.
     pub out_of_reach: BTreeSet<usize>,
     /// For how long its monotonic clock has stood still.
-    lost: Duration,
+    pub lost: Duration,
     /// How far its wall clock is behind.
     pub wall_lag_s: f64,
     is_paused: bool,

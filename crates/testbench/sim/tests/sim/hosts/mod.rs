@@ -6,7 +6,7 @@ use feederwide_controller::{Cause, Phase, Slot};
 use feederwide_failover::{Action, Failover};
 use feederwide_grid::Case;
 use feederwide_host::Config;
-use feederwide_model::{BusId, Epoch, HostId, Session};
+use feederwide_model::{BusId, DeviceKind, DeviceRange, Epoch, HostId, Session};
 use fleet::Fleet;
 use std::ops::Range;
 
@@ -424,4 +424,66 @@ fn remove_a_battery(has_standbys: bool) -> Fleet {
         fleet.reload(machine, fleet.config(machine, has_standbys));
     }
     fleet
+}
+
+/// Without standbys. Machine 1 is paused just before it writes session 2, and a second copy that cannot reach its device
+/// helps to commit session 3. Every step of the fleet checks the second promise.
+fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool) {
+    let in_session_2 = || {
+        let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 1], false);
+        fleet.run_session(1);
+        fleet.publish(2, fleet.wall());
+        fleet
+    };
+    let (mut ahead, mut fleet) = (in_session_2(), in_session_2());
+    ahead.step();
+    while !ahead.held([1]).contains(&Some(2)) {
+        ahead.step();
+        fleet.step();
+    }
+    let (paused, queued, since) = (fleet.machines[1].host.take(), fleet.in_flight.clone(), fleet.now);
+    let copy = fleet.copy(1);
+    fleet.machines[copy].out_of_reach.insert(1);
+    fleet.run_for(60);
+    fleet.run_session(3);
+    assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(3)], vec![None]));
+    let woken = &mut fleet.machines[1];
+    (woken.host, woken.lost) = (paused, fleet.now - since);
+    woken.wall_lag_s = if stops_wall_clock { woken.lost.as_secs_f64() } else { 0.0 };
+    fleet.in_flight = queued;
+    fleet.run_for(20);
+}
+
+#[test]
+fn without_standbys_too_a_pause_that_the_wall_clock_shows_stops_a_setpoint_in_hand() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(false);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_without_standbys_a_pause_that_no_clock_shows_lets_an_old_setpoint_through() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(true);
+}
+
+#[test]
+fn a_lost_inverter_is_still_proved_at_its_cap_after_a_reload_has_changed_its_bus() {
+    let with_inverters = |price| {
+        let case = chains(&[2]).with_each_bus(|spec| {
+            spec.devices.iter_mut().for_each(|device| device.kind = DeviceKind::Solar);
+            spec.devices.iter_mut().for_each(|device| device.cost_p = price);
+        });
+        let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
+        crate::changed(case, 1..=3, |all| all.ranges.iter_mut().for_each(sunny)).with_solar_fallback(0.01)
+    };
+    let mut fleet = Fleet::new(with_inverters(10.0), &[0, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].out_of_reach.insert(1);
+    fleet.case = with_inverters(20.0);
+    for machine in 0..2 {
+        fleet.reload(machine, fleet.config(machine, false));
+    }
+    fleet.run_for(60);
+    fleet.run_session(2);
+    let applied = fleet.statuses(1).remove(0).applied.unwrap();
+    assert_eq!((applied.session, applied.unsure_caps, fleet.held([1])), (Session(2), vec![], vec![None]));
 }
