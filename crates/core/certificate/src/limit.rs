@@ -12,8 +12,8 @@
 //! That is a parabola in the true magnitude, which the summaries can carry like any other cost. With `a = |ê|` for the
 //! estimate `ê`, it touches the cost there, and an error `Δ` in the estimate costs only `Δ² / (4 a)`.
 
-use crate::USABLE;
 use crate::tuning::{EDGE_DOUBT, KINK_ROUNDING, NEAR_EDGE, UNBALANCED_EDGE_DOUBT};
+use crate::{Frozen, USABLE};
 use feederwide_model::{Declaration, Kink, Limit, LimitCost, Reach, Site};
 use std::ops::Add;
 
@@ -28,22 +28,19 @@ pub struct DeclaredLimit {
 
 impl DeclaredLimit {
     /// For a squared magnitude that is `estimated` to be this.
-    pub fn new(site: &Site, declared: Declaration, kind: Limit, estimated: f64) -> Option<Self> {
-        let (cost, reach) = (site.limit_cost(kind)?, declared.of(kind));
-        let doubt = if site.wiring.is_none() { EDGE_DOUBT } else { UNBALANCED_EDGE_DOUBT };
+    pub fn new<E>(own: &Frozen<E>, declared: Declaration, kind: Limit, estimated: f64) -> Option<Self> {
+        let (cost, reach) = (own.site.limit_cost(kind)?, declared.of(kind));
+        let doubt =
+            own.edge_doubts * if own.site.wiring.is_none() { EDGE_DOUBT } else { UNBALANCED_EDGE_DOUBT };
         let ceiling = cost.margin.filter(|_| !matches!(reach, Reach::Beyond(_))).and_then(|edge| {
             let past = kind.excess(edge.at, estimated.max(0.0).sqrt()) / kind.tolerance();
-            (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + doubt).max(0.0)))
+            (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + doubt).clamp(0.0, USABLE)))
         });
         Some(Self { cost, reach, ceiling })
     }
 
     /// The magnitude that the power flow must be proved not to pass.
     pub fn bound(&self) -> f64 {
-        const _: () = assert!(
-            NEAR_EDGE + EDGE_DOUBT.max(UNBALANCED_EDGE_DOUBT) <= USABLE,
-            "a ceiling is within any declared bound"
-        );
         self.ceiling.unwrap_or_else(|| self.cost.bound(self.reach, USABLE))
     }
 

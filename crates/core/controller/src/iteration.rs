@@ -210,6 +210,10 @@ impl Iteration {
         self.devices.caps()
     }
 
+    pub fn is_deep(&self) -> bool {
+        self.is_deep
+    }
+
     /// Returns whether there is a problem to pose.
     fn pose_again(&mut self, site: &Site) -> bool {
         let Some(forecast) = &self.forecast else { return false };

@@ -57,7 +57,7 @@ impl LineFlow {
 fn declared(own: &Frozen, kind: Limit) -> Option<DeclaredLimit> {
     let Estimate { v, inflow, declared, .. } = own.estimate;
     let estimated = if kind == Limit::Current { (inflow.p.powi(2) + inflow.q.powi(2)) / v } else { v };
-    DeclaredLimit::new(own.site, declared, kind, estimated)
+    DeclaredLimit::new(own, declared, kind, estimated)
 }
 
 /// At least what the rating of the bus's line costs at the squared current `l`, if it gives way.

@@ -7,11 +7,30 @@ use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
 use feederwide_certificate::{Certificate, LATE, Obstacle, Summary};
-use feederwide_model::{Limit, Policy, Reach, Site, tolerance};
+use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
+use std::time::Duration;
 
 /// Where a priced cost is more than this many times the money in it, 1% of the money is too fine to wait for.
 const MOST_INFLATION: f64 = 10.0;
+
+/// The ages from which a session's votes are made otherwise, each with its [doubt at a margin's edge](Vote::edge_doubts).
+///
+/// An iterate can come to rest with an error that the usual doubt does not cover, and a greater one can cost more than
+/// the 1%. No bus can tell which it is, so a session that is still open tries each in turn. The multipliers' further tries
+/// and the last resort begin with the usual one.
+pub(super) const STAGES: [(Duration, f64); 8] = [
+    (LATE, 1.0),
+    (Duration::from_secs(19), 3.0),
+    (Duration::from_secs(22), 8.0),
+    (Duration::from_secs(25), 1.0),
+    (Duration::from_secs(41), 3.0),
+    (Duration::from_secs(43), 8.0),
+    (Duration::from_secs(45), 1.0),
+    (GIVING_UP_COST, 50.0),
+];
+/// From then on, a policy that may commit without the 1% has all the doubt that the limits allow. No margin may stop it.
+const GIVING_UP_COST: Duration = Duration::from_secs(50);
 
 /// What a bus's next vote rests on.
 #[derive(Clone, Copy)]
@@ -27,9 +46,27 @@ pub(crate) struct Basis<'a> {
 }
 
 impl Basis<'_> {
+    /// Whether the bus has a new vote from this `age` on, which is that of one of the [`STAGES`].
+    pub(super) fn differs_from(self, age: Duration) -> bool {
+        if age == LATE { self.differs_when_late() } else { self.varies_doubt_from(age) }
+    }
+
+    /// A deep tree's votes take too long on their way for that.
+    fn varies_doubt_from(self, age: Duration) -> bool {
+        let Softness { voltage, current, .. } = self.site.softness;
+        voltage.margin.max(current.margin) > 0.0
+            && !self.iteration.is_deep()
+            && (age < GIVING_UP_COST || self.policy > Policy::Strict)
+    }
+
+    fn edge_doubts(self, age: Duration) -> f64 {
+        let stage = STAGES.iter().rfind(|(from, _)| *from <= age && self.varies_doubt_from(*from));
+        stage.map_or(1.0, |&(_, doubts)| doubts)
+    }
+
     /// A [`LATE`] summary says more, and a late vote rounds coarse steps safely. Each is worth a vote even if the solver
     /// has settled. So is the end of waiting to [save money](may_save_money).
-    pub(super) fn differs_when_late(self) -> bool {
+    fn differs_when_late(self) -> bool {
         let (site, solver) = (self.site, self.iteration.solver());
         let problem = self.iteration.solved_problem();
         let rounds_anew =
@@ -76,6 +113,7 @@ pub(super) fn assess(
         setpoints: &injections,
         estimate,
         age: request.age,
+        edge_doubts: basis.edge_doubts(request.age),
         heard,
     };
     let verdict = match request.towards {

@@ -33,6 +33,7 @@ pub(crate) struct Vote<'a> {
     pub estimate: Estimate,
     /// How long the session has lasted.
     pub age: Duration,
+    pub edge_doubts: f64,
     pub heard: Vec<(Port, Summary)>,
 }
 
@@ -60,13 +61,13 @@ impl Vote<'_> {
         if_balanced: impl FnOnce(&Frozen, &[(Port, Summary)]) -> T,
         if_unbalanced: impl FnOnce(&unbalanced::Frozen, &[(Port, Summary)]) -> T,
     ) -> T {
-        let Self { site, forecast, setpoints, age, .. } = *self;
+        let Self { site, forecast, setpoints, age, edge_doubts, .. } = *self;
         match &self.estimate {
             &Estimate::Balanced(estimate) => {
-                if_balanced(&Frozen { site, forecast, setpoints, estimate, age }, &self.heard)
+                if_balanced(&Frozen { site, forecast, setpoints, estimate, age, edge_doubts }, &self.heard)
             }
             Estimate::Unbalanced(estimate) => {
-                if_unbalanced(&Frozen { site, forecast, setpoints, estimate, age }, &self.heard)
+                if_unbalanced(&Frozen { site, forecast, setpoints, estimate, age, edge_doubts }, &self.heard)
             }
         }
     }

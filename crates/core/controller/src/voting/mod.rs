@@ -16,12 +16,12 @@ use crate::pending_io::{IoRequest, PendingIo};
 use crate::store::{self, Records};
 use crate::tree_wide::Digest;
 use crate::{Action, Cause, Order, Slot};
-use assessment::assess;
+use assessment::{STAGES, assess};
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
     Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Verdict, Versions, VoteRef,
 };
-use feederwide_certificate::{Certificate, LATE, Summary};
+use feederwide_certificate::{Certificate, Summary};
 use feederwide_link::{Lane, Link, MAX_VALUE_BYTES, SILENCE, Update};
 use feederwide_model::{Fingerprint, Instant, Port, Position, SessionId, Setpoint, Violation};
 use serde::{Deserialize, Serialize};
@@ -81,8 +81,8 @@ pub(crate) struct Voting {
     applied_before_boot: Option<(SessionId, Plan)>,
     /// At the centre: what was last proved of setpoints that it could commit.
     certificate: Option<Certificate>,
-    /// The newest session that has been seen to be [`LATE`].
-    late_session: SessionId,
+    /// The newest session that has been seen to reach one of the [`STAGES`], and the age of the last such stage.
+    stage: (SessionId, Duration),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -143,7 +143,7 @@ impl Voting {
             released_at: None,
             applied_before_boot,
             certificate: None,
-            late_session: SessionId(0),
+            stage: (SessionId(0), Duration::ZERO),
         }
     }
 
@@ -211,9 +211,9 @@ impl Voting {
         now: Instant,
         out: &mut Vec<Action>,
     ) -> Option<Instant> {
-        if self.late_at().is_some_and(|at| at <= now) {
-            self.late_session = self.agreement.session();
-            if basis.differs_when_late() {
+        while let Some((age, _)) = self.next_stage().filter(|(_, at)| *at <= now) {
+            self.stage = (self.agreement.session(), age);
+            if basis.differs_from(age) {
                 self.agreement.on_setpoints_changed();
             }
         }
@@ -243,16 +243,17 @@ impl Voting {
             }
         }
         // The agreement may only just have learnt how old the session is.
-        if self.late_at().is_some_and(|at| at <= now) {
+        if self.next_stage().is_some_and(|(_, at)| at <= now) {
             return self.advance(basis, records, pending_io, now, out);
         }
-        wake.into_iter().chain(self.late_at()).min()
+        wake.into_iter().chain(self.next_stage().map(|(_, at)| at)).min()
     }
 
-    /// When the session becomes [`LATE`], unless it is over or has done so.
-    fn late_at(&self) -> Option<Instant> {
-        let is_awaited = self.late_session != self.agreement.session() && !self.agreement.is_session_over();
-        self.agreement.time_at_age(LATE).filter(|_| is_awaited)
+    /// The age and the time at which the session reaches the next of its [`STAGES`], unless it is over.
+    fn next_stage(&self) -> Option<(Duration, Instant)> {
+        let reached = if self.stage.0 == self.agreement.session() { self.stage.1 } else { Duration::ZERO };
+        let &(age, _) = STAGES.iter().find(|(age, _)| *age > reached && !self.agreement.is_session_over())?;
+        Some((age, self.agreement.time_at_age(age)?))
     }
 
     /// When this bus casts about the last vote that can be committed, unless the session is over.

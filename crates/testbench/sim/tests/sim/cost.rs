@@ -1,6 +1,7 @@
 //! The 1% is of the optimum itself, and of one and the same problem.
 
 use crate::{changed, passed, problem_of};
+use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{Policy, Power};
@@ -159,4 +160,15 @@ fn a_margin_that_holds_comes_to_rest_close_to_its_edge() {
         Recipe { buses: 200, depth: 30, sessions: 6, start_hour: 12.0, seed: 5, ..Recipe::default() };
     let (network, mut conditions) = generate(&recipe).unwrap().with_sized_margins().into_parts();
     assert_within_one_percent(&at_prices(Case::new(network, vec![conditions.remove(2)]), &[5.0]), 5);
+}
+
+/// Its last iterate comes to rest with a voltage at a margin's edge, and a little off the true one.
+#[test]
+fn an_estimate_that_rests_beside_the_truth_stops_no_session() {
+    let recipe =
+        Recipe { buses: 150, depth: 25, sessions: 4, start_hour: 12.0, seed: 101, ..Recipe::default() };
+    let case = Member { recipe, quirks: [Quirk::WideDevices].into_iter().collect() }.build().unwrap();
+    for seed in 1..=2 {
+        assert_within_one_percent(&case.clone().with_curves().with_sized_margins(), seed);
+    }
 }
