@@ -2,7 +2,7 @@
 
 use crate::clean_sweep;
 use feederwide_grid::Case;
-use feederwide_sim::{Options, Totals, small_failover_scenario, small_scenario, strained};
+use feederwide_sim::{Faults, Options, Totals, small_failover_scenario, small_scenario, strained};
 
 /// One seed in three has standbys.
 pub fn mixed_scenario(seed: u64) -> (Case, Options) {
@@ -79,4 +79,24 @@ fn strained_with_curves(seed: u64) -> (Case, Options) {
 #[test]
 fn a_balanced_tree_has_a_second_try_too() {
     clean_sweep(7109084..7109085, strained_with_curves);
+}
+
+/// About one timing in twenty differs from the others, so many are tried.
+fn assert_no_session_ends_by_chance((case, options): (Case, Options)) {
+    let endings = |seed| crate::endings(&case, &Options { seed, faults: Faults::None, ..options.clone() });
+    let first = endings(1);
+    assert!((2..=300).all(|seed| endings(seed) == first), "a session ends by chance");
+}
+
+#[test]
+#[should_panic(expected = "a session ends by chance")]
+fn known_issue_a_tree_that_only_just_keeps_its_limits_can_fail_a_session() {
+    assert_no_session_ends_by_chance(strained_with_curves(7101136));
+}
+
+#[test]
+#[should_panic(expected = "a session ends by chance")]
+fn known_issue_a_tree_whose_relaxation_is_inexact_commits_only_by_chance() {
+    let (case, options) = small_scenario(20206759);
+    assert_no_session_ends_by_chance(strained(case, options));
 }
