@@ -66,6 +66,7 @@ impl Circumstances {
             undatable: recorded.undatable,
             first_issue_s: recorded.first_issue_s,
             best_effort: self.best_effort || recorded.best_effort,
+            strict: recorded.strict && !self.best_effort,
             disturbed: recorded.disturbed,
             faults: self.faults || recorded.faults,
             min_delay_s: self.min_delay_ms.map_or(recorded.min_delay_s, |ms| ms / 1000.0),

@@ -17,6 +17,9 @@ pub struct Allowances {
     /// The controllers were allowed to exceed limits, at their prices.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub best_effort: bool,
+    /// The policy is known to have been strict, so even a commit that is marked as unproved is within the floor.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub strict: bool,
     /// Weather or erratic meters moved the plant away from the proved points, so its excursions break no promise.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub disturbed: bool,
@@ -59,6 +62,7 @@ impl Default for Allowances {
         Self {
             faults: false,
             best_effort: false,
+            strict: false,
             disturbed: false,
             min_delay_s: 0.05,
             clock_error_s: 0.0,

@@ -43,6 +43,7 @@ impl Summary {
         let withheld = self.sessions.iter().filter(|session| session.outcome == Verdict::Withheld);
         Allowances {
             best_effort: options.policy == Policy::BestEffort,
+            strict: options.policy == Policy::Strict,
             disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
             faults: options.faults != Faults::None,
             min_delay_s: options.links.min_delay().as_secs_f64(),

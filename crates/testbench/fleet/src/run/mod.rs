@@ -102,6 +102,7 @@ impl<'a> Run<'a> {
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
         let allowances = Allowances {
             best_effort: self.options.policy == Policy::BestEffort,
+            strict: self.options.policy == Policy::Strict,
             faults: !self.scheduled_faults.is_empty(),
             min_delay_s: self.options.links.min_delay().as_secs_f64(),
             period_s: self.options.period.as_secs_f64(),

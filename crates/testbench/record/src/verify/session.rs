@@ -251,12 +251,13 @@ impl SessionCheck<'_> {
         worst_pu
     }
 
-    /// An unproved session gives up the promised tolerance, but not the gap that it claims to have proved.
+    /// An unproved session gives up the promised tolerance, but not the gap that it claims to have proved, nor the strict floor.
     fn allowed_gap(&self) -> f64 {
-        match self.own.certified_gap {
-            _ if !self.own.is_unproved => tolerance::COST_SHARE,
-            Some(proved) => proved + CENTRAL_ACCURACY,
-            None => f64::INFINITY,
+        let claimed = self.own.certified_gap.map_or(f64::INFINITY, |proved| proved + CENTRAL_ACCURACY);
+        match self.own.is_unproved {
+            false => tolerance::COST_SHARE,
+            true if self.allowances.strict => claimed.min(tolerance::COST_SHARE),
+            true => claimed,
         }
     }
 

@@ -87,6 +87,21 @@ fn the_floor_is_a_last_resort_and_is_marked() {
     assert!(matches!(&breaches[..], [only] if only.promise == Promise::Cost), "{breaches:?}");
 }
 
+#[test]
+fn under_the_strict_policy_no_mark_excuses_more_than_the_floor() {
+    let case = breaking_even();
+    let Trial { summary, mut record, .. } = passed(&case, &Options::default());
+    let sunniest =
+        record.setpoints.iter().max_by(|a, b| a.setpoint.p.total_cmp(&b.setpoint.p)).unwrap().device;
+    record.setpoints.iter_mut().filter(|row| row.device == sunniest).for_each(|row| row.setpoint.p -= 2e-3);
+    record.events.iter_mut().filter(|row| row.is_unproved).for_each(|row| row.gap_share = Some(10.0));
+    for (policy, is_excused) in [(Policy::SafeButUnproved, true), (Policy::Strict, false)] {
+        let allowances = summary.allowances(&Options { policy, ..Options::default() });
+        let breaches = verify(&case, &record, &allowances).unwrap().breaches;
+        assert_eq!(!breaches.iter().any(|one| one.detail.contains("over the optimum")), is_excused);
+    }
+}
+
 /// Five customers without devices draw twice what their lines are rated for.
 fn with_overloaded_services(seed: u64) -> Case {
     let case = noon(300, 3, seed);
