@@ -30,8 +30,8 @@ impl DeclaredLimit {
     /// For a squared magnitude that is `estimated` to be this.
     pub fn new<E>(own: &Frozen<E>, declared: Declaration, kind: Limit, estimated: f64) -> Option<Self> {
         let (cost, reach) = (own.site.limit_cost(kind)?, declared.of(kind));
-        let doubt =
-            own.edge_doubts * if own.site.wiring.is_none() { EDGE_DOUBT } else { UNBALANCED_EDGE_DOUBT };
+        let doubt = own.tactics.edge_doubts
+            * if own.site.wiring.is_none() { EDGE_DOUBT } else { UNBALANCED_EDGE_DOUBT };
         let ceiling = cost.margin.filter(|_| !matches!(reach, Reach::Beyond(_))).and_then(|edge| {
             let past = kind.excess(edge.at, estimated.max(0.0).sqrt()) / kind.tolerance();
             (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + doubt).clamp(0.0, USABLE)))

@@ -182,7 +182,7 @@ impl FrozenTree {
             setpoints: &self.setpoints[self.case.network().devices_at(bus)],
             estimate: self.estimates[bus],
             age: self.ages[bus],
-            edge_doubts: if self.ages[bus].is_zero() { 1.0 } else { [1.0, 8.0, 50.0][bus % 3] },
+            tactics: feederwide_certificate::Tactics::USUAL,
         };
         action(&own, &heard)
     }

@@ -116,7 +116,7 @@ impl FrozenTree {
         let own = Frozen {
             site: &self.sites[bus],
             age: Default::default(),
-            edge_doubts: 1.0,
+            tactics: feederwide_certificate::Tactics { edge_doubts: 1.0, pairs_legs: true },
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],
             estimate: &self.estimates[bus],

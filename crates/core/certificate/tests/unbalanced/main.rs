@@ -186,9 +186,9 @@ fn a_summary_of_the_other_kind_is_refused() {
     let tree = FrozenTree::settled(random_case(0));
     let (leaf, refused) = (tree.estimates.len() - 1, Err(Obstacle::Residual));
     let outcome = tree.vote(leaf, None, |own, heard| {
-        let Frozen { site, forecast, setpoints, age, edge_doubts, .. } = *own;
+        let Frozen { site, forecast, setpoints, age, tactics, .. } = *own;
         let estimate = Estimate { v: 1.0, ..Estimate::default() };
-        let balanced = Frozen { site, forecast, setpoints, estimate, age, edge_doubts };
+        let balanced = Frozen { site, forecast, setpoints, estimate, age, tactics };
         assert_eq!(feederwide_certificate::bound_cost(&balanced, heard), refused);
         let source = Site { neighbours: vec![site.bus], ..Site::new(site.neighbours[0]) };
         let above = Frozen { site: &source, forecast: &Forecast::default(), setpoints: &[], ..balanced };

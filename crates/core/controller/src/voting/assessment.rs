@@ -6,7 +6,7 @@ use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
-use feederwide_certificate::{Certificate, LATE, Obstacle, Summary};
+use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics};
 use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
 use std::time::Duration;
@@ -14,23 +14,30 @@ use std::time::Duration;
 /// Where a priced cost is more than this many times the money in it, 1% of the money is too fine to wait for.
 const MOST_INFLATION: f64 = 10.0;
 
-/// The ages from which a session's votes are made otherwise, each with its [doubt at a margin's edge](Vote::edge_doubts).
+/// The ages from which a session's votes are made otherwise.
 ///
-/// An iterate can come to rest with an error that the usual doubt does not cover, and a greater one can cost more than
-/// the 1%. No bus can tell which it is, so a session that is still open tries each in turn. The multipliers' further tries
-/// and the last resort begin with the usual one.
-pub(super) const STAGES: [(Duration, f64); 8] = [
-    (LATE, 1.0),
-    (Duration::from_secs(19), 3.0),
-    (Duration::from_secs(22), 8.0),
-    (Duration::from_secs(25), 1.0),
-    (Duration::from_secs(41), 3.0),
-    (Duration::from_secs(43), 8.0),
-    (Duration::from_secs(45), 1.0),
-    (GIVING_UP_COST, 50.0),
+/// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
+/// further tries and the last resort begin with the usual ones.
+pub(super) const STAGES: [(Duration, Tactics); 11] = [
+    (Duration::from_secs(10), PAIRING),
+    (LATE, Tactics::USUAL),
+    (Duration::from_secs(19), doubting(3.0)),
+    (Duration::from_secs(22), doubting(8.0)),
+    (Duration::from_secs(25), Tactics::USUAL),
+    (Duration::from_secs(31), PAIRING),
+    (Duration::from_secs(35), Tactics::USUAL),
+    (Duration::from_secs(41), doubting(3.0)),
+    (Duration::from_secs(43), doubting(8.0)),
+    (Duration::from_secs(45), Tactics::USUAL),
+    (GIVING_UP_COST, doubting(50.0)),
 ];
+const PAIRING: Tactics = Tactics { pairs_legs: true, ..Tactics::USUAL };
 /// From then on, a policy that may commit without the 1% has all the doubt that the limits allow. No margin may stop it.
 const GIVING_UP_COST: Duration = Duration::from_secs(50);
+
+const fn doubting(edge_doubts: f64) -> Tactics {
+    Tactics { edge_doubts, ..Tactics::USUAL }
+}
 
 /// What a bus's next vote rests on.
 #[derive(Clone, Copy)]
@@ -48,20 +55,21 @@ pub(crate) struct Basis<'a> {
 impl Basis<'_> {
     /// Whether the bus has a new vote from this `age` on, which is that of one of the [`STAGES`].
     pub(super) fn differs_from(self, age: Duration) -> bool {
-        if age == LATE { self.differs_when_late() } else { self.varies_doubt_from(age) }
+        let before = age - Duration::from_millis(1);
+        (age == LATE && self.differs_when_late()) || self.tactics(age) != self.tactics(before)
     }
 
-    /// A deep tree's votes take too long on their way for that.
-    fn varies_doubt_from(self, age: Duration) -> bool {
+    /// Those of the stage, as far as they bear on this bus. A deep tree's votes take longer on their way than a stage lasts.
+    fn tactics(self, age: Duration) -> Tactics {
+        let is_allowed =
+            |from| !self.iteration.is_deep() && (from < GIVING_UP_COST || self.policy > Policy::Strict);
+        let stage = STAGES.iter().rfind(|&&(from, _)| from <= age && is_allowed(from));
+        let Tactics { edge_doubts, pairs_legs } = stage.map_or(Tactics::USUAL, |&(_, tactics)| tactics);
         let Softness { voltage, current, .. } = self.site.softness;
-        voltage.margin.max(current.margin) > 0.0
-            && !self.iteration.is_deep()
-            && (age < GIVING_UP_COST || self.policy > Policy::Strict)
-    }
-
-    fn edge_doubts(self, age: Duration) -> f64 {
-        let stage = STAGES.iter().rfind(|(from, _)| *from <= age && self.varies_doubt_from(*from));
-        stage.map_or(1.0, |&(_, doubts)| doubts)
+        Tactics {
+            edge_doubts: if voltage.margin.max(current.margin) > 0.0 { edge_doubts } else { 1.0 },
+            pairs_legs: pairs_legs && self.site.wiring.is_some() && !self.site.devices.is_empty(),
+        }
     }
 
     /// A [`LATE`] summary says more, and a late vote rounds coarse steps safely. Each is worth a vote even if the solver
@@ -113,7 +121,7 @@ pub(super) fn assess(
         setpoints: &injections,
         estimate,
         age: request.age,
-        edge_doubts: basis.edge_doubts(request.age),
+        tactics: basis.tactics(request.age),
         heard,
     };
     let verdict = match request.towards {

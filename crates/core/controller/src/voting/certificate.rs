@@ -1,6 +1,6 @@
 //! The certificate of either kind of feeder.
 
-use feederwide_certificate::{self as balanced, Certificate, Frozen, Obstacle, Summary, unbalanced};
+use feederwide_certificate::{self as balanced, Certificate, Frozen, Obstacle, Summary, Tactics, unbalanced};
 use feederwide_model::{Forecast, Port, Power, Site};
 use feederwide_solver::{Estimate, Solver};
 use std::time::Duration;
@@ -33,7 +33,7 @@ pub(crate) struct Vote<'a> {
     pub estimate: Estimate,
     /// How long the session has lasted.
     pub age: Duration,
-    pub edge_doubts: f64,
+    pub tactics: Tactics,
     pub heard: Vec<(Port, Summary)>,
 }
 
@@ -61,13 +61,13 @@ impl Vote<'_> {
         if_balanced: impl FnOnce(&Frozen, &[(Port, Summary)]) -> T,
         if_unbalanced: impl FnOnce(&unbalanced::Frozen, &[(Port, Summary)]) -> T,
     ) -> T {
-        let Self { site, forecast, setpoints, age, edge_doubts, .. } = *self;
+        let Self { site, forecast, setpoints, age, tactics, .. } = *self;
         match &self.estimate {
             &Estimate::Balanced(estimate) => {
-                if_balanced(&Frozen { site, forecast, setpoints, estimate, age, edge_doubts }, &self.heard)
+                if_balanced(&Frozen { site, forecast, setpoints, estimate, age, tactics }, &self.heard)
             }
             Estimate::Unbalanced(estimate) => {
-                if_unbalanced(&Frozen { site, forecast, setpoints, estimate, age, edge_doubts }, &self.heard)
+                if_unbalanced(&Frozen { site, forecast, setpoints, estimate, age, tactics }, &self.heard)
             }
         }
     }

@@ -234,3 +234,15 @@ fn a_lost_battery_is_not_proved_to_spare_its_charge() {
     let sessions = checked(&case, &with_script(&lost));
     assert!(sessions[1].reason.as_ref().unwrap().contains("prefers more than its range"), "{sessions:?}");
 }
+
+/// Their legs must be held one by one, where those of a large plant must be held pair by pair.
+#[test]
+fn small_three_phase_inverters_without_reactive_power_can_be_curtailed() {
+    for seed in [6, 29, 64] {
+        let recipe = Recipe { buses: 25, depth: 5, sessions: 1, start_hour: 12.0, seed, ..Recipe::default() };
+        let case = generate(&recipe).unwrap().unbalanced(seed).with_sized_margins().with_each_bus(|spec| {
+            spec.devices.iter_mut().for_each(|device| device.q_per_p = device.q_per_p.or(Some(0.0)));
+        });
+        assert_eq!(endings(&case, &Options::default()), [Applied], "seed {seed}");
+    }
+}

@@ -61,7 +61,7 @@ impl Example {
             setpoints: solver.setpoints(),
             estimate: solver.estimate().balanced().unwrap(),
             age: Duration::ZERO,
-            edge_doubts: 1.0,
+            tactics: feederwide_certificate::Tactics::USUAL,
         }
     }
 
