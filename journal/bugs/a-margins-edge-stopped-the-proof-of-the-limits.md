@@ -12,4 +12,6 @@ Those sessions now commit in 20 to 27 s. A deep tree keeps the one doubt, since 
 
 **What failed.** A doubt of 0.4 tolerances throughout cost more than the 1%, and so did a parabola at every bus: 116 sessions of 52 cases failed.
 
+**Left open.** On 2,000 buses, 200 deep, with margins at a price of 1, 5 of 6 sessions commit where 6 did, and some 10 s later. Taking the set-back from the walls of buses in their margins failed all six.
+
 **Test.** `cost::an_estimate_that_rests_beside_the_truth_stops_no_session`, in the simulator's tests.

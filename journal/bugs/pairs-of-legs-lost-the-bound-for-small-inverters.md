@@ -10,6 +10,6 @@ A new bug, from [the fix of F2](a-curtailed-inverter-without-reactive-power-fail
 
 **Cost.** A plant that needs the pairs commits after 10 s at the earliest, and not in a deep tree.
 
-**What failed.** Lending the curvature that a limit on reactive power adds proved two more of the 80, and lost four.
+**What failed.** Always lending the curvature that a limit on reactive power adds proved two more of the 80, and lost four. So that goes with the pairs.
 
 **Test.** `obedience::small_three_phase_inverters_without_reactive_power_can_be_curtailed`, in the simulator's tests.

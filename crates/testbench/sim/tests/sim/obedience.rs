@@ -219,9 +219,16 @@ fn a_three_phase_inverter_without_reactive_power_can_be_curtailed() {
 }
 
 #[test]
+fn a_three_phase_inverter_with_little_reactive_power_can_be_curtailed() {
+    for limits in [",-600,600", ",-600,2200", ",0,0"] {
+        assert_eq!(endings(&large_plant(limits, 4500.0, 300.0), &Options::default()), [Applied], "{limits}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the cost is not proved")]
-fn known_issue_a_curtailed_three_phase_inverter_with_little_reactive_power_can_leave_the_cost_unproved() {
-    let sessions = checked(&large_plant(",-600,600", 4500.0, 300.0), &Options::default());
+fn known_issue_a_curtailed_three_phase_inverter_with_a_fixed_power_factor_can_leave_the_cost_unproved() {
+    let sessions = checked(&large_plant("-0.2,,", 4500.0, 0.0), &Options::default());
     assert_eq!(sessions[0].reason, None);
 }
 

@@ -3,7 +3,7 @@
 //! The term is the least of `cost(g) - price·g - lent |g - frozen|²` over all that the device may inject. Up to the
 //! curvature that the device has anyway, lending costs nothing: the least is still at its best response to the price.
 
-use crate::tuning::UNBALANCED_BISECTIONS;
+use crate::tuning::{SPENT_SHARE, UNBALANCED_BISECTIONS};
 use feederwide_model::{Complex, Device, DeviceRange, Power};
 
 pub struct DeviceTerm<'a> {
@@ -16,11 +16,12 @@ pub struct DeviceTerm<'a> {
 
 impl DeviceTerm<'_> {
     /// The curvature that it can lend for nothing, if it is frozen at its best response. That is its own, and more
-    /// where a bound holds it back.
-    pub fn free_curvature(&self) -> f64 {
+    /// where a bound holds it back. A limit on `q` counts only `with_q_limits`, since that spoils some bounds.
+    pub fn free_curvature(&self, with_q_limits: bool) -> f64 {
         let Device { cost_p, cost_pp, cost_qq, s_max_mva, .. } = *self.device;
         let Some(ratio) = self.device.q_per_p else {
-            return cost_pp.min(cost_qq) + self.circle_multiplier(0.0);
+            let held = if with_q_limits { self.held_by_q_limit() } else { 0.0 };
+            return cost_pp.min(cost_qq + held) + self.circle_multiplier(0.0);
         };
         let (Power { p, q }, (low, high)) = (self.frozen, self.real_range());
         let gradient = cost_p + 2.0 * cost_pp * (p - self.range.p_ref) - self.price.re
@@ -28,6 +29,16 @@ impl DeviceTerm<'_> {
         let is_held = if gradient > 0.0 { p <= low } else { p >= high };
         let held = if is_held { gradient.abs() / (high - low).max(1e-3 * s_max_mva) } else { 0.0 };
         (cost_pp + cost_qq * ratio * ratio + held) / (1.0 + ratio * ratio)
+    }
+
+    /// The curvature in `q` that a limit on it adds, by holding the device back.
+    fn held_by_q_limit(&self) -> f64 {
+        let Device { cost_qq, s_max_mva, q_min_mvar, q_max_mvar, .. } = *self.device;
+        let gradient = 2.0 * cost_qq * self.frozen.q - self.price.im;
+        let limit = if gradient > 0.0 { q_min_mvar } else { q_max_mvar };
+        let is_held = limit.is_some_and(|limit| (self.frozen.q - limit).abs() <= SPENT_SHARE * s_max_mva);
+        let (least, most) = self.device.q_range(0.0);
+        if is_held { gradient.abs() / (most - least).max(1e-3 * s_max_mva) } else { 0.0 }
     }
 
     /// A lower bound on the term. The circle is relaxed with a multiplier, and the rest is minimised exactly.
