@@ -69,6 +69,8 @@ struct State {
     /// How many connections it takes, and until when that is believed.
     narrowed: (usize, Instant),
     answered_at: Instant,
+    /// When it last kept a connection open until that was given up, as for a dead unit.
+    held_at: Instant,
     /// The last read that was answered.
     witness: Option<Witness>,
     drops_idle: Option<bool>,
@@ -169,12 +171,13 @@ impl Route {
                 && match setback {
                     Setback::Unit => false,
                     Setback::Unanswered => self.witness().is_some(),
-                    Setback::Ignored => self.make_room(began, rank).await,
+                    Setback::Ignored => self.make_room(began, rank, |state| state.answered_at).await,
                     Setback::Cut => {
                         // One cut says nothing of its width, since it may have dropped all its connections.
                         let is_telling = attempts > 1 && !self.has_failed;
                         let others = if is_telling { self.gateway.state.borrow().open } else { 0 };
-                        self.make_room(began, others).await
+                        // If dead units have all its connections, it answers nobody.
+                        self.make_room(began, others, |state| state.answered_at.max(state.held_at)).await
                     }
                 };
             if !is_worth_another {
@@ -205,6 +208,9 @@ impl Route {
         let (is_cut, is_unanswered) = (connection.is_cut().await, connection.is_unanswered().await);
         // A unit that is dead goes on asking for the witness first, so that it costs only one timeout.
         self.was_unanswered = outcome.is_err() && (self.was_unanswered || is_unanswered);
+        if self.was_unanswered && !is_cut {
+            self.gateway.state.send_modify(|state| state.held_at = clock::now());
+        }
         let setback = match (is_cut, is_unanswered) {
             (true, _) => Setback::Cut,
             (false, true) => Setback::Unanswered,
@@ -298,9 +304,9 @@ impl Route {
 
     /// A connection that `began` then was not served. Returns whether the gateway is alive, and so worth another try. It is
     /// then narrowed to the `others` that it did take, if any are known.
-    async fn make_room(&self, began: Instant, others: usize) -> bool {
+    async fn make_room(&self, began: Instant, others: usize, alive_at: fn(&State) -> Instant) -> bool {
         let state = &self.gateway.state;
-        let is_alive = |state: &State| state.answered_at + 4 * CLOSING_TIME >= began;
+        let is_alive = |state: &State| alive_at(state) + 4 * CLOSING_TIME >= began;
         sleep(CLOSING_TIME).await;
         let mut news = state.subscribe();
         drop(

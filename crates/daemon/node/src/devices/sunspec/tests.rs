@@ -297,6 +297,18 @@ async fn units_take_turns_at_a_gateway_with_few_connections_though_one_is_dead()
 }
 
 #[tokio::test]
+async fn dead_units_that_get_every_connection_first_keep_no_other_from_its_turn() {
+    let probes = [1, 2].map(|dead| async move {
+        let mut rig = Rig::new().await;
+        rig.served().free_connections = dead.into();
+        rig.served().answer_time = Duration::from_millis(2);
+        rig.served().silent_units = 0..dead;
+        assert_eq!(rig.probe(6).await, usize::from(6 - dead), "with {dead} dead");
+    });
+    JoinSet::from_iter(probes).join_all().await;
+}
+
+#[tokio::test]
 async fn they_do_so_too_if_it_accepts_surplus_connections_and_ignores_them() {
     let probes = [(1, 0), (4, 0), (2, 1)].map(|(connections, dead)| async move {
         let mut rig = Rig::new().await;
