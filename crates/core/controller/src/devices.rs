@@ -45,11 +45,17 @@ pub(crate) struct Sensitivity {
     pub premiums: Vec<Power>,
     /// Between the source and the bus.
     pub impedance_pu: f64,
+    /// If given, it picks how far each device leans, in place of almost half a step.
+    pub trial: Option<u64>,
 }
 
 impl Sensitivity {
     pub fn of(solver: &Solver, site: &Site) -> Self {
-        Self { premiums: solver.device_premiums(site), impedance_pu: solver.source_impedance_pu() }
+        Self {
+            premiums: solver.device_premiums(site),
+            impedance_pu: solver.source_impedance_pu(),
+            trial: None,
+        }
     }
 }
 
@@ -276,9 +282,13 @@ impl Sensitivity {
     fn lean(&self, index: usize, device: &Device, resolution: Resolution, wanted: Power) -> Power {
         let (steps, premium) = (self.coarse_steps(resolution), self.premiums[index]);
         let premium_p = premium.p + device.q_per_p.unwrap_or(0.0) * premium.q;
+        let [share_p, share_q] = self.trial.map_or([1.0; 2], |trial| {
+            let hash = blake3::hash(&[trial, device.id.0].map(u64::to_le_bytes).concat());
+            [0, 1].map(|byte| f64::from(hash.as_bytes()[byte]) / 255.0)
+        });
         Power {
-            p: wanted.p + ALMOST_HALF * steps.p.copysign(premium_p),
-            q: wanted.q + ALMOST_HALF * steps.q.copysign(premium.q),
+            p: wanted.p + ALMOST_HALF * share_p * steps.p.copysign(premium_p),
+            q: wanted.q + ALMOST_HALF * share_q * steps.q.copysign(premium.q),
         }
     }
 }

@@ -9,6 +9,7 @@ use feederwide_agreement::{Assessment, CostGap, Request};
 use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics};
 use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
+use std::ops::Range;
 use std::time::Duration;
 
 /// Where a priced cost is more than this many times the money in it, 1% of the money is too fine to wait for.
@@ -35,6 +36,10 @@ const PAIRING: Tactics = Tactics { pairs_legs: true, ..Tactics::USUAL };
 /// From then on, a policy that may commit without the 1% has all the doubt that the limits allow. No margin may stop it.
 const GIVING_UP_COST: Duration = Duration::from_secs(50);
 
+/// On an unbalanced feeder, what relieves one phase can take another past its limit. So each stage that begins in this time
+/// rounds coarse steps in another way.
+const OTHER_ROUNDINGS: Range<Duration> = Duration::from_secs(19)..Duration::from_secs(35);
+
 const fn doubting(edge_doubts: f64) -> Tactics {
     Tactics { edge_doubts, ..Tactics::USUAL }
 }
@@ -56,7 +61,23 @@ impl Basis<'_> {
     /// Whether the bus has a new vote from this `age` on, which is that of one of the [`STAGES`].
     pub(super) fn differs_from(self, age: Duration) -> bool {
         let before = age - Duration::from_millis(1);
-        (age == LATE && self.differs_when_late()) || self.tactics(age) != self.tactics(before)
+        (age == LATE && self.differs_when_late())
+            || self.tactics(age) != self.tactics(before)
+            || (self.rounding_trial(age) != self.rounding_trial(before) && self.has_coarse_steps())
+    }
+
+    /// Counts the [`OTHER_ROUNDINGS`], if one is tried at this `age`.
+    fn rounding_trial(self, age: Duration) -> Option<u64> {
+        let begun = STAGES.iter().filter(|(from, _)| (OTHER_ROUNDINGS.start..=age).contains(from)).count();
+        let is_tried = self.site.wiring.is_some() && !self.iteration.is_deep();
+        (is_tried && OTHER_ROUNDINGS.contains(&age)).then_some(begun as u64)
+    }
+
+    fn has_coarse_steps(self) -> bool {
+        let problem = self.iteration.solved_problem();
+        problem.is_some_and(|problem| {
+            problem.has_coarse_steps(&Sensitivity::of(self.iteration.solver(), self.site))
+        })
     }
 
     /// Those of the stage, as far as they bear on this bus. A deep tree's votes take longer on their way than a stage lasts.
@@ -75,11 +96,9 @@ impl Basis<'_> {
     /// A [`LATE`] summary says more, and a late vote rounds coarse steps safely. Each is worth a vote even if the solver
     /// has settled. So is the end of waiting to [save money](may_save_money).
     fn differs_when_late(self) -> bool {
-        let (site, solver) = (self.site, self.iteration.solver());
-        let problem = self.iteration.solved_problem();
-        let rounds_anew =
-            problem.is_some_and(|problem| problem.has_coarse_steps(&Sensitivity::of(solver, site)));
-        rounds_anew || self.policy == Policy::BestEffort || says_more_when_late(solver)
+        self.has_coarse_steps()
+            || self.policy == Policy::BestEffort
+            || says_more_when_late(self.iteration.solver())
     }
 }
 
@@ -113,7 +132,10 @@ pub(super) fn assess(
     let solver = iteration.solver();
     let heard: Vec<_> = request.heard.iter().map(|(port, (_, summary))| (*port, summary.clone())).collect();
     let (wanted, estimate) = proposal(solver, &problem.site, &heard);
-    let sensitivity = (request.age >= LATE).then(|| Sensitivity::of(solver, &problem.site));
+    let sensitivity = (request.age >= LATE).then(|| Sensitivity {
+        trial: basis.rounding_trial(request.age),
+        ..Sensitivity::of(solver, &problem.site)
+    });
     let injections = problem.injections(&wanted, sensitivity);
     let own = Vote {
         site: &problem.site,

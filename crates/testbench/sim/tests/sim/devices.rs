@@ -57,27 +57,13 @@ fn every_setpoint_is_a_whole_number_of_steps_and_still_right() {
 }
 
 /// The load at the source makes 1% of the cost so much that only the limits can stand in the way.
-fn with_load_at_the_source() -> Case {
-    changed(sunny(30, 6, 6), 1..=6, |session| session.loads[0].p = 5.0)
-}
-
 #[test]
 fn a_step_that_would_break_a_voltage_limit_is_rounded_the_other_way() {
-    assert_eq!(endings(&with_load_at_the_source(), &with_steps_of(200e-6)), [Applied; 6]);
-    let unbalanced = with_load_at_the_source().unbalanced(8);
-    for seed in 1..=3 {
-        assert_eq!(endings(&unbalanced, &Options { seed, ..with_steps_of(200e-6) })[..4], [Applied; 4]);
-    }
-}
-
-/// Whether the last two sessions commit depends on the timing of the links.
-#[test]
-#[should_panic(expected = "a session has failed")]
-fn known_issue_coarse_steps_on_an_unbalanced_feeder_can_fail_a_session() {
-    let case = with_load_at_the_source().unbalanced(8);
-    for seed in 1..=30 {
-        let endings = endings(&case, &Options { seed, ..with_steps_of(200e-6) });
-        assert!(endings == [Applied; 6], "a session has failed");
+    let balanced = changed(sunny(30, 6, 6), 1..=6, |session| session.loads[0].p = 5.0);
+    assert_eq!(endings(&balanced, &with_steps_of(200e-6)), [Applied; 6]);
+    let unbalanced = balanced.unbalanced(8);
+    for seed in 1..=6 {
+        assert_eq!(endings(&unbalanced, &Options { seed, ..with_steps_of(200e-6) }), [Applied; 6]);
     }
 }
 
