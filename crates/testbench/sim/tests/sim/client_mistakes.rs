@@ -147,3 +147,28 @@ fn a_forecast_that_is_confirmed_while_no_controller_runs_is_reported_although_th
         assert_eq!(BTreeSet::from_iter(reporters).len(), 12, "session {session}");
     }
 }
+
+/// All the clocks are this far ahead in session 2, and right again before session 3.
+fn all_ahead_once(ahead_s: i32) -> String {
+    let clocks = format!("'wall_clock', ahead_s = {ahead_s}");
+    script("session = 1; after_s = 100; for_s = 300; who = 'all'", &clocks)
+        + &misdated("session = 2; who = 'all'", ahead_s)
+}
+
+#[test]
+#[should_panic(expected = "no bus reports")]
+fn known_issue_a_bus_that_misses_the_first_right_forecast_keeps_its_tree_from_reporting() {
+    let faults = all_ahead_once(3600) + &at_bus(3, "session = 3", "'forecast', delivery = 'never'");
+    let (record, summary) = unchecked(&sunny(12, 4, 4), &with_script(&faults));
+    assert_eq!(verdicts(&summary.sessions)[3], Applied);
+    let mut reports = [Kind::Failed, Kind::InDoubt].into_iter().flat_map(|kind| events(&record, kind));
+    assert!(reports.any(|row| row.session == Some(Session(3)) && row.time_s < 700.0), "no bus reports it");
+}
+
+#[test]
+#[should_panic(expected = "the right forecast is refused")]
+fn known_issue_a_false_time_of_issue_just_after_a_right_one_costs_that_session() {
+    let (_, summary) = unchecked(&sunny(12, 4, 4), &with_script(&all_ahead_once(310)));
+    assert_eq!(verdicts(&summary.sessions)[3], Applied);
+    assert!(verdicts(&summary.sessions)[2] == Applied, "the right forecast is refused");
+}
