@@ -14,7 +14,7 @@
 
 use crate::tuning::{EDGE_DOUBT, KINK_ROUNDING, NEAR_EDGE, UNBALANCED_EDGE_DOUBT};
 use crate::{Frozen, USABLE};
-use feederwide_model::{Declaration, Kink, Limit, LimitCost, Reach, Site};
+use feederwide_model::{Declaration, Kink, Limit, LimitCost, Reach, Site, Softness};
 use std::ops::Add;
 
 /// One limit, with what its bus has declared.
@@ -30,8 +30,12 @@ impl DeclaredLimit {
     /// For a squared magnitude that is `estimated` to be this.
     pub fn new<E>(own: &Frozen<E>, declared: Declaration, kind: Limit, estimated: f64) -> Option<Self> {
         let (cost, reach) = (own.site.limit_cost(kind)?, declared.of(kind));
-        let doubt = own.tactics.edge_doubts
-            * if own.site.wiring.is_none() { EDGE_DOUBT } else { UNBALANCED_EDGE_DOUBT };
+        let usual = if own.site.wiring.is_none() { EDGE_DOUBT } else { UNBALANCED_EDGE_DOUBT };
+        // A margin that is cheaper than energy gives way easily, and so must not be a wall. It can afford more doubt.
+        let Softness { voltage, current, .. } = own.site.softness;
+        let price = if kind == Limit::Current { current } else { voltage }.margin_price;
+        let cheapness = (own.forecast.energy_price.abs() + own.forecast.loss_price.abs()) / price;
+        let doubt = usual * own.tactics.edge_doubts.max(cheapness);
         let ceiling = cost.margin.filter(|_| !matches!(reach, Reach::Beyond(_))).and_then(|edge| {
             let past = kind.excess(edge.at, estimated.max(0.0).sqrt()) / kind.tolerance();
             (past <= NEAR_EDGE).then(|| cost.bound(Reach::Kept, (past + doubt).clamp(0.0, USABLE)))

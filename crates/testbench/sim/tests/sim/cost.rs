@@ -187,3 +187,16 @@ fn an_estimate_that_rests_beside_the_truth_stops_no_session() {
         assert_within_one_percent(&case.clone().with_curves().with_sized_margins(), seed);
     }
 }
+
+/// The voltages pass the margins' edges somewhere, and a deep tree's estimates there are far from exact.
+#[test]
+fn a_cheap_margin_does_not_hold_up_a_deep_tree() {
+    let recipe =
+        Recipe { buses: 600, depth: 220, sessions: 1, start_hour: 12.0, seed: 2, ..Recipe::default() };
+    let case = generate(&recipe).unwrap().with_margins(0.008, 0.02).with_each_bus(|spec| {
+        (spec.softness.voltage.margin_price, spec.softness.current.margin_price) = (1.0, 1.0);
+    });
+    let options = Options { period: std::time::Duration::from_secs(65), ..Options::default() };
+    let only = passed(&case, &options).summary.sessions.remove(0);
+    assert!(only.applied_s.is_some_and(|after_s| after_s < 42.0), "{only:?}");
+}
