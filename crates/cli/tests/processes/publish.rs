@@ -270,3 +270,27 @@ fn a_hosts_huge_receipt_is_neither_kept_by_the_broker_nor_read_by_the_publisher(
     let said = bench.output(&to_broker(&bench, 1, &format!("--issued-unix-s {issued}")));
     assert!(said.status.success() && said.stdout.len() < 1000);
 }
+
+#[test]
+fn a_false_receipt_does_not_keep_a_forecast_from_being_retained() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");
+    let _broker = broker.start();
+    bench.write("receipt", &format!(r#"{{"topic":"forecast","session":9,"issued_unix_s":{}}}"#, unix_s()));
+    let lie = format!("mosquitto_pub -q 1 -r -t feederwide/{}/receipt -f receipt", hosts[0].name());
+    assert!(broker.client(Some(&hosts[0]), &lie).status.success());
+    let subscribe = |options: &str| {
+        let line = format!("mosquitto_sub -t feederwide/{}/forecast -W 60 {options}", hosts[1].name());
+        String::from_utf8(broker.client(Some(&hosts[1]), &line).stdout).unwrap()
+    };
+    let line = |session, age_s: f64| {
+        to_broker(&bench, session, &format!("--wait-s 600 --issued-unix-s {}", unix_s() - age_s))
+    };
+
+    let _newer = bench.start(&line(2, 20.0));
+    assert_eq!(subscribe("-R -C 3").lines().count(), 3);
+    let older = bench.start(&line(1, 100.0));
+    wait_until("the first is sent", || subscribe("-R -C 3").contains(r#""session":1,"#));
+    drop(older);
+    wait_until("the second is retained again", || subscribe("-C 1").contains(r#""session":2,"#));
+}

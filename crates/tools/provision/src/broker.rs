@@ -70,7 +70,7 @@ pub fn provision_broker(dir: &Path, address: &Endpoint, bundles: &[Bundle]) -> R
 /// Writes `passwords` and `acl` into `dir`, for the publisher and for the hosts whose bundles are in these folders.
 pub fn write_access_list(dir: &Path, login: &PublisherLogin, bundles: &[PathBuf]) -> Result<()> {
     let mut passwords = password_line(PUBLISHER, &login.password);
-    let mut acl = access_rules(PUBLISHER, "+", "write", "read");
+    let mut acl = access_rules(PUBLISHER, "+", "readwrite", "read");
     for bundle in bundles {
         let name = Bundle::read_name(bundle)?;
         passwords += &password_line(&name, &password_of(&Bundle::read_token(bundle)?));

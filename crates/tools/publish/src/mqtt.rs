@@ -2,9 +2,12 @@
 
 use crate::{ASK_STANDBYS_EVERY, Batch, Fleet, Outcome, Outcomes};
 use anyhow::{Context, Result, bail};
+use feederwide_node::Submission;
 use feederwide_node::mqtt::{Broker, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
-use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS};
+use rumqttc::{
+    AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS, SubscribeFilter,
+};
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::pin::pin;
@@ -25,7 +28,8 @@ const RECEIPT_BYTES_MAX: usize = 64 << 10;
 /// what it had confirmed. It is an error if the broker never confirms all of it.
 ///
 /// An older delivery that is still waiting does the same, and may come last. So a host that has not answered is sent its
-/// message again and again, and a delivery that learns of a newer one no longer has its messages retained.
+/// message again and again, and a delivery that learns of a newer one no longer has its messages retained. Since a
+/// host may lie, that takes both a receipt and the newer forecast itself, which only a publisher can write.
 pub fn through_broker(dir: &Path, fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let login = PublisherLogin::read(dir)?;
     let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
@@ -46,7 +50,9 @@ struct Delivery<'a> {
     unconfirmed: usize,
     /// While there is a connection, when to ask again for the hosts that have not answered.
     ask_again_at: Option<Instant>,
-    /// Whether some host has taken a forecast that was issued later.
+    /// The times of issue of the later forecasts that the broker has had for the first host.
+    rivals: Vec<f64>,
+    /// Whether some host has taken one of those.
     is_overtaken: bool,
 }
 
@@ -64,6 +70,7 @@ impl<'a> Delivery<'a> {
             outcomes,
             unconfirmed: messages,
             ask_again_at: None,
+            rivals: Vec::new(),
             is_overtaken: false,
         }
     }
@@ -72,16 +79,23 @@ impl<'a> Delivery<'a> {
         let (client, mut events) =
             broker.client(PUBLISHER, password, self.unconfirmed + 1, MESSAGE_BYTES_MAX);
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
+        let watched = self.batches[0].id.topic.of(self.fleet.names().next().unwrap_or("+"));
         while self.unanswered + self.unconfirmed > 0 && Instant::now() < until {
             let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => {
-                    client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?
+                    let topics = [watched.clone(), Topic::Receipt.of("+")];
+                    client.try_subscribe_many(
+                        topics.map(|topic| SubscribeFilter::new(topic, QoS::AtMostOnce)),
+                    )?
                 }
                 // The client may send messages ahead of a subscription, and a quick host's receipt would then be lost.
                 Ok(Event::Incoming(Packet::SubAck(_))) => self.publish(&client)?,
                 Ok(Event::Incoming(Packet::PubAck(_))) => {
                     self.unconfirmed = self.unconfirmed.saturating_sub(1)
+                }
+                Ok(Event::Incoming(Packet::Publish(forecast))) if forecast.topic == watched => {
+                    self.note_rival(&forecast)
                 }
                 Ok(Event::Incoming(Packet::Publish(receipt))) => _ = self.note(&receipt),
                 Ok(_) => {}
@@ -142,11 +156,20 @@ impl<'a> Delivery<'a> {
         Ok(client.try_publish(topic, batch.bodies[host].clone(), options.retain(!self.is_overtaken))?)
     }
 
+    fn note_rival(&mut self, message: &Publish) {
+        let issued =
+            serde_json::from_slice(&message.payload).ok().and_then(|it: Submission| it.issued_unix_s);
+        let is_new =
+            |&issued: &f64| Some(issued) > self.batches[0].id.issued_unix_s && !self.rivals.contains(&issued);
+        self.rivals.extend(issued.filter(is_new));
+    }
+
     fn note(&mut self, message: &Publish) -> Option<()> {
         let host = *self.places.get(Topic::host_in(&message.topic)?)?;
         let payload = Some(&message.payload).filter(|payload| payload.len() <= RECEIPT_BYTES_MAX)?;
         let Receipt { id, error, stands_in_for } = serde_json::from_slice(payload).ok()?;
-        self.is_overtaken |= error.is_none() && id.issued_unix_s > self.batches[0].id.issued_unix_s;
+        self.is_overtaken |=
+            error.is_none() && id.issued_unix_s.is_some_and(|issued| self.rivals.contains(&issued));
         let (batch, elapsed) = (self.batches.iter().position(|batch| batch.id == id)?, self.began.elapsed());
         self.settle(batch, host, error.map_or(Outcome::Saved(elapsed), Outcome::Refused));
         let fleet = self.fleet;
