@@ -10,4 +10,4 @@ Found by attacking the fixes of H2 and H5.
 
 **Test.** `a_hosts_huge_receipt_is_neither_kept_by_the_broker_nor_read_by_the_publisher` and `a_host_cannot_make_a_client_read_a_huge_status`.
 
-**Cost.** One host's forecast must fit into 16 MB. A host's list of buses may still have 64 MB, so a bad host can make `status` or `watch` use much memory. No session needs those.
+**Cost.** One host's forecast must fit into 16 MB. A host's list of buses has [its own entry](one-list-of-buses-filled-the-memory.md).

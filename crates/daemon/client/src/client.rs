@@ -2,7 +2,7 @@
 
 use crate::Snapshot;
 use anyhow::{Context, Result, bail, ensure};
-use feederwide_node::{Bundle, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
+use feederwide_node::{Bundle, BusStatus, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
 use std::path::Path;
@@ -21,6 +21,8 @@ const ANSWER_TIME: Duration = Duration::from_secs(5);
 const LONG_ANSWER_BYTES_MAX: usize = 64 << 20;
 /// The same for answers that do not grow with the buses. Parsing one can take sixteen times its length.
 const SHORT_ANSWER_BYTES_MAX: usize = 1 << 20;
+/// The same for one bus, which may have thousands of devices or links.
+const BUS_BYTES_MAX: usize = 4 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
@@ -131,10 +133,7 @@ impl Client {
         let (theirs, ours) = (status["version"].as_str().unwrap_or("unknown"), env!("CARGO_PKG_VERSION"));
         let mismatch = format!("it runs version {theirs}, whose status this build of {ours} cannot read");
         let node = serde_json::from_value(status).context(mismatch)?;
-        Ok(Snapshot {
-            node,
-            buses: serde_json::from_slice(&self.get("/v1/buses", LONG_ANSWER_BYTES_MAX).await?)?,
-        })
+        Ok(Snapshot { node, buses: buses_in(&self.get("/v1/buses", LONG_ANSWER_BYTES_MAX).await?)? })
     }
 
     /// Its history from this time on, as CSV.
@@ -203,4 +202,62 @@ async fn body_of(mut answer: Response, bytes_max: usize) -> Result<Vec<u8>> {
         body.extend(chunk);
     }
     Ok(body)
+}
+
+/// Reads a list bus by bus, because the parser keeps all of a bus, even its unknown fields, at forty times the length.
+fn buses_in(json: &[u8]) -> Result<Vec<BusStatus>> {
+    let list = json.trim_ascii().strip_prefix(b"[").and_then(|list| list.strip_suffix(b"]"));
+    let (mut rest, mut buses) = (list.context("its buses are no list")?.trim_ascii(), Vec::new());
+    while !rest.is_empty() {
+        if !buses.is_empty() {
+            rest = rest.trim_ascii().strip_prefix(b",").context("its buses are no list")?;
+        }
+        let mut parser =
+            serde_json::Deserializer::from_slice(&rest[..rest.len().min(BUS_BYTES_MAX)]).into_iter();
+        match parser.next().context("its buses are no list")? {
+            Err(error) if error.is_eof() && rest.len() > BUS_BYTES_MAX => {
+                bail!("one of its buses is too long")
+            }
+            bus => buses.push(bus?),
+        }
+        rest = &rest[parser.byte_offset()..];
+    }
+    Ok(buses)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bus(more: &str) -> String {
+        let sessions = r#""session":1,"forecast":1,"provisional_forecast":0,"is_provisional":false"#;
+        format!(r#"{{"bus":7,{sessions},"phase":"failed","corrupt_records":0,"devices":[]{more}}}"#)
+    }
+
+    fn count(json: &str) -> Result<usize, String> {
+        buses_in(json.as_bytes()).map(|buses| buses.len()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_huge_bus_is_refused_but_many_buses_are_read() {
+        let (small, huge) = (bus(""), bus(&format!(r#","junk":[{}0]"#, "0,".repeat(BUS_BYTES_MAX / 2))));
+        assert_eq!(count(&format!("[{small},{huge}]")), Err("one of its buses is too long".to_owned()));
+        for buses in [0, 1, 50_000] {
+            assert_eq!(count(&format!(" [ {} ]\n", vec![&small[..]; buses].join(" , "))), Ok(buses));
+        }
+        for bad in [small.clone(), format!("[{small}"), format!("[{small},]"), format!("[{small}{small}]")] {
+            assert!(count(&bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it keeps")]
+    fn known_issue_a_false_list_of_buses_takes_several_times_its_length() {
+        let applied = r#""session":1,"age_s":0,"is_provisional":false,"is_unproved":false"#;
+        let false_bus = bus(&format!(r#","applied":{{{applied},"left_out":[{}0]}}"#, "0,".repeat(100_000)));
+        let buses = buses_in(format!("[{false_bus}]").as_bytes()).unwrap_or_default();
+        let kept: usize =
+            buses.iter().flat_map(|bus| &bus.applied).map(|it| size_of_val(&it.left_out[..])).sum();
+        assert!(kept <= false_bus.len(), "it keeps {kept} bytes");
+    }
 }
