@@ -38,7 +38,8 @@ fn lines_and_powers_are_shown_only_to_a_reader_and_a_reader_cannot_post() {
         });
         status
     };
-    assert_eq!(["", &hosts[1].token, &publisher, &reader].map(history), [401, 401, 200, 200]);
+    assert_eq!(["", &hosts[1].token].map(|token| host.get_with(token, "/v1/history.csv").0), [401, 401]);
+    assert_eq!([&*publisher, &*reader].map(history), [200, 200]);
     let mut client = host.clone();
     client.token = reader;
     assert_eq!(client.post("", "application/json", &host.forecast(2)).0, 401);
@@ -46,9 +47,12 @@ fn lines_and_powers_are_shown_only_to_a_reader_and_a_reader_cannot_post() {
     // Without a token, `status` still tells whether all is well, and the alerts have their metrics.
     std::fs::remove_file(bench.path("bundles/read-tokens.json")).unwrap();
     let status = format!("feederwided status {}", host.address);
-    wait_until("all is well", || {
+    wait_until("the disk is not too slow", || {
         let output = bench.output(&status);
-        output.status.success() && String::from_utf8_lossy(&output.stderr).contains("without its token")
+        let is_slow = String::from_utf8_lossy(&output.stdout).contains("takes over 3 s to sync");
+        assert!(output.status.success() || is_slow, "{output:?}");
+        assert_says(&String::from_utf8_lossy(&output.stderr), "without its token");
+        !is_slow
     });
     let metrics = host.get_with("", "/metrics").1;
     let words =
