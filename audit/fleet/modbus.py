@@ -68,7 +68,7 @@ class Device:
         if self.registers.get(VOLT_VAR):
             corners = struct.unpack(">8h", struct.pack(">8H", *self._curve(1)[CORNERS:]))
             curve = [[v / 1e4 for v in corners[::2]], [var * self.var_step for var in corners[1::2]]]
-            q = curve[1][1] if corners[4] - corners[2] <= DEAD_BAND and corners[3] == corners[5] else q
+            q = curve[1][1] if corners[4] - corners[2] in (0, DEAD_BAND) and corners[3] == corners[5] else q
         return dict(p=p, q=q, cap=cap, curve=curve, ramp=self._word(RAMP))
 
     def _curve(self, number):
