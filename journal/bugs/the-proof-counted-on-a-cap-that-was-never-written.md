@@ -14,6 +14,8 @@ A change of the bus discards that iterate, so a reload hands the caps to the new
 A write that gets no answer makes the cap unknown, if it may have been setting that. At first this held for every write to an inverter with a session's curve, so one lost answer had it proved at all its sun,
 0.015 pu beyond a lower limit. A reading now tells the cap from the curve (`an_unanswered_write_puts_the_cap_in_doubt...` and `a_session_s_curve_does_not_put...`).
 
+The simulated devices of `feederwide run` showed no cap at first, so a lost one was proved at all its sun and sessions failed (`run::devices_out_of_reach_fall_back...`). They now show the case's.
+
 **Left open.** If nothing is known, the device may have all its sun or keep its cap, and the proof is only for the first. The status then has `proof_void`. To prove both would take two certificates in each vote, and to fail
 such sessions would let one inverter that has never answered stop its tree. `known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved` shows it.
 

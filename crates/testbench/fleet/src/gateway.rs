@@ -117,7 +117,7 @@ impl State {
         let now = self.now();
         let serve = |call: &Call| {
             let unit = self.unit(call.bus, call.device);
-            unit.start = call.start;
+            (unit.start, unit.cap_mw) = (call.start, call.cap_mw);
             unit.serve(now, call.request)
         };
         let answers = calls.iter().map(serve).collect();

@@ -12,7 +12,7 @@ use std::time::Duration;
 pub struct Registers {
     resolution: Resolution,
     /// It has been set up with its case's cap.
-    cap_mw: Option<f64>,
+    pub cap_mw: Option<f64>,
     timer_s: i32,
     /// The last setpoint that was written, and the session that committed it.
     written: (Session, Setpoint),

@@ -37,6 +37,8 @@ pub struct Call {
     pub device: DeviceId,
     /// Where it begins, if it is a stepper.
     pub start: Position,
+    /// The cap that it has been set up with, if it has one.
+    pub cap_mw: Option<f64>,
     /// What it is asked.
     pub request: Request,
 }
@@ -50,10 +52,12 @@ impl Driver for PlantConfig {
     fn start(&self, sites: &[Site], requests: Requests, answers: Answers, tasks: &mut JoinSet<()>) {
         let mut reads = HashMap::new();
         for site in sites {
-            let starts = site.devices.iter().map(|_| 0).chain(site.steppers().iter().map(|one| one.position));
-            let read =
-                |(device, start)| (device, Call { bus: site.bus, device, start, request: Request::Read });
-            reads.extend(site.equipment().zip(starts).map(read));
+            let caps = site.devices.iter().map(|device| (0, device.fallback_mw));
+            let setups = caps.chain(site.steppers().iter().map(|one| (one.position, None)));
+            let read = |(device, (start, cap_mw))| {
+                (device, Call { bus: site.bus, device, start, cap_mw, request: Request::Read })
+            };
+            reads.extend(site.equipment().zip(setups).map(read));
         }
         // The sites are of one shard, and so at one plant.
         let other =
