@@ -21,6 +21,6 @@ Holding back only the agreement's messages let a restarted bus take in a misled 
 A commit in that second case would break promise 3, so the later clock counts.
 
 **Not mended: the way back from clocks that were all ahead.** Only its own forecast tells a bus that it has been misled, so one that misses it holds up the tree until the next.
-A neighbour's word could do, but an old disk and clocks that are behind would then make a whole tree erase its records. A false time within 20 s of a right one cannot be told from a right one, and nor can a disk from those hours once its time has come.
+A neighbour's word could do, but an old disk and clocks that are behind would then make a whole tree erase its records. A false time within 20 s of a right one cannot be told from a right one, and nor can a disk from those hours once its time has come: disks and clocks are then just those of a short restart in a lull. Each of the three has a `known_issue_` test.
 
 **Tests.** `wall_clocks` in the controller. In the simulator's `client_mistakes`: `a_forecast_from_the_future_comes_back_with_no_restart_or_takeover` and `a_tree_loses_no_session_when_all_clocks_have_been_ahead_for_a_while`.

@@ -115,3 +115,30 @@ fn clocks_that_are_all_behind_make_no_bus_give_up_its_session() {
     assert!(matches!(feeder.give(2, forecast(2)), Err(ForecastError::FromTheFuture(_))));
     assert!(feeder.buses.iter().all(|bus| bus.controller.misled_since().is_none()));
 }
+
+/// The backups hold session 2, which is dated an hour ahead. The restored tree starts in what it takes for that one's lull.
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn known_issue_a_backup_from_when_all_clocks_were_ahead_comes_back_at_its_time() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 3600.0);
+    feeder.run(100.0);
+    let false_time = wall_clock(feeder.now, 3600.0);
+    (0..BUSES).for_each(|bus| feeder.give_issued(bus, ForecastKind::Real, forecast(2), false_time).unwrap());
+    feeder.run(100.0);
+    assert!(feeder.is_applying(2));
+    let backups = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    // As their hosts would, once the clocks are right and a forecast has shown that.
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+    (0..BUSES).for_each(|bus| feeder.restart_with_empty_disk(bus));
+    feeder.run(200.0);
+    assert!(feeder.commits(3));
+    feeder.run((false_time - wall_clock(feeder.now, 0.0)).as_secs_f64() + 5.0);
+    for (bus, disk) in backups.into_iter().enumerate() {
+        feeder.buses[bus].disk = disk;
+        feeder.restart(bus);
+    }
+    feeder.run(5.0);
+    let applies = feeder.buses[0].events.iter().filter(|event| event.kind == EventKind::Apply);
+    assert!(applies.map(|event| event.session).is_sorted(), "it has gone back");
+}
