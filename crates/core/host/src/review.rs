@@ -81,7 +81,8 @@ impl<T: Tap> Host<T> {
         let lease = self.failover.lease(shard.home, now.instant);
         let has_stopped = shard.stop_unless_under(lease, now.instant);
         if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {
-            if lease.is_some() {
+            // A grant that is read after a pause may have been given before it.
+            if lease.is_some_and(|lease| self.woke_at < Some(lease.confirmed_at())) {
                 shard.renewed_by_wall = self.last_step.wall;
             }
             let awaiting = std::mem::take(&mut shard.awaiting_lease);

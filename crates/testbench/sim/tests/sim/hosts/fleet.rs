@@ -36,7 +36,7 @@ impl Machine {
         Self { config, host, disk, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes }
     }
 
-    fn clock(&self, now: Instant) -> Instant {
+    pub fn clock(&self, now: Instant) -> Instant {
         Instant::from_micros(now.as_micros() - self.lost.as_micros() as u64)
     }
 }

@@ -9,6 +9,7 @@ use feederwide_host::Config;
 use feederwide_model::{BusId, DeviceKind, DeviceRange, Epoch, HostId, Session};
 use fleet::Fleet;
 use std::ops::Range;
+use std::time::Duration;
 
 /// Chains of so many buses, with a battery at each.
 fn chains(lengths: &[usize]) -> Case {
@@ -239,6 +240,35 @@ fn pauses_do_not_lengthen_a_holdover() {
 #[should_panic(expected = "hold different sessions")]
 fn known_issue_pauses_that_no_clock_shows_lengthen_a_holdover() {
     pause_a_lost_site_now_and_then(true);
+}
+
+/// The grants are in the machine's queue as it is paused, and they are the last that it gets.
+#[test]
+fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
+    let mut fleet = with_standbys();
+    for machine in 0..5 {
+        let mut config = fleet.config(machine, true);
+        config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(120);
+        fleet.reload(machine, config);
+    }
+    fleet.run_for(150);
+    fleet.run_session(2);
+    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    while !fleet.in_flight.iter().any(|(to, _)| *to == HostId(2)) {
+        fleet.step();
+    }
+    fleet.machines[2].is_cut = true;
+    let queued = Vec::from_iter(fleet.in_flight.iter().filter(|(to, _)| *to == HostId(2)).cloned());
+    fleet.pause(2, 70);
+    let now = fleet.machines[2].clock(fleet.now);
+    for (_, datagram) in queued {
+        fleet.machines[2].host.as_mut().unwrap().on_datagram(now, &datagram).unwrap();
+    }
+    fleet.run_for(300);
+    assert_eq!(fleet.held([2]), [Some(2)]);
+    fleet.run_for(110);
+    fleet.run_session(3);
+    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
 }
 
 #[test]
