@@ -10,6 +10,7 @@ D2.
 if it knows of none. The vote and `assumed.csv` say which was used, so `verify` judges the same problem. The saved records changed.
 
 A change of the bus discards that iterate, so a reload hands the caps to the new controller. They are not taken from the old iterate after a restart, since a device may have been given another cap in between.
+Nor is one handed on if the device's kind or rating has changed. At first it was, so an inverter that had never answered was proved at the cap of the one that it replaced, with no `proof_void` (`an_inverter_of_another_rating...`).
 
 A write that gets no answer makes the cap unknown, if it may have been setting that. At first this held for every write to an inverter with a session's curve, so one lost answer had it proved at all its sun,
 0.015 pu beyond a lower limit. A reading now tells the cap from the curve (`an_unanswered_write_puts_the_cap_in_doubt...` and `a_session_s_curve_does_not_put...`).

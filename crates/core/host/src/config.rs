@@ -114,7 +114,16 @@ impl Bus {
         if !(has_same_settings && config.site == self.config.site && config.home == self.config.home) {
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
-            let caps = self.running.iter().flat_map(|running| running.controller.device_caps()).collect();
+            // One of another kind or rating has replaced the device whose cap was read.
+            let make = |site: &Site, id| {
+                site.devices
+                    .iter()
+                    .find(|device| device.id == id)
+                    .map(|device| (device.kind, device.s_max_mva))
+            };
+            let caps = self.running.iter().flat_map(|running| running.controller.device_caps());
+            let caps =
+                caps.filter(|&(id, _)| make(&config.site, id) == make(&self.config.site, id)).collect();
             self.stop();
             (self.was_sole_holder, self.former_caps) = (was_sole_holder, caps);
         }

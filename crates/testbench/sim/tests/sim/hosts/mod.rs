@@ -6,7 +6,7 @@ use feederwide_controller::{Cause, Phase, Slot};
 use feederwide_failover::{Action, Failover};
 use feederwide_grid::Case;
 use feederwide_host::Config;
-use feederwide_model::{BusId, DeviceKind, DeviceRange, Epoch, HostId, Session};
+use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session};
 use fleet::Fleet;
 use std::ops::Range;
 use std::time::Duration;
@@ -495,25 +495,37 @@ fn known_issue_without_standbys_a_pause_that_no_clock_shows_lets_an_old_setpoint
     wake_a_replaced_machine_with_a_setpoint_in_hand(true);
 }
 
-#[test]
-fn a_lost_inverter_is_still_proved_at_its_cap_after_a_reload_has_changed_its_bus() {
-    let with_inverters = |price| {
+/// The inverter of bus 1 is lost, and a reload changes its price and scales its rating. Returns its host's unsure caps.
+fn lose_an_inverter_in_a_reload(growth: f64) -> Vec<DeviceId> {
+    let with_inverters = |price, growth| {
         let case = chains(&[2]).with_each_bus(|spec| {
             spec.devices.iter_mut().for_each(|device| device.kind = DeviceKind::Solar);
             spec.devices.iter_mut().for_each(|device| device.cost_p = price);
+            spec.devices.iter_mut().for_each(|device| device.s_max_mva *= growth);
         });
         let sunny = |range: &mut DeviceRange| (range.p_min, range.p_ref) = (0.0, 0.04);
         crate::changed(case, 1..=3, |all| all.ranges.iter_mut().for_each(sunny)).with_solar_fallback(0.01)
     };
-    let mut fleet = Fleet::new(with_inverters(10.0), &[0, 1], false);
+    let mut fleet = Fleet::new(with_inverters(10.0, 1.0), &[0, 1], false);
     fleet.run_session(1);
     fleet.machines[1].out_of_reach.insert(1);
-    fleet.case = with_inverters(20.0);
+    fleet.case = with_inverters(20.0, growth);
     for machine in 0..2 {
         fleet.reload(machine, fleet.config(machine, false));
     }
     fleet.run_for(60);
     fleet.run_session(2);
     let applied = fleet.statuses(1).remove(0).applied.unwrap();
-    assert_eq!((applied.session, applied.unsure_caps, fleet.held([1])), (Session(2), vec![], vec![None]));
+    assert_eq!((applied.session, fleet.held([1])), (Session(2), vec![None]));
+    applied.unsure_caps
+}
+
+#[test]
+fn a_lost_inverter_is_still_proved_at_its_cap_after_a_reload_has_changed_its_bus() {
+    assert_eq!(lose_an_inverter_in_a_reload(1.0), []);
+}
+
+#[test]
+fn an_inverter_of_another_rating_is_not_proved_at_the_cap_of_the_one_that_it_replaced() {
+    assert_eq!(lose_an_inverter_in_a_reload(2.0), [DeviceId(1)]);
 }
