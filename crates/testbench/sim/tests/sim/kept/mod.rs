@@ -11,8 +11,9 @@ use std::time::Duration;
 
 /// Each test has its folder, period, links and seed. Machines have standbys.
 macro_rules! recovers {
-    ($($test:ident: $name:literal, $period_s:literal s, $links:ident, $seed:literal $(, $machines:literal machines)? $(=> $policy:ident)?;)*) => {$(
+    ($($(#[$attribute:meta])* $test:ident: $name:literal, $period_s:literal s, $links:ident, $seed:literal $(, $machines:literal machines)? $(=> $policy:ident)?;)*) => {$(
         #[test]
+        $(#[$attribute])*
         fn $test() {
             let (period, links) = (Duration::from_secs($period_s), Profile::$links);
             let options = Options { period, links, seed: $seed, $(machines: Some($machines), failover: true,)? $(policy: Policy::$policy,)? ..Options::default() };
@@ -119,4 +120,15 @@ recovers! {
     a_clock_that_stops_during_a_pause_explains_a_refusal: "stopped-while-paused", 70 s, Bursty, 20031622;
     a_wrong_clock_counts_for_a_session_that_is_taken_up_late: "doubt-among-two-clocks", 150 s, Lan, 9306293, 3 machines;
     best_effort_recovers_from_a_session_without_devices: "left-out-iterate", 300 s, Radio, 30150 => BestEffort;
+}
+
+recovers! {
+    #[should_panic(expected = "bus 1 sent an iterate of session 2")]
+    known_issue_a_session_from_the_future_outranks_a_late_forecast: "false-time-after-takeover", 150 s, Field, 61100597, 3 machines;
+    #[should_panic(expected = "bus 0 took in an iterate of session 2")]
+    known_issue_a_bus_takes_in_an_iterate_of_a_session_from_the_future: "false-time-next-door", 150 s, Uniform, 61002374;
+    #[should_panic(expected = "bus 1 dropped its setpoints for no newer session")]
+    known_issue_a_successor_releases_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
+    #[should_panic(expected = "bus 0 had not applied it a minute after the last fault")]
+    known_issue_a_changeover_stays_unfinished_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
 }
