@@ -194,6 +194,20 @@ fn known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints() {
     assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
 }
 
+#[test]
+#[should_panic(expected = "a refused forecast changes nothing")]
+fn known_issue_a_forecast_that_slow_clocks_refused_is_taken_once_they_are_set() {
+    let mut fleet = with_standbys();
+    fleet.machines.iter_mut().for_each(|machine| machine.wall_lag_s = 15.0);
+    fleet.run_for(60);
+    fleet.publish(2, fleet.wall());
+    fleet.run_for(1);
+    assert!(fleet.reports.iter().all(|(_, event)| event.session != Session(2)));
+    fleet.machines.iter_mut().for_each(|machine| machine.wall_lag_s = 0.0);
+    fleet.run_for(62);
+    assert_eq!(fleet.held(0..5), [Some(1)], "a refused forecast changes nothing");
+}
+
 /// Its standby cannot tell the two apart. Every step of the fleet checks the second promise.
 #[test]
 fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back() {
