@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 
-DEADLINE_S, GRACE_S = 60, 1
+DEADLINE_S, GRACE_S, DATED_WITHIN_S = 60, 1, 3
 BYTES_PER_NEIGHBOUR, SWEPT_AT_RECORDS = 175, 1024
 ANSWERS = {
     "valid": {200, 409}, "conflicting": {409}, "no token": {401}, "wrong token": {401}, "another node's token": {401},
@@ -188,7 +188,7 @@ def no_going_back(record):
 def confirmed_forecasts_survive(record):
     """Unless its disk is damaged, a node never again shows an older forecast than one it has confirmed.
 
-    One that comes after its deadline shows only once the bus has learnt the tree's time.
+    One that comes after its deadline first shows once the bus has learnt the tree's time, which may take 3 s.
     """
     for node in set(record.node_of.values()):
         posts = [post for post in record.notes["post"] if (post["node"], post["status"]) == (node, 200)]
@@ -197,12 +197,14 @@ def confirmed_forecasts_survive(record):
         for bus in (bus for bus, at in record.node_of.items() if at == node):
             for view in record.views[bus]:
                 for post, until in spans:
-                    if view.forecast < post["session"] and post["time"] < view.last_asked < until and not is_undated(record, post, view):
+                    if view.forecast < post["session"] and post["time"] < view.last_asked < until and not is_undated(record, post, bus, view):
                         yield f"bus {bus} showed forecast {view.forecast} after confirming {post['session']}"
 
 
-def is_undated(record, post, view):
-    return view.phase == "joining" and post["time"] > record.issues[post["session"]]["time"] + DEADLINE_S
+def is_undated(record, post, bus, view):
+    is_late = post["time"] > record.issues[post["session"]]["time"] + DEADLINE_S
+    was_shown = any(one.forecast >= post["session"] and post["time"] < one.last_asked < view.last_asked for one in record.views[bus])
+    return view.phase == "joining" and is_late and not was_shown and view.last_asked < post["time"] + DATED_WITHIN_S
 
 
 @check

@@ -14,7 +14,7 @@ UNCHANGED = [
     "cost_is_near_optimal", "bad_posts_are_refused", "nodes_stay_up_and_bounded",
 ]
 CHECKS = {name: checks.CHECKS[name] for name in UNCHANGED}
-PROVISIONAL_AFTER_S, LONGEST_DELAY_S, DEVICE_TOLERANCE_MW = 3, 2, 1e-6
+PROVISIONAL_AFTER_S, LONGEST_DELAY_S, HOLDOVER_S, DEVICE_TOLERANCE_MW = 3, 2, 360, 1e-6
 
 
 def check(function):
@@ -61,8 +61,11 @@ def devices_never_go_back(record):
 
 
 def is_held_over(record, write):
-    """Whether this only renews a timer, by the host that wrote to the device last."""
+    """Whether this only renews a timer, by the host that wrote to the device last, while that is cut off and its holdover lasts."""
     if write["address"] not in modbus.SWITCHES or write["words"] != [1]:
+        return False
+    node, bus, time = write["node"], record.bus_of[write["device"]], write["arrived"]
+    if not record.may_be_cut_off(node, time) or node not in record.holders(bus, time - HOLDOVER_S, time):
         return False
     writers = [one["node"] for one in record.writes_to[write["device"]] if one["time"] < write["arrived"] - GRACE_S and one["address"] not in modbus.SWITCHES]
     changes = (change for change in record.history[write["device"]] if change["node"] == write["node"] and change["cause"] == "write")
