@@ -8,6 +8,7 @@ Of two clocks the later counts, so the forecast is taken. Sessions are ordered b
 - In `false-time-next-door`, bus 0 restarts and takes forecast 3. Then it hears session 2, which it holds to be newer, and takes in its iterate.
 
 Session 4 is applied in both. The cause is [K45](a-forecast-from-the-future-came-back.md), where trusting the earlier clock would break promise 3. Silencing the iterates would leave the forecast refused, and was not tried.
+Seed 61108805 with `--failover` shrinks to the same faults: a time 79 minutes ahead, a clock further ahead, and a cut. There a bus also reports nothing by the deadline. It was not traced, and has no test of its own.
 
 **A release after a woken holder's apply: 50096 with `--failover`, `successor-before-apply`.** The holder's clocks stop for 84 s. A successor starts, the woken copy applies session 2, and the successor releases for session 2.
 `may_have_forgotten` in `verify` excuses only a start after the apply. This is probably the check's fault.
