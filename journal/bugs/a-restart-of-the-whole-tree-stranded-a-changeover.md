@@ -13,8 +13,11 @@ A lull after every commit would break clients that publish every few seconds. So
 
 **Cost.** A forecast that follows within 20 s of such a commit waits for the rest of them. A byte or two in the commit, on the wire and on disk. The lull rests on the wall clocks, as all does after a restart of the whole tree.
 
-**Left.** A tree that stays down for longer, or gets its forecasts more often, still waits for the next commit. It is in the same state as one whose disks were restored after a newer session, which must not apply.
-A longer lull would make a prompt correction of a forecast miss its deadline.
+**Left.** A tree that stays down for longer, or gets its forecasts more often, still waits for the next commit. Its buses [no longer release](a-restart-released-setpoints-with-no-new-commit.md#a-release-that-made-way-for-nothing) for a commit that none can apply, so only those that had released already are under local control.
+
+Those cannot be helped. In one run, the tree stops while a bus has released for session 2, and is back 40 s later. In another it finishes that changeover, gets forecast 3, applies it, stops while that bus has released for session 4, and is back at the same
+moment with backups of the first run's disks. Disks, clocks and that bus's devices are the same, and so are all devices once their timers have run out. The first run wants session 2 applied, and in the second that breaks promise 4.
+Only a lull rules out the second run, and one that is longer, or follows every commit, makes a prompt forecast miss its deadline.
 
 **Tests.** `restarts::a_tree_that_restarts_in_a_changeover_finishes_it` and `restarts::known_issue_a_tree_that_is_down_for_long_...` in the simulator.
 `restarts::a_tree_with_old_disks_goes_back_to_no_session_however_soon_the_next_followed` in the controller fails if buses vote in the lull.

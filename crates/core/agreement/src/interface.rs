@@ -25,6 +25,8 @@ pub struct Boot<P: Payload> {
     pub site: Fingerprint,
     /// What its votes are proved for: the site, and whatever else must stay the same for them to be applied.
     pub footing: Fingerprint,
+    /// Whether its site has changed since the fleet was provisioned. A lost disk cannot tell.
+    pub was_ever_rewired: bool,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
     /// Those of them that are in this bus's shard. They must have been so for its former incarnations too, in any
@@ -231,8 +233,8 @@ pub enum Phase {
     Voted,
     /// The session is committed; its devices are under local control until they can apply it.
     Released,
-    /// The session is committed, but this bus has lost what it voted for. Its devices keep any setpoints that they have of
-    /// that session, and are otherwise under local control.
+    /// The session is committed, but this bus has lost what it voted for, or cannot rule out a newer commit. Its devices keep
+    /// any setpoints that they have until a neighbour needs them released, and are otherwise under local control.
     LocalControl,
     /// Applying the session.
     Applied,

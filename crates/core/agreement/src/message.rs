@@ -33,6 +33,8 @@ pub struct Message<S, O> {
     pub released: SessionId,
     /// Whether every bus on the sender's side has released for the commit in `outcomes`, and sees the tree that made it.
     pub is_side_released: bool,
+    /// Whether the sender will apply that commit once it and its neighbours have released.
+    pub can_apply: bool,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
     pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
@@ -117,7 +119,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             voted,
             seen_vote,
             released,
-            side_released,
+            side_released.0,
         ]
         .into_iter()
         .chain([unknown_up_to, watermark, decided].into_iter().flatten())
@@ -139,6 +141,7 @@ impl<S, O> Default for Message<S, O> {
             verdict: None,
             released: SessionId(0),
             is_side_released: false,
+            can_apply: false,
             blocker: None,
             offered_vote: None,
         }

@@ -5,7 +5,7 @@ use crate::{
     Link, Message, OfferedVote, Outcomes, Payload, Reason, RecoveryReply, Refusal, Subtree, Verdict,
     Versions, VoteRef,
 };
-use feederwide_model::{BusId, SessionId, UnixTime};
+use feederwide_model::{BusId, Fingerprint, SessionId, UnixTime};
 
 /// One neighbour. Most of what it said outlives its restarts, so its vote keeps standing while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -32,8 +32,10 @@ pub(crate) struct Peer<P: Payload> {
     /// The newest session in which it has sent an offered vote.
     pub voted: SessionId,
     pub released: SessionId,
-    /// The newest commit that every bus on its side is known to have released for.
-    pub side_released: SessionId,
+    /// The newest commit that every bus on its side is known to have released for, and the tree that made it.
+    pub side_released: (SessionId, Fingerprint),
+    /// The commit that it will apply once this bus and its other neighbours have released, or 0.
+    pub can_apply: SessionId,
     pub blocker: Option<Reason<P::Obstacle>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<P::Summary>>,
@@ -64,7 +66,8 @@ impl<P: Payload> Peer<P> {
             session: SessionId(0),
             voted: SessionId(0),
             released: SessionId(0),
-            side_released: SessionId(0),
+            side_released: Default::default(),
+            can_apply: SessionId(0),
             blocker: None,
             offered_vote: None,
             verdict: None,

@@ -38,8 +38,8 @@ pub struct RecoveryReply {
     pub searched: Option<Fingerprint>,
     /// The newest commit that the asking bus is known to have released for.
     pub released: SessionId,
-    /// The same for all the buses on its side, which may have restarted with it.
-    pub side_released: SessionId,
+    /// The same for all the buses on its side, which may have restarted with it, and the tree that made that commit.
+    pub side_released: (SessionId, Fingerprint),
 }
 
 impl RecoveryReply {

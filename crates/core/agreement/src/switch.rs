@@ -8,11 +8,11 @@
 //! later one. So a restarted bus leaves them as they are, if its disk or a neighbour says that it has. All the buses of a
 //! machine can lose their disks together, and so each link also tells when the whole side behind it has released.
 
-use crate::{Commit, Event, Order, Output, Payload, Receipt, Vote};
-use feederwide_model::SessionId;
+use crate::{Commit, Event, Order, Output, Payload, Receipt, RecoveryReply, Vote};
+use feederwide_model::{Fingerprint, SessionId};
 
 /// How far the devices have got. The sessions only ever rise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Switch {
     /// The devices have confirmed that they follow nothing older than this.
     released: SessionId,
@@ -24,28 +24,49 @@ pub(crate) struct Switch {
     confirmed: SessionId,
     /// By the neighbours' account, a former incarnation has released for this.
     recalled: SessionId,
+    /// Likewise all the buses round it, if they were in this tree.
+    recalled_of_side: (SessionId, Fingerprint),
+    /// The newest commit that the bus had heard of when it caught up. A former incarnation may have heard of it too.
+    doubted: SessionId,
 }
 
 impl Switch {
     /// Devices carry on through a restart, so they need no release for what they had `applied`. But the disk may be
     /// old, so that session is not taken to be in force until this incarnation has ordered it again.
     pub fn restore(applied: SessionId) -> Self {
-        let never = SessionId(0);
-        Self { released: applied, releasing: false, ordered: never, confirmed: applied, recalled: never }
+        Self { released: applied, confirmed: applied, ..Self::default() }
     }
 
-    /// A neighbour knows that a former incarnation has released for `session`.
-    pub fn recall(&mut self, session: SessionId) {
-        self.recalled = self.recalled.max(session);
+    /// Takes what a neighbour knows of the releases of former incarnations.
+    pub fn recall(&mut self, reply: RecoveryReply) {
+        self.recalled = self.recalled.max(reply.released);
+        self.recalled_of_side = self.recalled_of_side.max(reply.side_released);
     }
 
     /// Takes that in place of a release for `commit`, if it will do. Returns whether it has.
-    pub fn inherit(&mut self, commit: Commit) -> bool {
-        let will_do = self.recalled == commit.session && self.released < commit.session && !self.releasing;
+    ///
+    /// The commit's `tree` is given if this bus is known to have been in it.
+    pub fn inherit(&mut self, commit: Commit, tree: Option<Fingerprint>) -> bool {
+        let is_recalled = self.recalled == commit.session
+            || tree.is_some_and(|tree| self.recalled_of_side == (commit.session, tree));
+        let will_do = is_recalled && !self.makes_way_for(commit.session);
         if will_do {
             self.released = commit.session;
         }
         will_do
+    }
+
+    pub fn doubt(&mut self, session: SessionId) {
+        self.doubted = session;
+    }
+
+    pub fn doubted(&self) -> SessionId {
+        self.doubted
+    }
+
+    /// Whether the devices have been told to make way for `session`, or never need to be.
+    pub fn makes_way_for(&self, session: SessionId) -> bool {
+        self.releasing || self.released >= session
     }
 
     pub fn released(&self) -> SessionId {
@@ -63,7 +84,7 @@ impl Switch {
 
     /// Makes way for `commit`, which must be durable here.
     pub fn release<P: Payload>(&mut self, commit: Commit, out: &mut Vec<Output<P>>) {
-        if self.released < commit.session && !self.releasing {
+        if !self.makes_way_for(commit.session) {
             self.releasing = true;
             out.push(Output::Command { receipt: Receipt::Released(commit), order: Order::Release });
         }

@@ -115,6 +115,7 @@ impl Bus {
         let Incarnation { host, epoch, entropy, same_shard } = incarnation;
         let config = feederwide_controller::Config {
             site: self.config.site.clone(),
+            was_ever_rewired: self.config.was_ever_rewired,
             method: settings.method,
             policy: settings.policy,
             keys: self.config.keys.clone(),

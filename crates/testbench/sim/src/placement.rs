@@ -138,7 +138,12 @@ impl<'a> Placement<'a> {
         let bus = |&bus: &usize| {
             let links = self.case.network().links(bus).iter();
             let keys = links.map(|&(peer, _)| key(Stream::LinkKey, bus.max(peer))).collect();
-            BusConfig { site: self.case.sites()[bus].clone(), keys, home: self.home_of(bus) }
+            BusConfig {
+                site: self.case.sites()[bus].clone(),
+                was_ever_rewired: false,
+                keys,
+                home: self.home_of(bus),
+            }
         };
         let groups = plan.groups.clone();
         let revisions = groups.iter().map(|group| (group.home, 1)).collect();

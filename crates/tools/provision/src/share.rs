@@ -9,7 +9,7 @@ use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, HostId, Site};
 use feederwide_node::{Bundle, Keys, NodeConfig, Part};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
 /// What a change can alter in a bundle.
@@ -53,6 +53,9 @@ impl Division<'_> {
         let parts: Vec<_> = present.map(|host| (HostId(host as u32), self.part_of(host, fleet))).collect();
         let mut fleet_keys = FleetKeys::kept_from(old);
         let share = |(host, mut part): (HostId, Part)| {
+            if !old.is_empty() {
+                part.rewired = rewired(old.get(&host), &part.sites);
+            }
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
             if let Some(plan) = part.failover.as_mut().filter(|_| self.has_standbys()) {
@@ -74,7 +77,13 @@ impl Division<'_> {
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         let peers = foreign.map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()));
         let own = buses.iter().map(|&bus| sites[bus].clone());
-        Part { fleet, sites: own.collect(), peers: peers.collect(), failover: self.failover_plan(host) }
+        Part {
+            fleet,
+            sites: own.collect(),
+            rewired: BTreeSet::new(),
+            peers: peers.collect(),
+            failover: self.failover_plan(host),
+        }
     }
 
     /// The revision that the home of a shard has for it now, or the next if any of the shard's buses differs.
@@ -87,6 +96,15 @@ impl Division<'_> {
         let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
         revision.unwrap_or(0) + u32::from(!is_same)
     }
+}
+
+/// The buses among `sites` that a host has not had just so ever since the fleet was provisioned.
+fn rewired(old: Option<&Share>, sites: &[Site]) -> BTreeSet<BusId> {
+    let first = old.into_iter().flat_map(|Share { part, .. }| {
+        part.sites.iter().filter(|site| !part.rewired.contains(&site.bus)).map(|site| (site.bus, site))
+    });
+    let first = BTreeMap::from_iter(first);
+    sites.iter().filter(|site| first.get(&site.bus) != Some(site)).map(|site| site.bus).collect()
 }
 
 /// The keys of a whole fleet. One that it lacks is made when it is first asked for.

@@ -3,12 +3,16 @@ use feederwide_controller::LinkKeys;
 use feederwide_grid::generate::{Recipe, generate};
 use feederwide_grid::transaction::Transaction;
 use feederwide_model::BusId;
-use feederwide_node::Keys;
+use feederwide_node::{Keys, Part};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::unix::fs::PermissionsExt;
 
+fn case() -> Case {
+    generate(&Recipe { buses: 40, depth: 6, sessions: 2, ..Recipe::default() }).unwrap()
+}
+
 fn provision(dir: &Path) -> Vec<Bundle> {
-    let case = generate(&Recipe { buses: 40, depth: 6, sessions: 2, ..Recipe::default() }).unwrap();
+    let case = case();
     let division = Division::new(&case, Host::parse_list("ash\nelm\noak").unwrap()).unwrap();
     let written = division.provision(dir, &Settings::default()).unwrap();
     written.iter().map(|bundle| Bundle::read(&bundle.dir).unwrap()).collect()
@@ -99,5 +103,24 @@ fn with_standbys_no_host_holds_the_whole_network_and_every_shard_outlives_its_ho
         let division = Division::new(&case, Host::on_loopback(count, 0, 1)).unwrap().with_standbys().unwrap();
         assert!(division.most_exposed().1 < 40, "{count} hosts");
         assert!(division.groups.iter().all(|group| group.has_standbys() && group.seats() == count.min(7)));
+    }
+}
+
+#[test]
+fn a_bundle_remembers_which_buses_have_ever_changed() {
+    let (dir, case) = (tempfile::tempdir().unwrap(), case());
+    let bundles = provision(dir.path());
+    let rewired = || Vec::from_iter(bundles.iter().flat_map(|one| Part::read(&one.dir).unwrap().rewired));
+    assert_eq!(rewired(), []);
+    let mut former = bundles[0].part.clone();
+    former.sites[1].v_max_pu += 0.01;
+    former.write(&bundles[0].dir).unwrap();
+    for is_change in [true, false] {
+        let update = Update::plan(&case, dir.path(), &BTreeMap::new(), false).unwrap();
+        assert_eq!(update.effects().count(), usize::from(is_change));
+        let mut transaction = Transaction::begin("change", "", &[dir.path()], &|_| Ok(())).unwrap().unwrap();
+        update.write(&mut transaction).unwrap();
+        transaction.commit("", &|_| Ok(())).unwrap();
+        assert_eq!(rewired(), [former.sites[1].bus]);
     }
 }

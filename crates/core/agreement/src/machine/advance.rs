@@ -1,4 +1,4 @@
-//! The steps a bus takes: catch up, vote, decide, report, release and apply.
+//! The steps a bus takes: catch up, vote, decide and report.
 
 use super::Agreement;
 use super::timekeeper::Decision;
@@ -31,9 +31,7 @@ impl<P: Payload> Agreement<P> {
         self.settle_decision(out);
         self.close_sessions(now);
         self.report(now, out);
-        if let Some(watermark) = self.watermark {
-            self.change_over(watermark, out);
-        }
+        self.change_over(out);
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
             self.save(Record::Commit(self.commit_record.clone()), out);
         }
@@ -76,6 +74,8 @@ impl<P: Payload> Agreement<P> {
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
         let watermark = Watermark::new(self.votes.session(), &replies, border);
         self.watermark = Some(watermark);
+        let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
+        self.switch.doubt(foreign.fold(self.outcomes.committed(), SessionId::max));
         // The former incarnation may have ended between saving its last vote and putting it on record.
         let is_unfinished =
             |session| session > self.switch.released() && session >= self.outcomes.committed();
@@ -265,14 +265,19 @@ impl<P: Payload> Agreement<P> {
         is_undecided.then(|| self.start.unwrap_or(self.heard_at).after(age()))
     }
 
+    /// The newest session whose commit may have reached this bus's shard, with no bus outside that recalling it.
+    pub(super) fn forgettable(&self) -> SessionId {
+        let rule =
+            if self.has_border() { Watermark::forgettable_beyond_shard } else { Watermark::forgettable };
+        self.watermark.map(rule).unwrap_or_default()
+    }
+
     /// At the centre: closes the sessions that are forgotten, overtaken, out of time or vetoed.
     fn close_sessions(&mut self, now: Instant) {
         if !self.may_close() {
             return;
         }
-        let rule =
-            if self.has_border() { Watermark::forgettable_beyond_shard } else { Watermark::forgettable };
-        let forgettable = self.watermark.map(rule).unwrap_or_default();
+        let forgettable = self.forgettable();
         if forgettable > self.outcomes.over_up_to() {
             self.add_outcomes(&Outcomes::forgetting(forgettable), None);
         }
@@ -318,35 +323,6 @@ impl<P: Payload> Agreement<P> {
                 }
             }
             out.push(Output::Report(event));
-        }
-    }
-
-    fn change_over(&mut self, watermark: Watermark, out: &mut Vec<Output<P>>) {
-        let Some(commit) = self.saved_commit.filter(|&saved| Some(saved) == self.outcomes.commit) else {
-            return;
-        };
-        // Setpoints that were proved for another site must go, whatever was released before.
-        let has_other_footing = self.commit_record.chosen.is_some() && self.applicable_vote().is_none();
-        if self.sees_tree_of_commit() && !has_other_footing && self.switch.inherit(commit) {
-            self.open_sessions.close(commit.session);
-        }
-        self.switch.release(commit, out);
-        // A former incarnation may have applied a newer commit that has since been forgotten. Only the tree that made
-        // this one can say that it made no other.
-        let known =
-            if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
-        let chosen = self.commit_record.chosen.as_ref().filter(|vote| vote.footing == self.votes.footing());
-        let is_due = self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));
-        let is_newest = || {
-            watermark.hides_no_commit(&known)
-                || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()))
-        };
-        let Some(vote) = chosen.filter(|_| is_due && is_newest()) else { return };
-        // Saved first, or a bus that is killed just after its order would release the very setpoints that it gave.
-        if self.saved_applied >= commit.session {
-            self.switch.apply(commit, vote, out);
-        } else if self.commit_record.applied < commit.session {
-            (self.commit_record.applied, self.commit_record_unsaved) = (commit.session, true);
         }
     }
 }

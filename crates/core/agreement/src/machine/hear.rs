@@ -145,11 +145,12 @@ impl<P: Payload> Agreement<P> {
     fn hear_releases(&mut self, port: Port, message: &Message<P::Summary, P::Obstacle>) {
         let peer = &mut self.peers[port];
         peer.released = peer.released.max(message.released);
-        if message.is_side_released {
-            peer.side_released = peer.side_released.max(message.outcomes.committed());
+        peer.can_apply = if message.can_apply { message.outcomes.committed() } else { SessionId(0) };
+        if let Some(tree) = message.versions.commit.filter(|_| message.is_side_released) {
+            peer.side_released = peer.side_released.max((message.outcomes.committed(), tree));
         }
         let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
-        self.switch.recall(reply.released);
+        self.switch.recall(reply);
         for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
             other.side_released = other.side_released.max(reply.side_released);
         }

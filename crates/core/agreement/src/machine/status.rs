@@ -67,7 +67,12 @@ impl<P: Payload> Agreement<P> {
         } else if self.switch.confirmed() == session {
             Phase::Idle
         } else if self.outcomes.committed() == session {
-            if self.applicable_vote().is_some() { Phase::Released } else { Phase::LocalControl }
+            let is_changing_over = self.switch.makes_way_for(session) || self.can_apply();
+            if self.applicable_vote().is_some() && is_changing_over {
+                Phase::Released
+            } else {
+                Phase::LocalControl
+            }
         } else if self.outcomes.why_failed(session).is_some() && !is_withheld {
             Phase::Failed
         } else if self.open_sessions.is_overdue(session) {

@@ -114,6 +114,7 @@ impl<P: Payload> Agreement<P> {
             verdict: self.verdict(port),
             released: self.switch.released(),
             is_side_released: self.is_side_released(port),
+            can_apply: self.can_apply(),
             blocker: None,
             offered_vote: None,
         }
@@ -137,14 +138,15 @@ impl<P: Payload> Agreement<P> {
     }
 
     fn is_side_released(&self, port: Port) -> bool {
-        let sides = self.peers_except(Some(port)).map(|peer| peer.side_released);
+        let committed = self.outcomes.committed();
         self.sees_tree_of_commit()
-            && sides.chain([self.switch.released()]).all(|released| released == self.outcomes.committed())
+            && self.switch.released() == committed
+            && self.peers_except(Some(port)).all(|peer| peer.side_released == (committed, self.view))
     }
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
         let Peer { released, side_released, .. } = self.peers[port];
-        RecoveryReply { released: released.max(side_released), side_released, ..self.reply_on_votes(port) }
+        RecoveryReply { released, side_released, ..self.reply_on_votes(port) }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

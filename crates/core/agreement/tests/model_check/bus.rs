@@ -316,8 +316,10 @@ impl Bus {
                     self.following = Some(*session);
                 }
                 if let Receipt::Released(commit) = receipt {
-                    let is_dropped = self.following == Some(commit.session);
-                    history.demand(!is_dropped || scenario.may_forget_release(commit.session), Promise::Kept);
+                    let may_drop = |held| {
+                        held < commit.session || (held == commit.session && scenario.may_forget_release(held))
+                    };
+                    history.demand(self.network > 0 || self.following.is_none_or(may_drop), Promise::Kept);
                 }
                 self.orders.push_back((receipt, order));
             }
@@ -358,6 +360,7 @@ fn boot(
         bus: BusId(index as u64),
         site: network.site(index),
         footing: network.site(index),
+        was_ever_rewired: network.site(index) != scenario.networks[0].site(index),
         trees: store.solving().map(|session| scenario.trees(session)).unwrap_or_default(),
         same_shard: buses_in(shard).map(|bus| BusId(bus as u64)).collect(),
         neighbours: network.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),

@@ -33,6 +33,8 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Config {
     /// Its bus.
     pub site: Site,
+    /// Whether its site has changed since the fleet was provisioned. A lost disk cannot tell.
+    pub was_ever_rewired: bool,
     /// The solver, which must be the same throughout a tree.
     pub method: Method,
     /// What to commit if not everything can be kept or proved. It must be the same throughout a tree.
@@ -87,8 +89,18 @@ pub struct Controller {
 impl Controller {
     /// Starts an incarnation. `saved` may be old, empty or corrupt; `entropy` must never have been used before.
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
-        let Config { mut site, method, policy, keys, link_rate_bit_s, epoch, host, same_shard, is_advisory } =
-            config;
+        let Config {
+            mut site,
+            was_ever_rewired,
+            method,
+            policy,
+            keys,
+            link_rate_bit_s,
+            epoch,
+            host,
+            same_shard,
+            is_advisory,
+        } = config;
         site.softness.is_best_effort = policy == Policy::BestEffort;
         let identity = Identity { epoch, host, entropy };
         assert_eq!(keys.len(), site.neighbours.len(), "bus {} needs one key for each link", site.bus);
@@ -120,6 +132,7 @@ impl Controller {
             bus: site.bus,
             site: Fingerprint::of(&site),
             footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
+            was_ever_rewired,
             neighbours: site.neighbours.clone(),
             same_shard,
             saved: votes,

@@ -115,11 +115,12 @@ struct UrgentPart {
     chosen: Option<VoteRef>,
     verdict: Option<Verdict>,
     released: SessionId,
+    can_apply: bool,
 }
 
 impl UrgentPart {
     fn of(message: &Message) -> Self {
-        let Message { caught_up, versions, outcomes, chosen, verdict, released, .. } = *message;
+        let Message { caught_up, versions, outcomes, chosen, verdict, released, can_apply, .. } = *message;
         Self {
             caught_up,
             has_recovery_reply: message.recovery_reply.is_some(),
@@ -128,6 +129,7 @@ impl UrgentPart {
             chosen,
             verdict,
             released,
+            can_apply,
         }
     }
 }
@@ -392,7 +394,7 @@ mod tests {
             |message, session| reply(message).unknown_up_to = Some(session),
             |message, session| reply(message).watermark = Some(session),
             |message, session| reply(message).released = session,
-            |message, session| reply(message).side_released = session,
+            |message, session| reply(message).side_released.0 = session,
             |message, session| {
                 let (commit, tree) = (commit(session), Fingerprint(1));
                 let proposal = Proposal { commit, tree, chosen: None, machine: None, is_for_relay: false };

@@ -1,6 +1,6 @@
 //! The fourth promise: a restarted bus resumes from what it saved, and injects nothing stale or reset.
 
-use crate::feeder::{Feeder, boot, port};
+use crate::feeder::{BUSES, Feeder, boot, port};
 use feederwide_controller::{Estimate, EventKind, ITERATE_SLOT, Phase};
 use feederwide_model::Session;
 
@@ -25,6 +25,28 @@ fn a_bus_that_begins_to_drive_its_devices_does_not_apply_what_it_had_advised() {
         feeder.restart(3);
         feeder.watch(2.0, |feeder| assert!(feeder.status(3).applied.is_none()));
         assert_eq!(feeder.status(3).phase, Phase::LocalControl);
+    }
+}
+
+/// The odd buses come back with empty disks or with those of session 1, and the even ones with those of session 2.
+#[test]
+fn a_tree_that_restarts_with_mixed_disks_releases_nothing() {
+    for (newest, is_empty) in [(2, true), (2, false), (3, true), (3, false)] {
+        let mut feeder = Feeder::after(0);
+        let mut disks = Vec::new();
+        for session in 1..=newest {
+            assert!(feeder.commits(session));
+            disks.push(Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone())));
+        }
+        for (index, bus) in feeder.buses.iter_mut().enumerate() {
+            bus.disk = disks[1 - index % 2][index].clone();
+            bus.disk.retain(|_, _| index % 2 == 0 || !is_empty);
+            bus.events.clear();
+        }
+        (0..BUSES).for_each(|bus| feeder.restart(bus));
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Release, 2), []);
+        assert!(feeder.commits(4));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The network changes, and only the controllers whose sites change are restarted.
 
 use crate::feeder::{BUSES, Feeder};
-use feederwide_controller::{EventKind, Forecasts, Key, Phase};
+use feederwide_controller::{EventKind, Forecasts, Key, Phase, Slot};
 use feederwide_model::{BusId, Fingerprint, Session};
 
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
@@ -10,6 +10,7 @@ const REWIRED: [(usize, &[u64]); 3] = [(3, &[2]), (4, &[0, 5]), (0, &[1, 4])];
 /// Changes what a bus starts with the next time. A link's key is named after the bus that it feeds.
 fn rewire(feeder: &mut Feeder, (bus, neighbours): (usize, &[u64])) {
     let config = &mut feeder.buses[bus].config;
+    config.was_ever_rewired = true;
     config.site.neighbours = neighbours.iter().copied().map(BusId).collect();
     config.keys = neighbours.iter().map(|&other| Key([other.max(bus as u64) as u8; 32]).into()).collect();
 }
@@ -38,6 +39,33 @@ fn the_centre_moves_and_the_next_session_commits_while_the_others_keep_their_set
     assert!((0..BUSES).all(|bus| feeder.status(bus).tree == Some(feeder.provisioned())));
     assert!(feeder.commits(2));
     assert_eq!([1, 2].map(|session| feeder.reporters(EventKind::Decide, session)), [[2], [0]]);
+}
+
+#[test]
+fn after_a_change_only_the_rewired_buses_release_for_a_lost_disk() {
+    for lost in [&[1][..], &[1, 2], &[1, 2, 3], &[4, 5]] {
+        let mut feeder = Feeder::after(1);
+        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        lost.iter().for_each(|&bus| feeder.buses[bus].disk.clear());
+        switch(&mut feeder, &REWIRED);
+        lost.iter().for_each(|&bus| feeder.restart(bus));
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Release, 1), [0, 3, 4], "{lost:?}");
+        assert!(feeder.commits(2));
+    }
+}
+
+/// Bus 4 has its vote but not the commit, as a standby may, and bus 5 comes back beside it with an old bundle.
+#[test]
+fn a_neighbours_old_bundle_costs_a_bus_no_setpoints() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses[4].events.clear();
+    feeder.buses[4].disk.remove(&Slot(0));
+    feeder.buses[5].config.site.devices[0].s_max_mva *= 2.0;
+    [4, 5].into_iter().for_each(|bus| feeder.restart(bus));
+    feeder.run(70.0);
+    assert!(feeder.reported(4, EventKind::Release, 1).is_none());
+    assert!(feeder.status(4).applied.is_some());
 }
 
 /// Every order of the three restarts, at every tick of a session, with several gaps between them.

@@ -66,6 +66,9 @@ pub struct Part {
     pub fleet: u32,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
+    /// Those of them that have changed, or come to this node, since the fleet was provisioned.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub rewired: BTreeSet<BusId>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
     /// Its groups and shards. A host has none if it has no standbys, and no other host has a bus next to one of its own.
@@ -220,7 +223,12 @@ impl Bundle {
         let settings = Settings { method, policy, link_rate_bit_s: rate_bit_s, clock, devices };
         let shard_of = self.part.shard_of();
         let bus = |site: &Site| {
-            Ok(BusConfig { site: site.clone(), keys: self.keys.of_site(site)?, home: shard_of[&site.bus] })
+            Ok(BusConfig {
+                site: site.clone(),
+                was_ever_rewired: self.part.rewired.contains(&site.bus),
+                keys: self.keys.of_site(site)?,
+                home: shard_of[&site.bus],
+            })
         };
         let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;
         let plan = self.part.failover.clone().unwrap_or_default();

@@ -19,7 +19,7 @@ fn wire(scheduler: Option<Box<dyn Scheduler>>) -> (Wire, UdpSocket) {
     let (shards, candidates) =
         ([(HostId(0), vec![BusId(1), BusId(2)])].into(), [(BusId(3), vec![HostId(1)])].into());
     let failover = Some(FailoverPlan { shards, candidates, ..FailoverPlan::default() });
-    let part = Part { fleet: 0, sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, failover };
+    let part = Part { sites: vec![site(1, &[2]), site(2, &[1, 3])], peers, failover, ..Part::default() };
     (Wire::bind(&Bundle::for_test(part), scheduler).unwrap(), peer)
 }
 

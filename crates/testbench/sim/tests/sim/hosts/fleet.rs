@@ -99,6 +99,7 @@ impl Fleet {
             |&bus: &usize| groups.iter().any(|it| it.home == home(bus) && it.rank_of(host).is_some());
         let buses = (0..sites.len()).filter(can_run).map(|bus| BusConfig {
             site: sites[bus].clone(),
+            was_ever_rewired: false,
             keys: vec![key; sites[bus].neighbours.len()],
             home: home(bus),
         });

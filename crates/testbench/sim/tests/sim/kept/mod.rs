@@ -127,10 +127,8 @@ recovers! {
     known_issue_a_session_from_the_future_outranks_a_late_forecast: "false-time-after-takeover", 150 s, Field, 61100597, 3 machines;
     #[should_panic(expected = "bus 0 took in an iterate of session 2")]
     known_issue_a_bus_takes_in_an_iterate_of_a_session_from_the_future: "false-time-next-door", 150 s, Uniform, 61002374;
-    #[should_panic(expected = "bus 1 dropped its setpoints for no newer session")]
-    known_issue_a_successor_releases_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
-    #[should_panic(expected = "dropped its setpoints for no newer session")]
-    known_issue_an_earlier_successor_releases_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
+    a_successor_does_not_release_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
+    an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
     #[should_panic(expected = "bus 0 had not applied it a minute after the last fault")]
     known_issue_a_changeover_stays_unfinished_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
 }

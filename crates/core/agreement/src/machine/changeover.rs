@@ -1,0 +1,59 @@
+//! When a bus releases its devices, and when it applies a commit.
+//!
+//! A release only makes way for an apply, here or next door. A restarted bus may not know whether its devices have the newest
+//! commit already, or even a later one that every disk has forgotten. So it releases them only when that is needed: it or a
+//! neighbour can apply the commit, or its site may have changed since. Until then they keep what they have, which is safe,
+//! since no neighbour applies anything without this bus's release.
+
+use super::Agreement;
+use crate::{Commit, Output, Payload};
+
+impl<P: Payload> Agreement<P> {
+    pub(super) fn change_over(&mut self, out: &mut Vec<Output<P>>) {
+        let is_news = |&saved: &Commit| self.is_caught_up() && Some(saved) == self.outcomes.commit;
+        let Some(commit) = self.saved_commit.filter(is_news) else { return };
+        if self.sees_tree_of_commit() && !self.trees_with_site.contains(&self.view) {
+            self.trees_with_site.push(self.view);
+        }
+        // Setpoints that were proved for another site must go, whatever was released before.
+        let has_other_footing = self.commit_record.chosen.is_some() && self.applicable_vote().is_none();
+        let tree = self.commit_record.tree.filter(|tree| self.trees_with_site.contains(tree));
+        let may_be_rewired = has_other_footing || (self.was_ever_rewired && tree.is_none());
+        if !may_be_rewired && self.switch.inherit(commit, tree) {
+            self.open_sessions.close(commit.session);
+        }
+        let can_apply = self.can_apply();
+        let is_awaited = can_apply || self.peers.iter().any(|peer| peer.can_apply == commit.session);
+        if may_be_rewired || is_awaited || !self.may_have_acted_on(commit) {
+            self.switch.release(commit, out);
+        }
+        let is_due = can_apply && self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));
+        let Some(vote) = self.commit_record.chosen.as_ref().filter(|_| is_due) else { return };
+        // Saved first, or a bus that is killed just after its order would release the very setpoints that it gave.
+        if self.saved_applied >= commit.session {
+            self.switch.apply(commit, vote, out);
+        } else if self.commit_record.applied < commit.session {
+            (self.commit_record.applied, self.commit_record_unsaved) = (commit.session, true);
+        }
+    }
+
+    /// Whether a former incarnation may have applied this commit, or a later one.
+    fn may_have_acted_on(&self, commit: Commit) -> bool {
+        commit.session <= self.switch.doubted().max(self.forgettable())
+            || !self.watermark.is_some_and(|watermark| watermark.covers(commit.session))
+    }
+
+    /// Whether this bus will apply the newest commit as soon as it and its neighbours have released.
+    pub(super) fn can_apply(&self) -> bool {
+        let Some(watermark) = self.watermark.filter(|_| self.applicable_vote().is_some()) else {
+            return false;
+        };
+        // A former incarnation may have applied a newer commit that has since been forgotten. Only the tree that made
+        // this one can say that it made no other.
+        let known =
+            if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
+        let is_newest = watermark.hides_no_commit(&known)
+            || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
+        is_newest && self.peers.iter().all(|peer| peer.released <= known.committed())
+    }
+}
