@@ -18,7 +18,7 @@ pub enum Promise {
     Aligned,
     /// 3: a failed session is never committed, nor a commit made after the deadline.
     FailedForGood,
-    /// 3: no bus drops the setpoints of a session for that same session.
+    /// 3: no bus drops the setpoints of a session for that one or an older one, unless its site has changed.
     Kept,
     /// 3: every bus that is caught up when a forecast is issued puts it on record, and answers for it by the deadline.
     Answered,

@@ -120,9 +120,13 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
     // A commit cannot spread once every bus may have lost it.
     let is_remembered = |_: &_| !scenario.lossy_disks || restarted < world.buses.len();
     let is_applied = newest_commit.filter(is_remembered).is_none_or(|(session, _)| {
-        let is_excused =
-            |following: Option<SessionId>| following.is_none() && (scenario.lossy_disks || restarted > 1);
-        world.buses.iter().all(|bus| bus.following.map(meant) == Some(session) || is_excused(bus.following))
+        // A restarted bus cannot know which session it would drop. But none that could apply is kept waiting.
+        let is_excused = |bus: &Bus| {
+            (bus.following.is_none() || bus.has_restarted())
+                && (scenario.lossy_disks || restarted > 1)
+                && !bus.agreement.message(0).can_apply
+        };
+        world.buses.iter().all(|bus| bus.following.map(meant) == Some(session) || is_excused(bus))
     });
     // A status tells only of the newest session. That an older one was written off shows in the outcomes.
     let is_written_off = |session: SessionId| {

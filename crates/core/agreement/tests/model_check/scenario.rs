@@ -168,12 +168,13 @@ impl Scenario {
         self.networks.len() > 1
     }
 
-    /// Whether a bus may have to release for `session` again: in a changed tree, or if its disk can miss a
-    /// release that no survivor has heard of.
+    /// Whether a bus may have to release for `session` again, because its disk can miss a release that no survivor has heard of.
     pub fn may_forget_release(&self, session: SessionId) -> bool {
-        let most_restarted = usize::from(self.restarts) + buses_in(self.shard).count().saturating_sub(1);
+        let rewired = (0..self.buses()).filter(|&bus| self.networks[0].site(bus) != self.changed().site(bus));
+        let most_restarted =
+            usize::from(self.restarts) + buses_in(self.shard).count().saturating_sub(1) + rewired.count();
         let is_known = session <= SessionId(self.history) && most_restarted < self.buses();
-        self.has_change() || ((self.lossy_disks || self.second_copy) && !is_known)
+        (self.lossy_disks || self.second_copy) && !is_known
     }
 
     /// The network that the forecast of `session` is for.
