@@ -17,7 +17,20 @@ A write that gets no answer makes the cap unknown, if it may have been setting t
 
 The simulated devices of `feederwide run` showed no cap at first, so a lost one was proved at all its sun and sessions failed (`run::devices_out_of_reach_fall_back...`). They now show the case's.
 
-**Left open.** If nothing is known, the device may have all its sun or keep its cap, and the proof is only for the first. The status then has `proof_void`. To prove both would take two certificates in each vote, and to fail
-such sessions would let one inverter that has never answered stop its tree. `known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved` shows it.
+**An unknown cap.** If nothing is known, the device may have all its sun or keep its cap. At first only the former was proved, so lower limits and ratings could break. Failing every such session would let one inverter that has
+never answered stop its tree. So the certificate now [proves the limits for both](../../docs/develop/certificate-limits.md#6-devices-that-may-fall-short), and the session fails only if it cannot. Votes without such a device behind them are unchanged.
+`verify` had excused these sessions on the votes' word, and now also checks the limits under the caps that the plant has.
 
-**Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.
+One interval for all such devices would have been simpler, but its errors spoil an upper limit that binds. So a single device has an exact half of its own. Keeping the interval's error out of the reactive power took the row with four from 1 to 4.
+
+**Cost.** Second sessions applied, on eight feeders of 100 buses whose lost inverters' buses had lost their disks. All eight used to be, and with four lost, one of each eight broke a limit.
+
+| lost inverters | balanced | with curves | unbalanced |
+| --- | --- | --- | --- |
+| 1 | 8 | CURVES1 | 7 |
+| 2 | 8 | CURVES2 | UNB2 |
+| 4 | 4 | CURVES4 | 0 |
+
+With curves, the difference must also leave every inverter in its dead band. A cap from an earlier case is not covered, if the bus forgot it before the device got the new one, so the status keeps its `proof_void`.
+
+**Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, as are `a_lost_inverter_whose_cap_is_unknown...` and `verify_does_not_take_the_votes_word_for_a_cap`. `a_limit_that_any_shortfall_breaks_is_refused` and `whatever_is_certified_keeps_the_limits_if_devices_fall_short` for the certificate, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.

@@ -20,16 +20,16 @@ struct Rig {
 impl Rig {
     /// A device of each of these kinds and flavours, with a node that has not had a forecast yet.
     fn new(devices: &[(&str, &str)], revert_s: u32) -> Self {
-        Self::with_settings(devices, revert_s, false)
+        Self::with_settings(devices, revert_s, "", false)
     }
 
-    /// If it `is_metered`, the line into bus 1 has a rating of 3 pu, and a meter that is served after the devices.
-    fn with_settings(devices: &[(&str, &str)], revert_s: u32, is_metered: bool) -> Self {
+    /// The line into bus 1 has this `rating`, and if it `is_metered`, a meter that is served after the devices.
+    fn with_settings(devices: &[(&str, &str)], revert_s: u32, rating: &str, is_metered: bool) -> Self {
         let bench = Bench::new(3);
         write_case(&bench, devices.iter().map(|(kind, _)| *kind));
         let mut flavours = Vec::from_iter(devices.iter().map(|(_, flavour)| *flavour));
+        bench.edit("case/buses.csv", |text| text.replacen("0.004,,", &format!("0.004,{rating},"), 1));
         if is_metered {
-            bench.edit("case/buses.csv", |text| text.replacen("0.004,,", "0.004,3,", 1));
             flavours.push("meter");
         }
         let host = bench.one_host();
@@ -342,6 +342,17 @@ fn a_device_that_would_not_keep_its_cap_is_named_and_proved_without_it() {
     assert_eq!(rig.bus_of(0)["proof_void"], Value::Null);
 }
 
+/// The line could carry the inverter's cap, but not its sun.
+#[test]
+fn no_session_counts_on_a_cap_that_the_device_would_not_keep() {
+    let rig = Rig::with_settings(&[("solar capped at 300", "123")], 4, "0.4", false);
+    rig.run_session(1);
+    rig.inverters.set_mood(0, "gone");
+    rig.host.give(2);
+    wait_until("the line is blamed", || rig.bus_of(0)["cause"] == "limit");
+    assert_eq!(rig.bus_of(0)["applied"]["session"], 1);
+}
+
 #[test]
 fn a_device_that_cannot_be_driven_safely_is_named_and_left_alone() {
     let rig = Rig::new(&[("battery", "704-timerless"), ("battery", "123"), ("solar", "704")], 4);
@@ -376,7 +387,7 @@ fn every_device_must_have_a_unit_of_its_own() {
 /// This is here because only a node with devices fills in every part of its answers.
 #[test]
 fn the_api_is_as_its_openapi_description_says() {
-    let rig = Rig::with_settings(&[("curved solar", "705"), ("solar", "123")], 60, true);
+    let rig = Rig::with_settings(&[("curved solar", "705"), ("solar", "123")], 60, "3", true);
     rig.host.give(1);
     wait_until("all follow", || rig.host.status()["devices"]["following"] == 2);
     let host = &rig.host;
@@ -388,7 +399,7 @@ fn the_api_is_as_its_openapi_description_says() {
 fn a_measured_overload_sheds_the_inverters_beyond_it_until_the_meter_fails() {
     const METER: usize = 3;
     let devices = [("curved solar", "705"), ("curved solar", "123"), ("solar", "704")];
-    let rig = Rig::with_settings(&devices, 30, true);
+    let rig = Rig::with_settings(&devices, 30, "3", true);
     rig.host.give(2);
     let all_follow =
         || zip(0..METER, rig.inverters.look()).all(|(device, seen)| rig.follows(device, seen, 2));
@@ -436,8 +447,12 @@ fn a_measured_overload_sheds_the_inverters_beyond_it_until_the_meter_fails() {
 
 #[test]
 fn publish_plans_for_the_sun_in_the_history_and_in_a_table_of_readings() {
-    let rig =
-        Rig::with_settings(&[("curved solar", "705"), ("solar", "704"), ("curved solar", "123")], 8, true);
+    let rig = Rig::with_settings(
+        &[("curved solar", "705"), ("solar", "704"), ("curved solar", "123")],
+        8,
+        "3",
+        true,
+    );
     let planned_kw = |session: usize| {
         rig.host.wait_until_applied(session);
         [0, 1, 2]

@@ -1,6 +1,7 @@
 //! What a balanced summary says, and how that is laid out on the wire.
 
 use crate::fictitious::FictitiousLosses;
+use crate::shortfall::Shortfalls;
 use crate::wire::{Reader, Writer};
 use crate::{Summary, dual, primal};
 use std::fmt;
@@ -8,6 +9,7 @@ use std::fmt;
 pub struct Contents {
     pub halves: Halves,
     pub fictitious: Option<FictitiousLosses>,
+    pub shortfalls: Option<Shortfalls>,
 }
 
 /// The primal and the dual half.
@@ -33,6 +35,7 @@ const IS_UPSTREAM: u8 = 1;
 const HAS_UNCAPPED: u8 = 2;
 const HAS_FICTITIOUS: u8 = 4;
 const HAS_CHARGE: u8 = 8;
+const HAS_SHORTFALLS: u8 = 16;
 
 impl Contents {
     /// What `summary` says, unless it is unbalanced.
@@ -45,18 +48,24 @@ impl Contents {
         summary.as_bytes()[0] & HAS_UNCAPPED != 0
     }
 
+    /// Likewise.
+    pub fn has_shortfalls(summary: &Summary) -> bool {
+        summary.as_bytes()[0] & HAS_SHORTFALLS != 0
+    }
+
     pub fn write(&self, out: &mut Writer) {
         let bit = |bit: u8, is_set: bool| if is_set { bit } else { 0 };
-        let fictitious = bit(HAS_FICTITIOUS, self.fictitious.is_some());
+        let extras =
+            bit(HAS_FICTITIOUS, self.fictitious.is_some()) | bit(HAS_SHORTFALLS, self.shortfalls.is_some());
         match &self.halves {
             Halves::Downstream(primal, dual) => {
                 let charge = bit(HAS_CHARGE, primal.has_charge());
-                out.byte(charge | bit(HAS_UNCAPPED, dual.uncapped.is_some()) | fictitious);
+                out.byte(charge | bit(HAS_UNCAPPED, dual.uncapped.is_some()) | extras);
                 primal.write(out);
                 dual.iter().for_each(|bound| bound.write(out));
             }
             Halves::Upstream(primal, dual) => {
-                out.byte(IS_UPSTREAM | bit(HAS_UNCAPPED, dual.uncapped.is_some()) | fictitious);
+                out.byte(IS_UPSTREAM | bit(HAS_UNCAPPED, dual.uncapped.is_some()) | extras);
                 primal.write(out);
                 dual.iter().for_each(|bound| bound.write(out));
             }
@@ -64,10 +73,13 @@ impl Contents {
         if let Some(fictitious) = &self.fictitious {
             fictitious.write(out);
         }
+        if let Some(shortfalls) = &self.shortfalls {
+            shortfalls.write(out);
+        }
     }
 
     pub fn read(input: &mut Reader) -> Option<Self> {
-        const KNOWN: u8 = IS_UPSTREAM | HAS_UNCAPPED | HAS_FICTITIOUS | HAS_CHARGE;
+        const KNOWN: u8 = IS_UPSTREAM | HAS_UNCAPPED | HAS_FICTITIOUS | HAS_CHARGE | HAS_SHORTFALLS;
         let bits = input.byte().filter(|bits| bits & !KNOWN == 0)?;
         let has_uncapped = bits & HAS_UNCAPPED != 0;
         let halves = if bits & IS_UPSTREAM == 0 {
@@ -78,7 +90,8 @@ impl Contents {
             Halves::Upstream(primal, Bounds::read(input, has_uncapped, dual::Upstream::read)?)
         };
         let fictitious = if bits & HAS_FICTITIOUS == 0 { None } else { Some(FictitiousLosses::read(input)?) };
-        Some(Self { halves, fictitious })
+        let shortfalls = if bits & HAS_SHORTFALLS == 0 { None } else { Some(Shortfalls::read(input)?) };
+        Some(Self { halves, fictitious, shortfalls })
     }
 }
 

@@ -22,7 +22,7 @@ impl Summary {
     /// No wire form is longer than this.
     pub const MAX_BYTES: usize = unbalanced::Contents::MAX_BYTES;
 
-    /// Nor is that of a balanced feeder longer than this. Most of those sent towards the source are a quarter as long.
+    /// Nor is that of a balanced feeder longer than this, unless a device behind it may fall short. Most of those sent towards the source are a quarter as long.
     pub const MAX_BALANCED_BYTES: usize = 359;
 
     /// The wire form, which loses nothing.

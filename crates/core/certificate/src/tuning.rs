@@ -14,6 +14,8 @@ pub const TRUST_REGION_V: f64 = 0.04;
 pub const MIN_SIZE_MVA: f64 = 1e-6;
 /// At the source, its radius is this many times that size.
 pub const SOURCE_REGION_SIZES: f64 = 4.0;
+/// How far a voltage may lie from the estimate, if a device falls short.
+pub const SHORTFALL_PU: f64 = 0.1;
 /// How far an unbalanced child's true current may lie from the estimate, as a share of the size of its parent's subtree.
 pub const CURRENT_RADIUS: f64 = 0.25;
 /// How strongly the centre of an unbalanced parent's region is drawn to the estimate, where the ratio leaves it free.

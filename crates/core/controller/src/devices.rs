@@ -8,7 +8,8 @@
 //! only when the device has surely fallen back, and neither it nor a neighbour applies before that. So the device's
 //! revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
 //!
-//! Only a host can put the case's cap into a device. So the fallback has the cap that was last read back, and else none.
+//! Only a host can put the case's cap into a device. So the fallback has the cap that was last read back. If none is known,
+//! the session is solved without one, and the limits are proved with the case's too.
 //!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
 //!
@@ -79,7 +80,7 @@ pub enum DeviceCondition {
 pub struct OtherCap {
     /// Its place among its bus's devices.
     pub device: usize,
-    /// The cap that it was last seen to keep. If none is known, it was proved without one.
+    /// The cap that it was last seen to keep. If none is known, it was solved without one.
     pub cap_mw: Option<f64>,
 }
 
@@ -90,6 +91,8 @@ pub(crate) enum Driving {
     Driven,
     /// Their hosts only show the setpoints, and so have never told of a device's condition.
     Advisory,
+    /// They are driven, and one is left out whose cap is unknown.
+    WithUnknownCap,
 }
 
 impl Driving {
@@ -97,6 +100,9 @@ impl Driving {
     pub fn join(self, other: Self) -> Option<Self> {
         match (self, other) {
             (Self::NoDevices, any) | (any, Self::NoDevices) => Some(any),
+            (Self::Driven, Self::WithUnknownCap) | (Self::WithUnknownCap, Self::Driven) => {
+                Some(Self::WithUnknownCap)
+            }
             _ => (self == other).then_some(self),
         }
     }
@@ -130,6 +136,8 @@ pub(crate) struct Problem {
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub other_caps: Vec<OtherCap>,
+    /// For each of those whose cap is unknown, its place and how much less it injects if it keeps the case's.
+    pub shortfalls: Vec<(usize, Power)>,
     /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
     pub has_unknown_fallback: bool,
     /// `None` for a device that gets no setpoint.
@@ -237,7 +245,7 @@ impl Devices {
             }
         }
         let (mut narrowed, mut resolutions, mut other_caps) = (Vec::new(), Vec::new(), Vec::new());
-        let mut has_unknown_fallback = false;
+        let (mut has_unknown_fallback, mut shortfalls) = (false, Vec::new());
         for ((device, range), state) in site.devices.iter_mut().zip(&mut forecast.ranges).zip(&self.states) {
             // A device that cannot be told any setpoint in its range is left out too.
             let usable = state.resolution().and_then(|resolution| {
@@ -245,8 +253,10 @@ impl Devices {
                 Some((resolution, (device, range), resolution.narrow(&device, range)?))
             });
             let as_seen = Device { fallback_mw: state.cap_mw, ..*device };
-            let difference = as_seen.fallback(*range).p - device.fallback(*range).p;
-            if usable.is_none() && difference.abs() > tolerance::DEVICE_MW {
+            let (seen, meant) = (as_seen.fallback(*range), device.fallback(*range));
+            let difference = Power { p: seen.p - meant.p, q: seen.q - meant.q };
+            if usable.is_none() && difference.p.abs() > tolerance::DEVICE_MW {
+                shortfalls.extend(state.cap_mw.is_none().then_some((resolutions.len(), difference)));
                 other_caps.push(OtherCap { device: resolutions.len(), cap_mw: state.cap_mw });
                 *device = as_seen;
             }
@@ -255,7 +265,7 @@ impl Devices {
             narrowed.push(usable.map_or(*range, |(.., range)| range));
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
-        Problem { site, forecast, narrowed, other_caps, has_unknown_fallback, resolutions }
+        Problem { site, forecast, narrowed, other_caps, shortfalls, has_unknown_fallback, resolutions }
     }
 }
 

@@ -13,7 +13,7 @@ pub struct EquivalentLoad {
     value: Vec2,
     slope: Vec2,
     curvature: Vec2,
-    error: f64,
+    error: Vec2,
 }
 
 impl EquivalentLoad {
@@ -21,11 +21,22 @@ impl EquivalentLoad {
         Self { value, ..Self::default() }
     }
 
+    /// With a further `load`, give or take `error` in each component.
+    pub fn plus(self, load: Vec2, error: Vec2) -> Self {
+        Self { value: self.value + load, error: self.error + error, ..self }
+    }
+
+    /// Takes out the part of the real power's error that the reactive power does not share.
+    pub fn take_real_error(&mut self) -> f64 {
+        let both = self.error.min();
+        std::mem::replace(&mut self.error.x, both) - both
+    }
+
     /// `flow` as a function of `v`, when both are given as functions of a third quantity.
     pub fn fitted(flow: &FlowModel, v: TaylorModel) -> Self {
         let ((p, p_error), (q, q_error)) = (flow.p.fitted_to(v), flow.q.fitted_to(v));
         let (value, slope) = (Vec2::new(p.value, q.value), Vec2::new(p.slope, q.slope));
-        let (curvature, error) = (Vec2::new(p.curvature, q.curvature), p_error.max(q_error));
+        let (curvature, error) = (Vec2::new(p.curvature, q.curvature), Vec2::new(p_error, q_error));
         Self { value, slope, curvature, error }.shifted(1.0 - v.value)
     }
 
@@ -33,7 +44,8 @@ impl EquivalentLoad {
         let rise = v + -1.0;
         let square = rise * rise;
         let component = |axis: usize| {
-            (square * self.curvature[axis] + rise * self.slope[axis] + self.value[axis]).widened(self.error)
+            (square * self.curvature[axis] + rise * self.slope[axis] + self.value[axis])
+                .widened(self.error[axis])
         };
         FlowModel { p: component(0), q: component(1) }
     }
@@ -55,19 +67,22 @@ impl EquivalentLoad {
         let half_miss = (curvature + slope / middle) * radius * radius / 2.0;
         let rounding =
             out.vector(value + half_miss) + out.vector(slope) * radius.abs() * (1.0 + radius / middle);
-        out.up(error + half_miss.abs().max() + rounding);
+        out.up(error.max() + half_miss.abs().max() + rounding);
     }
 
     pub fn read(input: &mut Reader, v_range: &VoltageRange) -> Option<Self> {
         let (middle, value, slope) = (v_range.middle(), input.vector()?, input.vector()?);
-        Some(Self { value, slope, curvature: -slope / middle, error: input.size()? }.shifted(1.0 - middle))
+        Some(
+            Self { value, slope, curvature: -slope / middle, error: Vec2::repeat(input.size()?) }
+                .shifted(1.0 - middle),
+        )
     }
 }
 
 impl fmt::Display for EquivalentLoad {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [value, slope, curvature] = [self.value, self.slope, self.curvature].map(shown);
-        write!(f, "{value} + {slope} (v - 1) + {curvature} (v - 1)² ± {:.0e}", self.error)
+        write!(f, "{value} + {slope} (v - 1) + {curvature} (v - 1)² ± {:.0e}", self.error.max())
     }
 }
 
@@ -90,7 +105,7 @@ mod tests {
         ) {
             let [low, high] = [0.81, 0.81 + 2.0 * width].map(|v| Endpoint { v, beyond: Obstacle::Residual });
             let (v_range, mut bytes) = (VoltageRange { low, high }, Vec::new());
-            let load = EquivalentLoad { value, slope, curvature, error: 0.0 };
+            let load = EquivalentLoad { value, slope, curvature, error: Vec2::zeros() };
             load.write(&mut Writer(&mut bytes), &v_range);
 
             let v = v_range.low.v + share * (v_range.high.v - v_range.low.v);

@@ -22,8 +22,8 @@ pub struct VoltageRange {
 }
 
 impl VoltageRange {
-    /// Within tolerance of what the bus has declared and, unless it is held at one voltage, of its iterate.
-    pub fn own(own: &Frozen) -> Self {
+    /// Within tolerance of what the bus has declared and, unless it is held at one voltage, within `residual_pu` of its iterate.
+    pub fn own(own: &Frozen, residual_pu: f64) -> Self {
         let end = |magnitude: f64, beyond| Endpoint { v: magnitude.max(0.0).powi(2), beyond };
         let bound = |kind: Limit| match declared(own, kind) {
             Some(limit) => limit.bound(),
@@ -35,7 +35,7 @@ impl VoltageRange {
         };
         if own.site.line.is_some() {
             let estimated = own.estimate.v.max(0.0).sqrt();
-            let residual_pu = own.residual_pu(tolerance::RESIDUAL_PU);
+            let residual_pu = own.residual_pu(residual_pu);
             v_range.narrow(Self {
                 low: end(estimated - residual_pu, Obstacle::Residual),
                 high: end(estimated + residual_pu, Obstacle::Residual),

@@ -2,7 +2,7 @@
 
 use super::{Contents, Frozen};
 use crate::{Obstacle, Summary};
-use feederwide_model::{Consumption, DeviceKind, Leg, Legs, PhaseEstimate, Phasors, Port, Wiring};
+use feederwide_model::{Complex, Consumption, DeviceKind, Leg, Legs, PhaseEstimate, Phasors, Port, Wiring};
 use nalgebra::DMatrix;
 
 pub struct Bus<'a> {
@@ -82,6 +82,20 @@ impl<'a> Bus<'a> {
             projection: self.wiring.children[child].projection.clone(),
             current: self.own.estimate.outflows[child].clone(),
         }
+    }
+
+    /// For each leg, the middle of what it may consume if devices fall short, and how far from that it may be.
+    pub fn with_shortfalls(&self) -> Vec<(Consumption, f64)> {
+        let mut all = Vec::from_iter(self.consumption.iter().map(|frozen| (frozen.clone(), 0.0)));
+        for &(device, shortfall) in self.own.shortfalls {
+            let legs = &self.legs.of_device[device];
+            let half = Complex::from(shortfall) / (2.0 * legs.len() as f64);
+            for &leg in legs {
+                all[leg].0.inject(-half);
+                all[leg].1 += half.norm();
+            }
+        }
+        all
     }
 
     /// What the fixed load costs at the energy price, with the solar energy that is paid for whether it is taken or not.

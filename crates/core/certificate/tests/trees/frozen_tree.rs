@@ -31,6 +31,8 @@ pub fn numbers(estimate: &mut Estimate) -> [&mut f64; 8] {
 pub struct FrozenTree {
     pub case: Case,
     pub setpoints: Vec<Power>,
+    /// By bus, if any has some.
+    pub shortfalls: Vec<Vec<(usize, Power)>>,
     pub estimates: Vec<Estimate>,
     /// How old the session is when each bus votes.
     pub ages: Vec<Duration>,
@@ -57,7 +59,13 @@ impl FrozenTree {
             estimates[bus].inflow.p -= line.r_pu * state.l[bus];
             estimates[bus].inflow.q -= line.x_pu * state.l[bus];
         }
-        Some(Self { case, setpoints, ages: vec![Duration::ZERO; estimates.len()], estimates })
+        Some(Self {
+            case,
+            setpoints,
+            shortfalls: Vec::new(),
+            ages: vec![Duration::ZERO; estimates.len()],
+            estimates,
+        })
     }
 
     /// With what the solvers hold after so many rounds in lock step.
@@ -79,7 +87,7 @@ impl FrozenTree {
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
         let estimates = solvers.iter().filter_map(|solver| solver.estimate().balanced()).collect();
-        Self { case, setpoints, estimates, ages: vec![Duration::ZERO; solvers.len()] }
+        Self { case, setpoints, shortfalls: Vec::new(), estimates, ages: vec![Duration::ZERO; solvers.len()] }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -180,6 +188,7 @@ impl FrozenTree {
             site: &self.case.sites()[bus],
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[self.case.network().devices_at(bus)],
+            shortfalls: self.shortfalls.get(bus).map_or(&[], Vec::as_slice),
             estimate: self.estimates[bus],
             age: self.ages[bus],
             tactics: feederwide_certificate::Tactics::USUAL,

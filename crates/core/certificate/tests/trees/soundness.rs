@@ -5,7 +5,7 @@ use crate::{for_seeds, random};
 use feederwide_certificate::{Certificate, LATE, Obstacle};
 use feederwide_grid::{Case, Conditions, Network};
 use feederwide_model::{
-    Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Reach, tolerance,
+    Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Power, Reach, tolerance,
 };
 use rand::Rng;
 
@@ -66,6 +66,37 @@ fn a_limit_just_out_of_tolerance_is_always_refused() {
         tree.buses().len()
     });
     assert!(refusals > 30_000, "{refusals}");
+}
+
+/// Up to three devices may fall short, and some of them do. Each proof is tried again with a limit that this just breaks.
+#[test]
+fn a_limit_that_any_shortfall_breaks_is_refused() {
+    let refusals = for_seeds(3000, |dice| {
+        let mut tree = random::tree(dice, 12);
+        let (devices, mut injected) = (tree.case.network().devices().to_vec(), tree.setpoints.clone());
+        tree.shortfalls = vec![Vec::new(); tree.estimates.len()];
+        for _ in 0..dice.random_range(1..=3).min(devices.len()) {
+            let index = dice.random_range(0..devices.len());
+            let (bus, device) = devices[index];
+            let p = device.s_max_mva * random::log_uniform(dice, 1e-3, 1.0);
+            let shortfall = Power { p, q: p * device.q_per_p.unwrap_or(0.0) };
+            tree.shortfalls[bus].push((index - tree.case.network().devices_at(bus).start, shortfall));
+            if dice.random_bool(0.7) {
+                injected[index] = Power { p: injected[index].p - p, q: injected[index].q - shortfall.q };
+            }
+        }
+        let Some(mut truth) = FrozenTree::exact(tree.case.clone(), injected) else { return 0 };
+        let bus = dice.random_range(tree.buses());
+        if bus == 0 || truth.current(bus) < 1e-6 {
+            return 0;
+        }
+        let proved = tree.buses().filter(|&centre| tree.bound_cost(centre).is_ok()).count();
+        truth.encroach(bus, random::limit(dice), TOO_MUCH);
+        tree.case = truth.case;
+        assert_eq!(tree.buses().find(|&centre| tree.bound_cost(centre).is_ok()), None);
+        proved
+    });
+    assert!(refusals > 5000, "{refusals}");
 }
 
 #[test]

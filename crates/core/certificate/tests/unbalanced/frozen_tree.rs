@@ -15,6 +15,8 @@ pub struct FrozenTree {
     /// With their regulators and capacitors in the session's positions.
     pub sites: Vec<Site>,
     pub setpoints: Vec<Power>,
+    /// By bus, if any has some.
+    pub shortfalls: Vec<Vec<(usize, Power)>>,
     pub estimates: Vec<PhaseEstimate>,
 }
 
@@ -72,7 +74,7 @@ impl FrozenTree {
         }
         let setpoints = solvers.iter().flat_map(Solver::setpoints).copied().collect();
         let estimates = solvers.iter().filter_map(|solver| solver.estimate().unbalanced()).collect();
-        Self { case, sites, setpoints, estimates }
+        Self { case, sites, setpoints, shortfalls: Vec::new(), estimates }
     }
 
     pub fn problem(&self) -> Problem<'_> {
@@ -119,6 +121,7 @@ impl FrozenTree {
             tactics: feederwide_certificate::Tactics { edge_doubts: 1.0, pairs_legs: true },
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],
+            shortfalls: self.shortfalls.get(bus).map_or(&[], Vec::as_slice),
             estimate: &self.estimates[bus],
         };
         merge(&own, &heard.collect::<Result<Vec<_>, _>>()?)

@@ -126,7 +126,8 @@ pub(super) fn assess(
         return Assessment::NotReady;
     }
     let mut sides = request.heard.iter().map(|(_, (theirs, _))| theirs.driving);
-    let Some(driving) = sides.try_fold(iteration.driving(), Driving::join) else {
+    let driving = if problem.shortfalls.is_empty() { iteration.driving() } else { Driving::WithUnknownCap };
+    let Some(driving) = sides.try_fold(driving, Driving::join) else {
         return Assessment::Blocked(Objection::PartlyAdvisory);
     };
     let solver = iteration.solver();
@@ -141,6 +142,7 @@ pub(super) fn assess(
         site: &problem.site,
         forecast: &problem.forecast,
         setpoints: &injections,
+        shortfalls: &problem.shortfalls,
         estimate,
         age: request.age,
         tactics: basis.tactics(request.age),
@@ -167,7 +169,12 @@ pub(super) fn assess(
     };
     let obstacle = match verdict {
         Ok(summary) => return Assessment::Sound { setpoints: setpoints(), summary },
-        Err(obstacle) => Objection::from(obstacle),
+        Err(obstacle) => match Objection::from(obstacle) {
+            Objection::Unsound(Obstacle::Residual) if driving == Driving::WithUnknownCap => {
+                Objection::UnknownCap
+            }
+            objection => objection,
+        },
     };
     match request.towards.is_none().then(|| own.bound_cost()) {
         Some(Ok(safe)) if policy > Policy::Strict || safe.is_within_floor() => {

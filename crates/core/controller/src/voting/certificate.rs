@@ -30,6 +30,7 @@ pub(crate) struct Vote<'a> {
     pub site: &'a Site,
     pub forecast: &'a Forecast,
     pub setpoints: &'a [Power],
+    pub shortfalls: &'a [(usize, Power)],
     pub estimate: Estimate,
     /// How long the session has lasted.
     pub age: Duration,
@@ -61,14 +62,16 @@ impl Vote<'_> {
         if_balanced: impl FnOnce(&Frozen, &[(Port, Summary)]) -> T,
         if_unbalanced: impl FnOnce(&unbalanced::Frozen, &[(Port, Summary)]) -> T,
     ) -> T {
-        let Self { site, forecast, setpoints, age, tactics, .. } = *self;
+        let Self { site, forecast, setpoints, shortfalls, age, tactics, .. } = *self;
         match &self.estimate {
-            &Estimate::Balanced(estimate) => {
-                if_balanced(&Frozen { site, forecast, setpoints, estimate, age, tactics }, &self.heard)
-            }
-            Estimate::Unbalanced(estimate) => {
-                if_unbalanced(&Frozen { site, forecast, setpoints, estimate, age, tactics }, &self.heard)
-            }
+            &Estimate::Balanced(estimate) => if_balanced(
+                &Frozen { site, forecast, setpoints, shortfalls, estimate, age, tactics },
+                &self.heard,
+            ),
+            Estimate::Unbalanced(estimate) => if_unbalanced(
+                &Frozen { site, forecast, setpoints, shortfalls, estimate, age, tactics },
+                &self.heard,
+            ),
         }
     }
 }

@@ -33,6 +33,11 @@ pub(crate) enum Objection {
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]
     Unsound(Obstacle),
+    /// It cannot prove them both with that cap and without.
+    #[error(
+        "an inverter is out of reach, and the limits are not proved whether or not it keeps its fallback_kw"
+    )]
+    UnknownCap,
 }
 
 /// What keeps a host from carrying out a commit.

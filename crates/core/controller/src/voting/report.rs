@@ -142,7 +142,7 @@ impl From<Objection> for Cause {
         use Obstacle::*;
         match objection {
             Objection::Mismatch(Parameter::Solver | Parameter::Policy, _) => Self::DifferentSettings,
-            Objection::UnknownPosition | Objection::UnknownFallback => Self::Silent,
+            Objection::UnknownPosition | Objection::UnknownFallback | Objection::UnknownCap => Self::Silent,
             Objection::Hindered(Hindrance::NoLease) => Self::NoLease,
             Objection::Hindered(Hindrance::HeldOver) => Self::Silent,
             Objection::PartlyAdvisory => Self::DifferentSettings,

@@ -27,11 +27,11 @@ pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
     breaches.collect()
 }
 
-/// Whether the session was applied, and proved to keep every limit under its real forecast and the plant's caps.
+/// Whether the session was applied, and proved to keep every limit under its real forecast.
+/// Its votes' word on the devices' caps is no excuse: the plant has its own.
 fn is_proved_as_it_was(own: &SessionHistory) -> bool {
     own.events.iter().any(|event| event.kind == Kind::Apply)
         && own.provisional.is_empty()
-        && own.other_caps.is_empty()
         && own.exceeded.is_empty()
 }
 

@@ -25,7 +25,8 @@ pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (S
     let whole = Problem::new(history.case.network(), history.tree, &real);
     let buses = own.provisional.iter().map(|bus| history.tree.buses.start + bus);
     let assumed = Conditions { positions, ..history.case.conditions_assuming(session, buses) };
-    let capped = Problem::new(history.case.network(), history.tree, &assumed).with_caps(&own.other_caps);
+    let as_given = Problem::new(history.case.network(), history.tree, &assumed);
+    let capped = as_given.with_caps(&own.other_caps);
     let posed = capped.problem().without(own.left_out.iter().copied());
     let problem = posed.problem();
     let (optimum, stalled) =
@@ -52,7 +53,7 @@ pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (S
         reason: own.reason.as_ref().map(|(_, reason)| reason.clone()),
         ..SessionRow::default()
     };
-    check.run(optimum.as_ref(), &mut row);
+    check.run(optimum.as_ref(), as_given, &mut row);
     if row.decided_s.is_some() && optimum.is_none() {
         let infeasible =
             || "the central solver finds no setpoints that keep the limits without their tolerances".into();
@@ -75,7 +76,7 @@ struct SessionCheck<'a> {
 }
 
 impl SessionCheck<'_> {
-    fn run(&mut self, optimum: Option<&Optimum>, row: &mut SessionRow) {
+    fn run(&mut self, optimum: Option<&Optimum>, as_given: Problem, row: &mut SessionRow) {
         let start_s = earliest(&self.first(Kind::Forecast));
         if start_s == NEVER {
             if !self.is_withheld() {
@@ -91,6 +92,7 @@ impl SessionCheck<'_> {
             row.decided_s = Some(decided_s - start_s);
             row.money = self.money();
             row.gap_percent = self.check_setpoints(optimum).map(|share| 100.0 * share);
+            self.check_own_caps(as_given);
             row.curve_error_pu = self.check_curves();
             row.seconds = Some(self.completed_s() - start_s).filter(|&seconds| seconds < NEVER);
             let floor_s = self.allowances.min_delay_s * self.history.tree.diameter as f64;
@@ -203,6 +205,24 @@ impl SessionCheck<'_> {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over the optimum", 100.0 * gap));
         }
         Some(gap)
+    }
+
+    /// Whatever caps the votes assumed, the plant's devices keep those that the case gives them.
+    fn check_own_caps(&mut self, as_given: Problem) {
+        let Some(setpoints) = self.committed_setpoints().ok().filter(|_| !self.own.other_caps.is_empty())
+        else {
+            return;
+        };
+        let mut injections = powers(&setpoints);
+        for (at, (_, device, range)) in as_given.devices().enumerate() {
+            if self.own.other_caps.contains_key(&at) {
+                injections[at] = device.fallback(range);
+            }
+        }
+        let assessment = as_given.assess(&injections);
+        if assessment.worst_excess > 1.0 || self.undeclared_excess(&injections).is_some() {
+            self.breach(Promise::Converged, format!("limits are broken under the case's caps: {assessment}"));
+        }
     }
 
     /// Whatever gap an unproved commit admits, it must not cost more than giving no setpoints at all.

@@ -179,18 +179,30 @@ fn a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read
     assert_eq!(caps("empty"), [(2, None), (3, Some(0.07))]);
 }
 
-/// The session is proved with all the sun, which the battery takes. But the inverter does keep its cap.
+/// The session is solved with all the sun, which the battery takes. But the inverter does keep its cap.
 #[test]
-#[should_panic(expected = "a limit is broken")]
-fn known_issue_a_lost_inverter_whose_cap_is_unknown_may_give_less_than_was_proved() {
+fn a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved() {
     let case = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let case = changed(case, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    let holds = |disk| {
-        let excursions = passed(&case, &losing_it_and_restarting(disk)).record.excursions;
-        excursions.iter().all(|row| row.session.0 != 3)
-    };
-    assert!(holds("intact"));
-    assert!(holds("empty"), "a limit is broken");
+    let intact = passed(&case, &losing_it_and_restarting("intact"));
+    let empty = trial(&case, &losing_it_and_restarting("empty")).unwrap();
+    let mut excursions = intact.record.excursions.iter().chain(&empty.record.excursions);
+    assert!(excursions.all(|row| row.session.0 != 3), "a limit is broken");
+    let [Finding::NoRecovery(_, Some(reason))] = &empty.findings[..] else { panic!("{:?}", empty.findings) };
+    assert!(reason.contains("whether or not it keeps its fallback_kw"), "{reason}");
+}
+
+/// The setpoints suit all the sun, and the record is made to say that the votes assumed no cap.
+#[test]
+fn verify_does_not_take_the_votes_word_for_a_cap() {
+    let capped = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
+    let capped = changed(capped, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
+    let uncapped =
+        capped.clone().with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.fallback_mw = None));
+    let mut record = record_of(&uncapped, &losing(0, 2));
+    record.assumed.iter_mut().for_each(|row| row.fallback_mw = Some(0.07));
+    let breaches = breaches(&capped, &record);
+    assert!(breaches.iter().any(|one| one.detail.contains("under the case's caps")), "{breaches:?}");
 }
 
 /// `verify` knows only the case, so it is given one that has the same limits.

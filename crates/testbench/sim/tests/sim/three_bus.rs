@@ -60,6 +60,7 @@ impl Example {
             forecast,
             setpoints: solver.setpoints(),
             estimate: solver.estimate().balanced().unwrap(),
+            shortfalls: &[],
             age: Duration::ZERO,
             tactics: feederwide_certificate::Tactics::USUAL,
         }
