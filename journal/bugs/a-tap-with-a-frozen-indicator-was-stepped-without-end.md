@@ -6,10 +6,12 @@ No id: found by trying stuck and slow steppers on real daemons.
 
 **Cause.** A step that does not show was taken for a jam, and tried again after each rest. For a real jam, each try also voids a commit.
 
-**Fix.** After two such steps in a row, there is no more until the stepper has been seen to move.
+**Fix.** At first there were no more steps after two, but sessions went on for a position that could be two taps off. No register tells a frozen indicator from a jam, so now an accepted step that does not show makes the position unknown,
+and the bus does not vote until the stepper is seen to move. The controller saves that, and takes the step out of the order that a restart repeats.
+A step that got no answer may only have been lost, so it is repeated twice before it counts, and the bus does not vote meanwhile. A refused one leaves the position known.
 
-**Left over.** Those one or two steps. Its registers cannot tell a frozen indicator from a jam, and failing every session for a jammed tap would cost more than it saves.
+**Cost.** A jammed tap fails its tree's sessions until someone moves it or takes it out of the case. A bus that loses its disk forgets the doubt, and finds it again with its next step.
 
 **What held.** Taps that travel for 6 s or 15 s, a jammed one, and capacitors that close at once or after 40 s: each commit was right or shown as void. So were three-phase inverters on unequal phases, with and without curves.
 
-**Test.** `a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move`, in `crates/core/supervisor/tests/steps.rs`.
+**Tests.** `a_frozen_indicator_is_not_believed` and `a_stepper_whose_step_does_not_show...`, in `crates/core/supervisor/tests/steps.rs`, and `a_doubted_position_outlasts_a_restart...` in the controller.

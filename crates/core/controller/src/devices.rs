@@ -23,6 +23,7 @@
 //!
 //! **Curves and caps** are added to the voted injections afterwards, so neither the solver nor the certificate knows of them.
 
+use crate::Order;
 use crate::steppers::{Course, Steering};
 use feederwide_model::{
     Device, DeviceRange, Forecast, Position, Power, Resolution, Setpoint, Site, tolerance,
@@ -73,6 +74,8 @@ pub enum DeviceCondition {
     Movable(Position),
     /// A stepper stands here, and cannot be moved.
     Fixed(Position),
+    /// A stepper has taken an order for a step, and still shows this position. It has jammed, or its indicator has.
+    Doubted(Position),
 }
 
 /// A device that is left out, and was not proved at the fallback that its case gives it.
@@ -176,7 +179,16 @@ impl Devices {
 
     /// Whether nobody knows where some stepper stands. No proof is then worth anything.
     pub fn has_lost_stepper(&self) -> bool {
-        self.steppers.iter().any(|stepper| stepper.condition == Some(DeviceCondition::OutOfReach))
+        self.steppers.iter().any(Steering::is_lost)
+    }
+
+    /// Takes the steps of doubted steppers out of an order, which a restart repeats. Each could move one farther unseen.
+    pub fn spare_doubted(&self, order: &mut Order) {
+        if let Order::Apply { positions, .. } = order {
+            for (position, stepper) in positions.iter_mut().zip(&self.steppers) {
+                *position = stepper.doubted_at().unwrap_or(*position);
+            }
+        }
     }
 
     pub fn left_out(&self) -> Vec<bool> {
@@ -212,9 +224,9 @@ impl Devices {
     /// Returns whether that changes the problem.
     pub fn set_condition(&mut self, device: usize, condition: DeviceCondition) -> bool {
         if let Some(stepper) = device.checked_sub(self.states.len()).map(|place| &mut self.steppers[place]) {
-            let before = (stepper.position(), stepper.condition == Some(DeviceCondition::OutOfReach));
+            let before = (stepper.position(), stepper.is_lost(), stepper.doubted_at());
             stepper.set_condition(condition);
-            return (stepper.position(), condition == DeviceCondition::OutOfReach) != before;
+            return (stepper.position(), stepper.is_lost(), stepper.doubted_at()) != before;
         }
         let state = &mut self.states[device];
         let before = state.resolution();
@@ -362,5 +374,38 @@ impl Problem {
             Some(setpoint)
         };
         injections.iter().enumerate().map(setpoint).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::{Connection, DeviceId, Session, Stepper, StepperKind};
+
+    fn with_a_regulator() -> Devices {
+        let (id, kind, connection) = (DeviceId(0), StepperKind::Regulator, Connection::Wye);
+        let stepper =
+            Stepper { id, kind, connection, step: 0.01, lowest: -4, highest: 4, position: 0, wear: 0.0 };
+        Devices { states: Vec::new(), steppers: vec![Steering::new(stepper)], needs_probe: false }
+    }
+
+    /// A new supervisor knows of no step, and believes what it reads.
+    #[test]
+    fn a_doubted_position_outlasts_a_restart_and_ends_with_a_move() {
+        let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
+        assert!(former.set_condition(0, DeviceCondition::Doubted(0)));
+        devices.restore(&[], &[], &former.courses());
+        for (at, is_lost, ordered) in [(0, true, 0), (2, false, 1)] {
+            devices.set_condition(0, DeviceCondition::Movable(at));
+            devices.begin_session(5);
+            let order = |position| Order::Apply {
+                session: Session(1),
+                setpoints: Vec::new(),
+                positions: vec![position],
+            };
+            let mut repeated = order(1);
+            devices.spare_doubted(&mut repeated);
+            assert_eq!((devices.has_lost_stepper(), repeated), (is_lost, order(ordered)));
+        }
     }
 }

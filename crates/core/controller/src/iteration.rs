@@ -452,6 +452,10 @@ impl Iteration {
         self.devices.has_lost_stepper()
     }
 
+    pub fn spare_doubted(&self, order: &mut crate::Order) {
+        self.devices.spare_doubted(order);
+    }
+
     pub fn driving(&self) -> Driving {
         self.devices.driving()
     }

@@ -36,7 +36,7 @@ const RESTING_SESSIONS: u8 = 24;
 /// The weight of one step of the solver in a stepper's leaning.
 const LEANING_SHARE: f64 = 0.1;
 
-/// What is saved of a stepper with the iterate. Losing it only delays a move.
+/// What is saved of a stepper with the iterate.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Course {
     /// Where it was last found.
@@ -44,11 +44,13 @@ pub(crate) struct Course {
     aim: Position,
     /// The sum of the derivatives since the aim last changed, each times a period.
     regret: f64,
+    /// Whether a step from there has not shown, so that it may stand elsewhere. Only a move that shows ends that.
+    is_doubted: bool,
 }
 
 impl Course {
     fn at(position: Position) -> Self {
-        Self { found: position, aim: position, regret: 0.0 }
+        Self { found: position, aim: position, regret: 0.0, is_doubted: false }
     }
 }
 
@@ -84,7 +86,11 @@ struct Barred {
 
 impl Steering {
     pub fn of(site: &Site) -> Vec<Self> {
-        let new = |&stepper: &Stepper| Self {
+        site.steppers().iter().copied().map(Self::new).collect()
+    }
+
+    pub fn new(stepper: Stepper) -> Self {
+        Self {
             stepper,
             course: Course::at(stepper.position),
             condition: None,
@@ -95,13 +101,22 @@ impl Steering {
             is_feasible: false,
             barred: None,
             came_from: stepper.position,
-        };
-        site.steppers().iter().map(new).collect()
+        }
     }
 
     /// The position that the session is solved for.
     pub fn position(&self) -> Position {
         if self.has_retreated { self.course.found } else { self.course.aim }
+    }
+
+    /// The position that it shows, if that is doubted.
+    pub fn doubted_at(&self) -> Option<Position> {
+        self.course.is_doubted.then_some(self.course.found)
+    }
+
+    /// Whether nobody knows where it stands.
+    pub fn is_lost(&self) -> bool {
+        self.course.is_doubted || self.condition == Some(DeviceCondition::OutOfReach)
     }
 
     /// Whether it would move if the session were committed.
@@ -140,6 +155,9 @@ impl Steering {
         };
         let price = self.price.take().filter(|price| price.is_finite()).unwrap_or(0.0);
         let has_retreated = std::mem::take(&mut self.has_retreated);
+        if self.course.is_doubted {
+            return;
+        }
         let is_free = matches!(self.condition, None | Some(DeviceCondition::Movable(_)));
         if let Some(aim) = self.way_back(unproved).filter(|_| is_free) {
             self.barred = Some(Barred { aim: None, sessions: RESTING_SESSIONS });
@@ -151,7 +169,7 @@ impl Steering {
             self.course = Course::at(self.course.found);
             return;
         }
-        let Course { found, aim, regret } = &mut self.course;
+        let Course { found, aim, regret, .. } = &mut self.course;
         if self.condition.is_none() && self.is_feasible && found != aim {
             self.came_from = std::mem::replace(found, *aim);
         }
@@ -176,7 +194,13 @@ impl Steering {
     pub fn set_condition(&mut self, condition: DeviceCondition) {
         self.is_probing &= condition == DeviceCondition::Unknown;
         self.condition = Some(condition);
+        if let DeviceCondition::Doubted(at) = condition {
+            self.course = Course { is_doubted: true, ..Course::at(at) };
+        }
         let (DeviceCondition::Movable(at) | DeviceCondition::Fixed(at)) = condition else { return };
+        if self.doubted_at() == Some(at) {
+            return;
+        }
         let Course { found, aim, .. } = self.course;
         if condition == DeviceCondition::Fixed(at) || !(found.min(aim)..=found.max(aim)).contains(&at) {
             self.course = Course::at(at);

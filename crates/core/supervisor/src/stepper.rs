@@ -2,7 +2,10 @@
 //!
 //! An order is a position, but real controls take only "raise" and "lower", and a repeat of those would move twice. So
 //! each step rests on a reading, and no other is sent until that one has shown in a reading, or never can. An order is
-//! pursued once: a step that fails is not repeated, and a move by anyone else is not undone.
+//! pursued once: only a step that got no answer is repeated, and a move by anyone else is not undone.
+//!
+//! A step that was accepted and does not show has met a jam or a frozen indicator, and no register tells which. The
+//! position is then doubted until it is seen to change.
 //!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
 //! that has been found changed does.
@@ -16,9 +19,14 @@ use feederwide_controller::DeviceCondition;
 use feederwide_model::{DeviceId, DeviceTiming, Instant, Position, Session};
 use std::time::Duration;
 
-/// A step that has failed voids a session's proof. So no other is proposed for this long. After two in a row, none is
-/// until it has been seen to move: if it is the indicator that is stuck, each would move it further unseen.
+/// A step that has failed voids a session's proof. So no other is proposed for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(30 * 60);
+
+/// A position is doubted too after this many steps in a row that got no answer, and did not show.
+const MOST_MISSES: u8 = 3;
+
+const DOUBTED: &str =
+    "it has not taken a step, or does not show it, so its position is unknown until it is seen to move";
 
 /// The time between readings while a step is under way.
 const WATCH: Duration = Duration::from_millis(500);
@@ -28,13 +36,14 @@ pub(crate) struct StepperVisits {
     timing: DeviceTiming,
     /// The order, until it has been met or given up.
     goal: Option<(Session, Position)>,
-    /// The step that is under way: from where, and by when it must show.
-    step: Option<(Position, Instant)>,
+    /// The last step, until a reading has shown what became of it.
+    step: Option<Step>,
     /// The last reading, if no step of any incarnation can have followed it.
     resting_at: Option<Position>,
     stuck_until: Instant,
-    /// Where it stood when the last step did not show, unless it has been found elsewhere since.
-    stuck_at: Option<Position>,
+    /// The steps that have not shown since it was last seen to move.
+    misses: u8,
+    doubted_at: Option<Position>,
     permit: Permit,
     /// The request that the driver has, and since when.
     asked: Option<(Request, Instant)>,
@@ -48,6 +57,23 @@ pub(crate) struct StepperVisits {
     reporter: Reporter,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    from: Position,
+    /// By when it must show.
+    due: Instant,
+    reply: Reply,
+    /// Whether the stepper has failed to answer since then.
+    is_overdue: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Reply {
+    Accepted,
+    Refused,
+    Lost,
+}
+
 impl StepperVisits {
     pub fn new(position: usize, id: DeviceId, timing: DeviceTiming, now: Instant) -> Self {
         Self {
@@ -56,7 +82,8 @@ impl StepperVisits {
             step: None,
             resting_at: None,
             stuck_until: now,
-            stuck_at: None,
+            misses: 0,
+            doubted_at: None,
             permit: Permit::default(),
             asked: None,
             answer: None,
@@ -110,7 +137,7 @@ impl StepperVisits {
                 }
                 Err(Failure { cause: Cause::Outdated, .. }) => self.needs_reading = true,
                 Err(Failure { cause: Cause::Faulty(problem) | Cause::Inexpressible(problem), .. }) => {
-                    self.step.take_if(|(_, due)| *due <= since).inspect(|_| self.goal = None);
+                    self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= since);
                     self.permit.lost();
                     (self.read_due, self.awaits_lease) = (now + DeviceTiming::RETRY_AFTER, false);
                     // Its own control, or someone's hand, may be moving it unseen.
@@ -136,15 +163,33 @@ impl StepperVisits {
             *until = terms.change_until;
             turn.out.push(Output::Extend(self.reporter.position, *until));
         }
-        let is_stepping = self.step.is_some() || matches!(self.asked, Some((Request::Step { .. }, _)));
-        self.is_still = self.goal.is_none() && !is_stepping && is_alone(now);
+        let is_busy = self.step.map_or(self.goal.is_some(), |step| !step.is_overdue);
+        self.is_still = !is_busy && !matches!(self.asked, Some((Request::Step { .. }, _))) && is_alone(now);
         self.asked.is_none().then_some(self.read_due)
     }
 
     fn note_step(&mut self, asked: Request, answer: &Answer, now: Instant) {
-        let is_unsent = matches!(answer, Err(Failure { writes: Writes::None, .. }));
-        if let (Request::Step { from, .. }, false) = (asked, is_unsent) {
-            (self.step, self.resting_at) = (Some((from, now + self.timing.write_delay)), None);
+        let Request::Step { from, .. } = asked else { return };
+        let reply = match answer.as_ref().map_err(|failure| failure.writes) {
+            Ok(_) => Reply::Accepted,
+            Err(Writes::None) => return,
+            Err(Writes::Settled) => Reply::Refused,
+            Err(Writes::InDoubt) => Reply::Lost,
+        };
+        self.step = Some(Step { from, due: now + self.timing.write_delay, reply, is_overdue: false });
+        self.resting_at = None;
+    }
+
+    /// The stepper shows `at`, and this step has shown or never can.
+    fn end_step(&mut self, Step { from, reply, .. }: Step, at: Position, now: Instant) {
+        let is_missed = at == from && reply != Reply::Refused;
+        self.misses = if is_missed { self.misses + 1 } else { 0 };
+        if is_missed && (reply == Reply::Accepted || self.misses >= MOST_MISSES) {
+            (self.doubted_at, self.misses) = (Some(at), 0);
+        }
+        let is_nearer = |(_, goal): (_, Position)| goal.abs_diff(at) < goal.abs_diff(from);
+        if !is_missed && (at == from || !self.goal.is_none_or(is_nearer)) {
+            (self.goal, self.stuck_until) = (None, now + REST_AFTER_FAILURE);
         }
     }
 
@@ -152,28 +197,27 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
-        if self.stuck_at.take_if(|stuck_at| *stuck_at != at).is_some() {
-            self.stuck_until = self.stuck_until.min(now + REST_AFTER_FAILURE);
+        if self.doubted_at.take_if(|doubted_at| *doubted_at != at).is_some() {
+            self.stuck_until = now + REST_AFTER_FAILURE;
         }
-        if let Some((from, _)) = self.step.take_if(|(from, due)| *from != at || *due <= asked) {
-            let is_nearer = |(_, goal): (_, Position)| goal.abs_diff(at) < goal.abs_diff(from);
-            if at == from || !self.goal.is_none_or(is_nearer) {
-                (self.goal, self.stuck_until) = (None, now + REST_AFTER_FAILURE);
-            }
-            if at == from && self.stuck_at.replace(at).is_some() {
-                self.stuck_until = Instant::NEVER;
-            }
+        if let Some(step) = self.step.take_if(|step| step.from != at || step.due <= asked) {
+            self.end_step(step, at, now);
         }
+        self.goal.take_if(|_| self.doubted_at.is_some());
         self.resting_at = (is_alone && self.step.is_none()).then_some(at);
         let is_fresh = self.resting_at.is_some() && !self.needs_reading;
         self.goal.take_if(|(_, goal)| is_fresh && (*goal == at || reading.is_local));
-        let problem = if reading.is_local {
-            Some("it is not under remote control")
+        let (condition, problem) = if self.doubted_at.is_some() {
+            (DeviceCondition::Doubted(at), Some(DOUBTED))
+        } else if self.step.is_some() || (self.misses > 0 && self.goal.is_some()) {
+            (DeviceCondition::Unknown, None)
+        } else if reading.is_local {
+            (DeviceCondition::Fixed(at), Some("it is not under remote control"))
+        } else if now < self.stuck_until {
+            (DeviceCondition::Fixed(at), Some("it has not taken a step, and is left where it is for now"))
         } else {
-            (now < self.stuck_until).then_some("it has not taken a step, and is left where it is for now")
+            (DeviceCondition::Movable(at), None)
         };
-        let condition =
-            if problem.is_some() { DeviceCondition::Fixed(at) } else { DeviceCondition::Movable(at) };
         self.reporter.status.position = Some(at);
         self.reporter.status.drops_idle_connections = reading.drops_idle;
         self.read_due = now + if self.resting_at.is_some() { self.timing.renewal_interval() } else { WATCH };

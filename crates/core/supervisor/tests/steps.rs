@@ -162,8 +162,8 @@ fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
 }
 
 /// Orders a step up whenever that is offered, of a stepper whose indicator stands still. After 15,000 s it shows another
-/// position. Returns the steps that were sent, and the condition, just before that and at the end.
-fn with_frozen_indicator() -> [(u32, DeviceCondition); 2] {
+/// position. The first `lost` steps get no answer. Returns the steps that were sent, and the condition, just before that and at the end.
+fn with_frozen_indicator(lost: u32) -> [(u32, DeviceCondition); 2] {
     let mut world = World::new();
     let (mut steps, mut told, mut before) = (0, DeviceCondition::Unknown, None);
     for second in 0..20_000 {
@@ -191,7 +191,7 @@ fn with_frozen_indicator() -> [(u32, DeviceCondition); 2] {
                 Output::Request(_, request) => {
                     steps += u32::from(request != Request::Read);
                     world.request = Some(request);
-                    world.answer(false);
+                    world.answer(request != Request::Read && steps <= lost);
                 }
                 Output::Condition(_, condition) => told = condition,
                 _ => {}
@@ -202,14 +202,15 @@ fn with_frozen_indicator() -> [(u32, DeviceCondition); 2] {
 }
 
 #[test]
-fn a_stepper_whose_steps_never_show_gets_two_until_it_is_seen_to_move() {
-    let [before, (steps, _)] = with_frozen_indicator();
-    assert!(before.0 == 2 && steps > 2, "{before:?}, {steps}");
+fn a_stepper_whose_step_does_not_show_gets_no_other_until_it_is_seen_to_move() {
+    let [before, (steps, _)] = with_frozen_indicator(0);
+    assert!(before.0 == 1 && steps > 1, "{before:?}, {steps}");
 }
 
+/// A step that gets no answer may never have arrived, so only its repeats tell anything of the indicator.
 #[test]
-#[should_panic(expected = "is proved at")]
-fn known_issue_a_frozen_indicator_is_believed() {
-    let [(steps, told), _] = with_frozen_indicator();
-    assert!(steps == 0 || told != DeviceCondition::Fixed(0), "after {steps} steps it is proved at 0");
+fn a_frozen_indicator_is_not_believed() {
+    for (lost, steps) in [(0, 1), (1, 2), (9, 3)] {
+        assert_eq!(with_frozen_indicator(lost)[0], (steps, DeviceCondition::Doubted(0)));
+    }
 }

@@ -235,7 +235,9 @@ impl Voting {
                     });
                 }
                 Output::Command { receipt, order } => {
-                    let (order, already_released) = (self.order(order, now), self.already_released(receipt));
+                    let (mut order, already_released) =
+                        (self.order(order, now), self.already_released(receipt));
+                    basis.iteration.spare_doubted(&mut order);
                     let ticket = pending_io.issue(IoRequest::Order(receipt));
                     out.push(Action::Command { ticket, order, already_released });
                 }

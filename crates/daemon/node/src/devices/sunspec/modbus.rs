@@ -261,13 +261,23 @@ impl Connection {
         found.ok_or_else(|| failed(protocol("the answer does not fit the request")))
     }
 
-    /// Gives a coil or a holding register the point's value.
-    pub async fn write_point(&self, name: &'static str, point: crate::Point) -> Result<(), Fault> {
+    /// Gives a coil or a holding register the point's value. Only a refusal settles the `writes`.
+    pub async fn write_point(
+        &self,
+        name: &'static str,
+        point: crate::Point,
+        writes: &mut Writes,
+    ) -> Result<(), Fault> {
         let request = match point.table {
             PointTable::Coil => Request::WriteSingleCoil(point.address, point.value != 0),
             _ => Request::WriteSingleRegister(point.address, point.value.cast_unsigned()),
         };
-        let answer = self.call(request).await.and_then(|answer| answer.map_err(exception));
+        *writes = Writes::InDoubt;
+        let answer = self.call(request).await;
+        if matches!(answer, Ok(Err(code)) if is_refusal(code)) {
+            *writes = Writes::Settled;
+        }
+        let answer = answer.and_then(|answer| answer.map_err(exception));
         answer.map(drop).map_err(|error| Fault::Modbus { verb: "write", point: name, error })
     }
 
@@ -395,7 +405,7 @@ impl Writer<'_> {
         }
         let settled = Writes::Settled.max(std::mem::replace(self.writes, Writes::InDoubt));
         if let Err(code) = self.device.call(request).await.map_err(failed)? {
-            if !matches!(code, ExceptionCode::Acknowledge | ExceptionCode::GatewayTargetDevice) {
+            if is_refusal(code) {
                 *self.writes = settled;
             }
             return Err(failed(exception(code)));
@@ -431,6 +441,11 @@ impl AsyncModbusClient for Connection {
 
 fn protocol(error: impl ToString) -> ModbusError {
     ModbusError::Protocol(error.to_string().into())
+}
+
+/// Whether a write with this answer will not be carried out later.
+fn is_refusal(code: ExceptionCode) -> bool {
+    !matches!(code, ExceptionCode::Acknowledge | ExceptionCode::GatewayTargetDevice)
 }
 
 /// Discovery must be able to tell an address that does not exist from other refusals.

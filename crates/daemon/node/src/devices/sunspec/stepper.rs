@@ -56,9 +56,8 @@ async fn carry_out(
     if found.is_local || found.contents.position != from || !is_in_time {
         return Err(Fault::Outdated);
     }
-    *writes = Writes::InDoubt;
     let (name, command) = if to > from { ("raise", stepper.raise) } else { ("lower", stepper.lower) };
-    connection.write_point(name, command).await?;
+    connection.write_point(name, command, writes).await?;
     drop(fuse);
     Ok((read(stepper, &connection).await?, connection))
 }
