@@ -10,6 +10,12 @@ D9, P7, K23 and X4.
 Otherwise, and for curves, reactive power begins first and ends last. A renewal stays two writes, reactive power first: one that carried `WSet` could bring back an old value if it landed late.
 
 **Left over.** A device that refuses the span, has a curve, or is caught in a renewal can hold its reactive power while its real power is under local control. That is unproved, like any changeover.
-No order of single writes avoids both halves.
 
-**Tests.** `no_write_leaves_real_power_without_its_reactive_power` and `reactive_power_is_renewed_first`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
+**Why no fix is possible for a curve or a refused span.** A curve is in another model than real power, and is adopted some time after its write. So in both cases no one write changes both. Take the write after which the first of the two
+is in force, or has the later deadline. In one run the next write arrives, and in another the cable is pulled just before it. The node cannot tell them apart when it sends the first, must send it in one run for any setpoint
+to be applied, and must not in the other. Sending both at once does not help, since a gateway carries them out one by one. It can only choose which half is left.
+
+**A renewal in one write was tried, and undone.** The span holds `WSet` and the timer's mark, and Modbus has no write that skips registers. A renewal that landed after the next session then put the old real power in force beside the new reactive power,
+where the two switches change nothing. That trades at most 7.5 s of one session's half, after its node has died, for a breach of promise 2 by any of the renewals that are made every 7.5 s, even without the lease.
+
+**Tests.** `no_write_leaves_real_power_without_its_reactive_power`, `reactive_power_is_renewed_first` and `a_renewal_that_lands_late_brings_no_old_value_back`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.

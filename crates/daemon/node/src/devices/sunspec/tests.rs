@@ -448,6 +448,22 @@ async fn reactive_power_is_renewed_first() {
     assert_eq!(Vec::from_iter(written.try_iter()), switches);
 }
 
+/// Any renewal can be the write that a gateway or a paused machine holds back.
+#[tokio::test]
+async fn a_renewal_that_lands_late_brings_no_old_value_back() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(DEVICE, 1);
+    unit.visit(hold()).await;
+    let (sender, written) = std::sync::mpsc::channel();
+    rig.served().rule = Box::new(move |span| sender.send(span).is_ok());
+    unit.visit(Change::Renew).await;
+    let (renewal, old) = (Vec::from_iter(written.try_iter()), rig.served().words.clone());
+    unit.visit(Change::Release).await;
+    let newer = unit.visit(Change::Hold(Session(2), Power { p: 0.003, q: 0.001 }.into(), None)).await;
+    renewal.into_iter().flatten().for_each(|address| rig.served().words[address] = old[address]);
+    assert_eq!(unit.read().await.unwrap().contents, newer.contents);
+}
+
 #[tokio::test]
 async fn a_rehearsal_shows_a_refusal_and_puts_nothing_in_force() {
     for device in [DEVICE, Device { fallback_mw: Some(0.002), ..CURVED }] {
