@@ -13,8 +13,8 @@ A silent former holder could go on renewing it, which first failed the next sess
 The first fix forgot the device with the next forecast, so a restart or a takeover just then broke the promise again, and so did a forecast that came at once after the reload.
 The saved forecasts now also say in which session they lost a device, and each new supervisor waits until the bus has applied that session or a later one.
 
-**Cost.** With the default timers, the bus and its neighbours apply nothing new for 43.5 s after the change. A takeover from a silent host before the next commit fails sessions for six minutes.
+An empty disk has no forecasts, so it forgot the device too. `change` now notes in `sites.json` when each bus last lost one, and a supervisor waits unless its bus has applied a session that was issued since.
 
-**Left over.** A host that loses its disk within those seconds does not know of the device. Only its bundle could tell it, which would then make every later start wait too.
+**Cost.** With the default timers, the bus and its neighbours apply nothing new for 43.5 s after the change, and after every later start of that bus with an empty disk. A takeover from a silent host before the next commit fails sessions for as long as a holdover.
 
-**Tests.** Those named `a_removed_device_...`, and `known_issue_a_host_that_loses_its_disk_does_not_wait_out_a_removed_device`, in `crates/testbench/sim/tests/sim/hosts`.
+**Tests.** Those named `a_removed_device_...` in `crates/testbench/sim/tests/sim/hosts`, and `bundles_remember_which_buses_have_lost_a_device`.

@@ -93,21 +93,31 @@ fn report(case: &Case, change: &Change, update: Option<&Update>) -> Vec<String> 
         let retired = update.effects().filter(|(_, effect)| **effect == Effect::Retired).count();
         lines.push(format!("{} of {} hosts are affected.", update.effects().count(), hosts + retired));
         lines.extend(update.effects().map(|(name, effect)| format!("  {name}: {}", describe(effect))));
-        lines.extend(order_of_switching(case, change));
     }
+    lines.extend(order_of_switching(case, change, update));
     lines
 }
 
 /// A real switch that closes before either of its ends has let go of its setpoints could join two sessions.
-fn order_of_switching(case: &Case, change: &Change) -> Vec<String> {
-    let closing = case.switches().iter().filter(|switch| change.close.contains(&switch.id));
-    let mut lines = Vec::from_iter(closing.map(|Switch { id, ends: [a, b], .. }| {
-        format!(
+///
+/// The case may have been changed by hand, or earlier and without its bundles, so those say which switches close too.
+fn order_of_switching(case: &Case, change: &Change, update: Option<&Update>) -> Vec<String> {
+    let is_closing = |switch: &&Switch| {
+        change.close.contains(&switch.id)
+            || (switch.is_closed && update.is_some_and(|update| update.is_new_line(switch.ends)))
+    };
+    let mut lines = Vec::new();
+    for &Switch { id, ends: ends @ [a, b], .. } in case.switches().iter().filter(is_closing) {
+        lines.push(format!(
             "Do not close the real switch {id} yet. Reload the hosts first, and wait until bus {a} or bus {b} shows \
              `local_control`, with all its devices `released`."
-        )
-    }));
-    if !(change.open.is_empty() && change.close.is_empty()) {
+        ));
+        let shrunk = ends.into_iter().filter(|&bus| update.is_some_and(|update| update.shrinks(bus)));
+        lines.extend(shrunk.map(|bus| {
+            format!("  Bus {bus} does not show the device that it loses, so give that twice `revert_s` to drop its setpoint.")
+        }));
+    }
+    if !(change.open.is_empty() && lines.is_empty()) {
         lines.push("Publish no session until the real switches are as the case says.".to_owned());
     }
     lines

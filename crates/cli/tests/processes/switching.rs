@@ -324,3 +324,26 @@ fn change_says_when_a_real_switch_may_be_closed() {
     let has_let_go = |bus: &Value| bus["phase"] == "local_control" && bus["applied"].is_null();
     wait_until("both ends have let go", || has_let_go(&hosts[3].bus(11)) && has_let_go(&hosts[7].bus(23)));
 }
+
+#[test]
+fn change_says_that_too_of_a_case_that_was_changed_without_its_bundles() {
+    let (bench, _) = two_feeders("");
+    bench.succeed(&format!("change case {TRANSFER} --remove-device 11"));
+    let said = bench.succeed("change case --bundles bundles");
+    assert_says(&said, "Do not close the real switch 2 yet");
+    assert_says(&said, "Bus 11 does not show the device that it loses");
+}
+
+#[test]
+fn bundles_remember_which_buses_have_lost_a_device() {
+    let (bench, hosts) = two_feeders("--failover");
+    for options in ["--remove-device 11", TRANSFER] {
+        change(&bench, &hosts, options);
+        for host in &hosts {
+            let part: Value = serde_json::from_str(&host.read("sites.json")).unwrap();
+            let can_run_it = part["sites"].as_array().unwrap().iter().any(|site| site["bus"] == 11);
+            let shrunk = part["shrunk_at"].as_object().into_iter().flat_map(|buses| buses.keys());
+            assert_eq!(Vec::from_iter(shrunk), Vec::from_iter(can_run_it.then_some("11")));
+        }
+    }
+}

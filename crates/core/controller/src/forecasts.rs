@@ -157,15 +157,22 @@ impl Forecasts {
         self.iter().find(|kept| kept.kind == ForecastKind::Real)
     }
 
-    /// Whether the bus has had a device that `site` lacks, and may not have applied any session since. `commit` is its
-    /// record in slot 0.
-    pub fn tell_of_removed_device(&self, site: &Site, commit: Option<&[u8]>) -> bool {
+    /// Whether the bus has had a device that `site` lacks, and may not have applied any session since. Its bundle
+    /// says when it was last `shrunk_at`, and `commit` is its record in slot 0.
+    pub fn tell_of_removed_device(
+        &self,
+        site: &Site,
+        shrunk_at: Option<UnixTime>,
+        commit: Option<&[u8]>,
+    ) -> bool {
         let applied = match commit.and_then(|record| Records::of_bus(site.bus).open(Slot(0), record)) {
             Some(Record::Commit(commit)) => commit.applied,
             _ => SessionId(0),
         };
         let mut named = self.newest_real().into_iter().flat_map(|kept| &kept.devices);
-        applied < self.shrunk_in || named.any(|&id| site.equipment().all(|own| own != id))
+        applied < self.shrunk_in
+            || shrunk_at.is_some_and(|at| applied.issued() < at)
+            || named.any(|&id| site.equipment().all(|own| own != id))
     }
 
     /// Refuses what a controller with these records would, for a host that is not running one and has this `time`.

@@ -6,7 +6,7 @@ use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{ClockId, LinkKeys, Method};
 use feederwide_failover::{Failover, Group};
-use feederwide_model::{BusId, DeviceTiming, HostId, Policy, Site};
+use feederwide_model::{BusId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// All that a host is told when it is provisioned.
@@ -48,6 +48,8 @@ pub struct BusConfig {
     pub keys: Vec<LinkKeys>,
     /// The host that it was provisioned on, which names its shard.
     pub home: HostId,
+    /// When a change last took a device from it. An empty or old disk cannot tell that.
+    pub shrunk_at: Option<UnixTime>,
 }
 
 impl<T: Tap> Host<T> {

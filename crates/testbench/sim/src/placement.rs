@@ -143,6 +143,7 @@ impl<'a> Placement<'a> {
                 was_ever_rewired: false,
                 keys,
                 home: self.home_of(bus),
+                shrunk_at: None,
             }
         };
         let groups = plan.groups.clone();

@@ -6,11 +6,12 @@
 use crate::{Division, fresh_key};
 use anyhow::Result;
 use feederwide_controller::LinkKeys;
-use feederwide_model::{BusId, HostId, Site};
+use feederwide_model::{BusId, HostId, Site, UnixTime};
 use feederwide_node::{Bundle, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 /// What a change can alter in a bundle.
 pub(crate) struct Share {
@@ -49,8 +50,10 @@ impl Division<'_> {
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
         let revisions = Vec::from_iter((0..self.groups.len()).map(|home| self.next_revision(old, home)));
         let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
+        let shrunk_at = self.shrunk_at(old);
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
-        let parts: Vec<_> = present.map(|host| (HostId(host as u32), self.part_of(host, fleet))).collect();
+        let parts: Vec<_> =
+            present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at))).collect();
         let mut fleet_keys = FleetKeys::kept_from(old);
         let share = |(host, mut part): (HostId, Part)| {
             if !old.is_empty() {
@@ -71,19 +74,40 @@ impl Division<'_> {
         parts.into_iter().map(share).collect()
     }
 
-    fn part_of(&self, host: usize, fleet: u32) -> Part {
+    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>) -> Part {
         let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
         let peers = foreign.map(|other| (sites[other].bus, self.hosts[self.host_of[other]].address.clone()));
         let own = buses.iter().map(|&bus| sites[bus].clone());
+        let shrunk_at = buses.iter().filter_map(|&bus| shrunk_at.get_key_value(&sites[bus].bus));
+        let shrunk_at = shrunk_at.map(|(&bus, &at)| (bus, at)).collect();
         Part {
             fleet,
             sites: own.collect(),
             rewired: BTreeSet::new(),
             peers: peers.collect(),
             failover: self.failover_plan(host),
+            shrunk_at,
         }
+    }
+
+    /// When each bus last lost a device, which is now for those that have one in the `old` shares and no longer in the case.
+    fn shrunk_at(&self, old: &Shares) -> BTreeMap<BusId, UnixTime> {
+        let now = UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+        let earlier = old.values().flat_map(|share| share.part.shrunk_at.clone());
+        earlier.chain(self.shrunk(old).map(|bus| (bus, now))).collect()
+    }
+
+    /// The buses that have a device in the `old` shares, and no longer in the case.
+    pub(crate) fn shrunk(&self, old: &Shares) -> impl Iterator<Item = BusId> {
+        let has_shrunk = |before: &&Site| {
+            let now = self.case.network().bus_index(before.bus).map(|bus| &self.case.sites()[bus]);
+            now.is_some_and(|now| {
+                before.devices.iter().any(|device| now.equipment().all(|id| id != device.id))
+            })
+        };
+        old.values().flat_map(|share| &share.part.sites).filter(has_shrunk).map(|site| site.bus)
     }
 
     /// The revision that the home of a shard has for it now, or the next if any of the shard's buses differs.

@@ -40,6 +40,9 @@ pub struct Update<'a> {
     created: Vec<Bundle>,
     /// With the places of their hosts.
     rewritten: Vec<(usize, Share)>,
+    /// Each bus's neighbours in the bundles as they are.
+    neighbours: BTreeMap<BusId, Vec<BusId>>,
+    shrunk: BTreeSet<BusId>,
 }
 
 impl<'a> Update<'a> {
@@ -85,7 +88,21 @@ impl<'a> Update<'a> {
         }
         let retired = zip(listed, &division.hosts).filter(|(old, new)| !old.is_retired() && new.is_retired());
         effects.extend(retired.map(|(old, _)| (old.name, Effect::Retired)));
-        Ok(Self { division, dir: dir.to_owned(), like, effects, created, rewritten })
+        let sites = old.values().flat_map(|share| &share.part.sites);
+        let neighbours = sites.map(|site| (site.bus, site.neighbours.clone())).collect();
+        let shrunk = division.shrunk(&old).collect();
+        Ok(Self { division, dir: dir.to_owned(), like, effects, created, rewritten, neighbours, shrunk })
+    }
+
+    /// Whether a line between these buses is new to one that the bundles have.
+    pub fn is_new_line(&self, [a, b]: [BusId; 2]) -> bool {
+        let is_new = |own, other| self.neighbours.get(&own).is_some_and(|known| !known.contains(&other));
+        is_new(a, b) || is_new(b, a)
+    }
+
+    /// Whether this takes a device from the bus.
+    pub fn shrinks(&self, bus: BusId) -> bool {
+        self.shrunk.contains(&bus)
     }
 
     /// The hosts that are affected, by name.

@@ -24,7 +24,7 @@ use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
 use feederwide_controller::{ClockId, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
-use feederwide_model::{BusId, DeviceTiming, HostId, Site};
+use feederwide_model::{BusId, DeviceTiming, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -74,6 +74,9 @@ pub struct Part {
     /// Its groups and shards. A host has none if it has no standbys, and no other host has a bus next to one of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failover: Option<FailoverPlan>,
+    /// For each of its buses that a change has taken a device from, when that last was.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shrunk_at: BTreeMap<BusId, UnixTime>,
 }
 
 /// Shared keys, by own bus and then by neighbour, or likewise for hosts.
@@ -228,6 +231,7 @@ impl Bundle {
                 was_ever_rewired: self.part.rewired.contains(&site.bus),
                 keys: self.keys.of_site(site)?,
                 home: shard_of[&site.bus],
+                shrunk_at: self.part.shrunk_at.get(&site.bus).copied(),
             })
         };
         let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;

@@ -43,6 +43,8 @@ impl Machine {
 
 pub struct Fleet {
     pub case: Case,
+    /// As `change` notes it in the bundles.
+    pub shrunk_at: BTreeMap<BusId, UnixTime>,
     /// By bus index.
     homes: Vec<usize>,
     pub machines: Vec<Machine>,
@@ -65,6 +67,7 @@ impl Fleet {
         let (machines, in_flight, reports, now) = Default::default();
         let mut fleet = Self {
             case,
+            shrunk_at: BTreeMap::new(),
             homes: homes.to_vec(),
             machines,
             devices,
@@ -102,6 +105,7 @@ impl Fleet {
             was_ever_rewired: false,
             keys: vec![key; sites[bus].neighbours.len()],
             home: home(bus),
+            shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
         });
         let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);
         let settings = Settings {

@@ -450,13 +450,13 @@ fn a_removed_device_is_forgotten_once_a_session_has_been_applied_without_it() {
 }
 
 #[test]
-#[should_panic(expected = "hold different sessions")]
-fn known_issue_a_host_that_loses_its_disk_does_not_wait_out_a_removed_device() {
+fn a_removed_device_is_waited_out_by_a_host_that_has_lost_its_disk() {
     let mut fleet = remove_a_battery(false);
     fleet.machines[1].disk.clear();
     fleet.start(1);
     fleet.run_for(1);
     fleet.run_session(2);
+    assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(2)], vec![None]));
 }
 
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
@@ -464,6 +464,7 @@ fn remove_a_battery(has_standbys: bool) -> Fleet {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
     fleet.run_session(1);
     fleet.case = chains_without(&[4], Some(2));
+    fleet.shrunk_at.insert(BusId(2), fleet.wall());
     for machine in 0..3 {
         fleet.reload(machine, fleet.config(machine, has_standbys));
     }
