@@ -27,9 +27,9 @@ One interval for all such devices would have been simpler, but its errors spoil 
 
 | lost inverters | balanced | with curves | unbalanced |
 | --- | --- | --- | --- |
-| 1 | 8 | CURVES1 | 7 |
-| 2 | 8 | CURVES2 | UNB2 |
-| 4 | 4 | CURVES4 | 0 |
+| 1 | 8 | 5 | 7 |
+| 2 | 8 | 3 | 4 |
+| 4 | 4 | 0 | 0 |
 
 With curves, the difference must also leave every inverter in its dead band. A cap from an earlier case is not covered, if the bus forgot it before the device got the new one, so the status keeps its `proof_void`.
 
