@@ -14,7 +14,7 @@ And a bus that loses a device in the same change shows the rest as `released` wh
 
 **Why the order is enough.** Both ends of the switch get a new neighbour, so their controllers start anew and release. Neither applies again before a commit on the new network, which needs a forecast that names it.
 
-**Why nothing else is.** Take a section that is switched out while the rest commits, and whose host is not reloaded. That host sees the same as when only its link is cut, and promise 3 then has it keep its setpoints.
+**Why nothing else is.** Take a section that is switched out while the rest commits, and whose host is not reloaded. Its neighbour could tell it, but not if their link is down too. It then sees only a cut link, and promise 3 has it keep its setpoints.
 The rest must commit without it. So the two sides hold different sessions, and the run in which someone now closes the switch looks the same to every controller as the one in which nobody does.
 
 **Tests.** `change_says_when_a_real_switch_may_be_closed` and `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`.
