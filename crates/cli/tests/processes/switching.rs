@@ -327,7 +327,7 @@ fn change_says_when_a_real_switch_may_be_closed() {
 
 #[test]
 fn change_says_that_too_of_a_case_that_was_changed_without_its_bundles() {
-    let (bench, _) = two_feeders("");
+    let (bench, _) = two_feeders("--links lan");
     bench.succeed(&format!("change case {TRANSFER} --remove-device 11"));
     let said = bench.succeed("change case --bundles bundles");
     assert_says(&said, "Do not close the real switch 2 yet");
