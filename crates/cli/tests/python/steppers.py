@@ -73,6 +73,7 @@ async def main(host):
         if line.strip() != "look":
             index, mood = line.split()
             controls[int(index)].mood = mood
+            controls[int(index)].move(int(mood == "raised-by-hand"))
         print(json.dumps([[control.position, control.commands] for control in controls]), flush=True)
 
 
