@@ -4,7 +4,7 @@ from contextlib import nullcontext
 
 import pandas as pd
 import pytest
-from feederwide import Case, ImportMismatch, InputError, UnsupportedElement, from_opendss
+from feederwide import ImportMismatch, InputError, UnsupportedElement, from_opendss
 from feederwide.opendss.sandbox import has_landlock
 from opendssdirect import dss
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
@@ -178,20 +178,36 @@ def test_a_limit_holds_while_a_large_load_that_has_no_jump_is_off(circuit):
     assert highest_after_a_swell(case, master, "disable load.mill") < 1.051
 
 
-def test_no_device_is_added_to_a_case_whose_room_rests_on_those_that_were_imported(circuit, command, tmp_path, capfd):
-    (case := from_opendss(town_with_a_jump(circuit))).write(tmp_path / "case")
-    command("change", tmp_path / "case", "--add-device", "device=9,bus=2,connection=123,kind=solar,s_max_kva=6000,cost_p=0,cost_pp=1,cost_qq=1", check=False)
-    assert "import again" in capfd.readouterr().err and len(Case.read(tmp_path / "case").devices) == 1
+def test_a_limit_holds_with_a_device_that_was_enlarged_after_the_import(circuit):
+    case = from_opendss(master := town_with_a_jump(circuit), curves_and_margins=False, energy_price=200.0)
     case.devices["s_max_kva"] = 6000.0
-    with pytest.raises(InputError, match="bus 2 exceed room_for_kva"):
-        case.check()
+    case.forecast.loc[case.forecast["device"].notna(), ["p_kw", "p_max_kw"]] = 6000.0
+    assert highest_after_a_swell(case, master) < 1.051
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the room for jumps is sized for the loads as they were imported")
-def test_known_issue_a_limit_holds_with_generation_that_only_the_forecast_has(circuit):
+def test_a_limit_holds_with_generation_that_only_the_forecast_has(circuit):
     case = from_opendss(master := town_with_a_jump(circuit), curves_and_margins=False, energy_price=200.0)
     case.forecast.loc[len(case.forecast), ["session", "bus", "connection", "p_kw", "q_kvar"]] = 1, 2, "123", -4300.0, 0.0
     assert highest_after_a_swell(case, master, "new load.roofs bus1=a kv=12.47 kw=-4300 kvar=0 vmaxpu=9") < 1.051
+
+
+def test_a_limit_holds_although_a_great_jump_lies_well_outside_the_band(circuit):
+    master = town_with_a_jump(circuit, "edit load.town kvar=6000 vmaxpu=1.062", "edit generator.farm kw=12000 kva=12000")
+    case = from_opendss(master, curves_and_margins=False, energy_price=2000.0)
+    assert highest_after_a_swell(case, master) < 1.051
+
+
+def test_a_forecast_whose_loads_could_jump_further_than_the_limits_allow_for_is_refused(circuit):
+    case = from_opendss(town_with_a_jump(circuit))
+    imported = case.forecast.copy()
+    heavier = lambda factor: imported.assign(q_kvar=factor * imported["q_kvar"])
+    case.forecast = heavier(1.05)
+    case.check()
+    for table in ("provisional", "forecast"):
+        setattr(case, table, heavier(1.2))
+        with pytest.raises(InputError, match="above their jump_of_kva, as at bus 2"):
+            case.check()
+        case.provisional = None
 
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):

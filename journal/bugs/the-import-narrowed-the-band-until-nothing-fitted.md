@@ -4,20 +4,23 @@ F4 and K34. A rural feeder with four regulators, at 0.966 to 1.036 pu, got the b
 
 **Cause.** The room for loads that change their law let every load jump at once, wherever its voltage lay.
 
-**Fix.** `opendss/reach.py` bounds each voltage, given that all keep their limits: a loaded line drops the voltage, unless devices can undo that. `opendss/room.py` then tries narrower rooms,
-and strikes off each load that stays short of its jump even if all the others take theirs. Rooms up to 0.005 pu are left as they were. If no power flow can size the room, the import is refused.
+**Fix.** A jump lasts only while the loads that take it push each other over their edges. So `opendss/room.py` strikes the loads off one after another, the least pushed first,
+and gives each room for the push of those that are left. Of any loads that jump, the one that was struck off first then comes back. That assumes nothing about where the voltages lie, so it holds for any devices, generation and lighter loads.
+The feeder's widest room is now 0.019 pu, and that at its far end 0.008 pu. If no power flow can size the room, the import is refused.
 
-| greatest room at the upper limit, as shipped | before | after |
-| --- | --- | --- |
-| EPRI ckt7 | 0.0178 | 0.0020 |
-| EPRI ckt5 | 0.0179 | 0.0114 |
-| IEEE 37 | 0.0114 | 0.0104 |
+No room holds for loads of any size, so `buses.csv` keeps the peaks, and reading a forecast refuses loads that could push much further (`case/jumps.rs`). A headroom of 5% alone refused ckt7 with 10% of noise on its loads, so a narrow room is made up to half as wide again.
+`publish` and the nodes do not check that: none of them has both the lines and the whole forecast.
 
-**What failed.** At first every load's drop was counted on. With a large load of constant power forecast as off, a commit left OpenDSS a second power flow at 1.0518 pu against 1.05.
-Now a load counts only as far as it jumps itself, since only then does the push go with it. A device that was enlarged after the import gave 1.0576 pu, so a case with more at a bus than its `room_for_kva` is refused.
+A jump is now counted up to 0.03 pu outside the band, and not 0.01: a great one that lay 0.012 pu outside held itself up, at 1.079 pu. It costs only as much room as its push exceeds that distance.
 
-**Still open.** Generation that only a later forecast has does the same. The room that is safe for every forecast is the old one, which shut out healthy feeders, and a bus cannot tell from its own forecast that the others' have changed.
+**What failed.** The first fix bounded each voltage by the drop of the imported loads, and struck off the loads that could not reach their edges. Whatever undid that drop defeated it:
+a large load forecast as off (1.0518 pu against 1.05), a device enlarged after the import (1.0576 pu), and generation that only a later forecast had (1.057 pu).
 
-**Cost.** Many more power flows: ckt7 takes 5.0 s to import instead of 2.8, and ckt5 took 162 flows and, under a profiler, 45 s instead of 4. The room is still an estimate with margins, from the imported loads and devices, and no proof.
+**Cost.** The room is wider than the first fix's where a few loads push themselves through their own transformer. It is still an estimate from power flows, with a margin of 5%, and no proof.
 
-**Tests.** `test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band` and `test_a_limit_holds_while_a_large_load_that_has_no_jump_is_off`, and the two after it. `tests/test_commits_hold.py` has such loads, and judges commits under OpenDSS's own laws.
+| greatest room at the upper limit, as shipped | at first | first fix | now |
+| --- | --- | --- | --- |
+| EPRI ckt7 | 0.0178 | 0.0020 | 0.0152 |
+| EPRI ckt5 | 0.0179 | 0.0114 | 0.0110 |
+
+**Tests.** `test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band`, and the five after it. `tests/test_commits_hold.py` has such loads, and judges commits under OpenDSS's own laws.

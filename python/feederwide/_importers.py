@@ -16,7 +16,7 @@ from ._pandapower.case import Import
 from ._pandapower.profiles import follow_profiles, of_sessions, rated_for_peaks
 from ._series import Profiles, Window, session_hours
 from .opendss.comparison import compare as compare_with_opendss
-from .opendss.room import leave_room
+from .opendss.room import leave_room, record_sizes
 from .opendss.shapes import follow_series, powers_in_sessions
 
 
@@ -157,6 +157,7 @@ def from_opendss(
     if shapes or profiles:
         follow_series(case, imported.customers, drawn, window.hours)
         case.sessions = case.sessions.assign(**{name: value for name, value in [("shapes", shapes), ("profiles", bool(profiles))] if value})
+    record_sizes(case, imported.customers, drawn)
     case.sessions = case.sessions.assign(energy_price=window.of_prices(energy_price), loss_price=loss_price)
     if curves_and_margins and not case.devices.empty:
         case.add_curves_and_margins(machines=case.devices["name"].str.lower().str.startswith("generator."))

@@ -17,7 +17,7 @@ IMPEDANCE, ZIP, FIXED_KVAR, FIXED_REACTANCE = 2, 8, 6, 7
 # These models jump at `Vminpu` and `Vmaxpu`. The others only have kinks there.
 JUMPING = 3, 4, FIXED_KVAR, FIXED_REACTANCE
 # A jump holds itself up: loads that take it move their voltages further that way. So one counts even this far outside the band.
-JUMP_REACH_PU = 0.01
+JUMP_REACH_PU = 0.03
 # Bases that differ by rounding must not put a kink inside the band.
 KINK_REACH_PU = -0.001
 
@@ -73,8 +73,9 @@ def read_load_model(engine, connections, voltages, no_load, band, is_steered):
         pieces.add(piece)
         for end, limit in enumerate(band):
             if (other := piece_at(limit + reach[end])) != piece:
-                errors[end, leg] = [(value(theirs, limit) - value(ours, limit)) / len(legs) for theirs, ours in zip(laws_on(other), laws[leg])]
                 beyond[end, leg] = edges[piece if other > piece else piece - 1] / scale if (other > piece) == end else (np.inf, -np.inf)[end]
+                v_pu = (min, max)[end](limit, beyond[end, leg])
+                errors[end, leg] = [(value(theirs, v_pu) - value(ours, v_pu)) / len(legs) for theirs, ours in zip(laws_on(other), laws[leg])]
     if len(pieces) == 1:
         laws = dict.fromkeys(connections, laws[leg])
     fixed_kvar = number(engine, "kvar") if model in (FIXED_KVAR, FIXED_REACTANCE) and 0 not in pieces else None

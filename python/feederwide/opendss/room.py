@@ -2,105 +2,122 @@
 
 At an end of the band a load may be on another piece of its model than the one in the case. Above `Vmaxpu`, for example, a load
 of model 4 can shed a seventh of its reactive power at once. That raises its voltage, so OpenDSS then has a second power flow.
-Each limit is moved inwards by as much as all such loads together could push its bus outwards. At their own buses it is moved by
-a commit's tolerance too, so that a jump which lies on the limit can no longer hold itself up.
 
-That is often far too much, so narrower rooms are tried. A load whose voltage then stays short of its edge (`reach.py`), even if all
-the others jump, is struck off. That lessens the push, which may strike off more.
-One that gets there only while all loads are light counts at that share of its peak.
+A jump lasts only while the loads that take it push each other over their edges. So the loads are struck off one after another, the
+least pushed first, and each gets room for the push of those that are not yet struck off. Of any loads that jump, the one that was struck
+off first is then short of its edge, and comes back. Every bus gets room for the push of those that are left in the end.
+This assumes nothing about where the voltages lie, so it holds for any devices, generation and lighter loads.
+`crates/tools/grid/src/case/jumps.rs` refuses heavier ones.
 
 Less load on one phase raises that phase, but may lower another. So the legs that are in phase with each other are tried
 together, each such group in a power flow of its own, and only the outward movements are added up.
 """
 
+import copy
 from collections import defaultdict
 from functools import partial
 
+import numpy as np
 import pandas as pd
 
 from .._native import VOLTAGE_TOLERANCE_PU
+from .._series import Changes
 from .circuit import some
 from .comparison import magnitudes, own_voltages
-from .reach import SHARES, angle_group, reach, with_further_loads
+from .loads import across
 
 LIMITS = ("v_min_pu", "v_max_pu")
 OUTWARDS = (-1, 1)
 # The part of the tolerance that a commit leaves unused covers what is rounded off.
 DIGITS = 4
-# Loads are struck off only if a room is wider than this, and while a round lessens their push by this share.
-SMALL_PU, WORTHWHILE = 0.005, 0.03
-# The rooms that are tried, as shares of the widest.
-TRIALS = (0, 0.15, 0.3, 0.45, 0.6)
-# A load is struck off only if it would withstand this multiple of the push, which differs a little in other states.
-MARGIN = 1.1
+# Loads are struck off in this many batches at most, and not once their push is this small.
+BATCHES, SMALL_PU = 20, 0.003
+# A load that is struck off withstands this multiple of the push, which differs a little in other states.
+MARGIN = 1.05
+# The room is also for loads above their peaks: by the first share at least, and up to the second while that keeps it this narrow.
+HEADROOMS, NARROW_PU = (0.05, 0.5), 0.012
 
 
 def leave_room(case, tree, customers, drawn, mismatches):
     """Narrows the limits of a case of one session, and returns notes. `drawn` has each load's power in the sessions to come."""
-    loads = [customer for customer in customers if customer.model and customer.model.errors]
-    if not loads:
+    if (jumps := jumps_of(customers, drawn)).empty:
         return []
-    note = f"{some(load.name for load in loads)}: OpenDSS changes a load's law at Vminpu and Vmaxpu, but a case keeps the law of the expected voltage"
-    weights = {(load.name, *key): 1.0 for load in loads for key in load.model.errors}
-    voltages = own_voltages(case, {})
-    push = partial(pushed_out, case, tree, loads, drawn, voltages)
-    if not voltages or (rooms := push(weights)) is None:
+    note = f"{some(jumps['name'].unique())}: OpenDSS changes a load's law at Vminpu and Vmaxpu, but a case keeps the law of the expected voltage"
+    bands, voltages = case.buses.set_index("bus"), own_voltages(case, {})
+    jumps["gap"] = [OUTWARDS[jump.end] * (jump.edge - bands.at[jump.bus, LIMITS[jump.end]]) for jump in jumps.itertuples()]
+    ends, push = dict(list(jumps.groupby("end"))), partial(pushed_out, case, tree, voltages)
+    try:
+        widest = pd.DataFrame({end: push(own) for end, own in ends.items()})
+        headroom = (NARROW_PU / widest.max(axis=1) - 1).clip(*HEADROOMS).round(3)
+        rooms = {LIMITS[end]: room_for(own, push, widest[end], headroom * widest[end]) for end, own in ends.items()}
+    except NoPowerFlow:
         return [mismatches.add("voltages", f"{note}. Without a power flow, the limits could not allow for that")]
-    bands, tolerances = case.buses.set_index("bus").loc[rooms.index, list(LIMITS)], 0 * rooms
-    for bus, end in {(load.number, end) for load in loads for end, _ in load.model.errors}:
-        tolerances.at[bus, LIMITS[end]] = VOLTAGE_TOLERANCE_PU
-    if rooms.max(axis=None) > SMALL_PU and (within := reach(case, tree, customers, drawn, voltages)):
-        widest, rooms = rooms, least_rooms(loads, rooms, push, lambda trial: within(bands - (trial + tolerances) * OUTWARDS))
-        if (saved := (widest - rooms).max(axis=1).round(DIGITS)).max() > VOLTAGE_TOLERANCE_PU:
-            case.buses["room_saved_pu"] = case.buses["bus"].map(saved)
-            case.buses["room_for_kva"] = case.buses["bus"].map(case.devices.groupby("bus")["s_max_kva"].sum()).astype(float).fillna(0)
-    rooms += tolerances
+    case.buses["jump_headroom"] = case.buses["bus"].map(headroom)
+    rooms = pd.DataFrame(rooms).reindex(index=bands.index, columns=LIMITS).fillna(0).round(DIGITS)
+    if not rooms.any(axis=None):
+        return []
     for limit, outwards in zip(LIMITS, OUTWARDS):
-        case.buses[limit] = (case.buses[limit] - outwards * case.buses["bus"].map(rooms[limit]).fillna(0)).round(9)
+        case.buses[limit] = (case.buses[limit] - outwards * case.buses["bus"].map(rooms[limit])).round(9)
     raised, lowered = rooms.max()
     return [f"{note}. To allow for that, lower limits are raised by up to {raised:g} pu, and upper ones lowered by up to {lowered:g} pu"]
 
 
-def least_rooms(loads, widest, push, ranges_with):
-    """Tries ever wider rooms. Each must then be widened to the `push` of the loads that it does not keep from jumping."""
-    best = widest.copy()
-    for cap in (share * widest.max() for share in TRIALS):
-        if (cap >= best.max()).all():
-            break
-        trial, pushes = (MARGIN * widest).clip(upper=cap, axis=1), widest
-        ranges = ranges_with(trial)
-        while (fewer := push(dict(shares_that_jump(loads, ranges, widest, pushes)))) is not None:
-            before, pushes = pushes, fewer.clip(upper=pushes)
-            if (pushes.sum() >= (1 - WORTHWHILE) * before.sum()).all() or (pushes <= trial).all(axis=None):
-                break
-        rooms = pushes.clip(lower=trial).round(DIGITS)
-        best.update(rooms.loc[:, rooms.max() < best.max()])
-    return best
+def record_sizes(case, customers, drawn):
+    """Notes in the finished case how great the jumps are that its room is for, and the loads that make them."""
+    if len(jumps := jumps_of(customers, drawn)):
+        jump_kva = jumps["further"].abs().groupby([jumps["bus"], jumps["end"]]).sum().groupby("bus").max()
+        loads = case.forecast[case.forecast["device"].isna() & (case.forecast["p_kw"] >= 0)]
+        load_kva = np.hypot(loads["p_kw"], loads["q_kvar"]).groupby([loads["bus"], loads["session"]]).sum().groupby("bus").max()
+        sizes = pd.DataFrame({"jump_kva": jump_kva, "jump_of_kva": load_kva}).dropna().round(6)
+        case.buses = case.buses.join(sizes[sizes["jump_of_kva"] > 0], on="bus")
 
 
-def shares_that_jump(loads, ranges, widest, pushes):
-    """For each load, end and leg, the greatest share of the peak at which it can be pushed over its edge."""
-    widest, pushes = widest.to_dict(), pushes.to_dict()
-    for load in loads:
-        for (end, leg), edge in load.model.edges.items():
-            push = MARGIN * (SHARES * widest[LIMITS[end]][load.number]).clip(max=pushes[LIMITS[end]][load.number]) + VOLTAGE_TOLERANCE_PU
-            reaching = SHARES[OUTWARDS[end] * (ranges[load.number, leg][end] - edge) + push > 1e-9]
-            yield (load.name, end, leg), min(reaching.max(initial=0) + SHARES[0], 1)  # it may do so up to the next share
-
-
-def pushed_out(case, tree, loads, drawn, voltages, weights):
-    """How far each bus moves towards each limit if the loads jump, at these shares of their peaks. None without a power flow."""
-    groups = defaultdict(list)
-    for load in loads:
+def jumps_of(customers, drawn):
+    """A row for each end of the band at which a leg of a load changes its law: the `further` power at its peak, and the `edge`."""
+    rows = []
+    for load in (customer for customer in customers if customer.model):
         powers = drawn[load.name.lower()]
         p_kw, q_kvar = load.model.nominal_power(powers[abs(powers).argmax()])
         for (end, leg), (p_share, q_share) in load.model.errors.items():
-            further = weights[load.name, end, leg] * complex(p_share * p_kw, q_share * q_kvar)
-            groups[end, angle_group(voltages, load.bus, leg)].append(((load.number, leg), further))
+            rows.append((load.name, load.number, load.bus, leg, end, complex(p_share * p_kw, q_share * q_kvar), load.model.edges[end, leg]))
+    return pd.DataFrame(rows, columns=["name", "bus", "place", "leg", "end", "further", "edge"])
+
+
+def room_for(jumps, push, pushes, headroom):
+    """Each bus's room at one end of the band. The `gap` of a jump is how far its edge lies outside the band.
+
+    Striking off ends where the widest room is least. A commit may pass a limit by its tolerance, so the loads get that too.
+    """
+    batch, struck, choices = -(-len(jumps) // BATCHES), 0 * pushes, []
+    at_loads = (VOLTAGE_TOLERANCE_PU - HEADROOMS[0] * pushes).clip(lower=0)  # the least headroom serves for that too
+    while True:
+        left = pushes + headroom + at_loads * pushes.index.isin(jumps["bus"])
+        choices.append(np.maximum(struck, left * bool(len(jumps))))
+        needs = jumps["bus"].map(MARGIN * pushes + headroom) + VOLTAGE_TOLERANCE_PU - jumps["gap"]
+        next_off = needs.nsmallest(max(batch * (pushes.max() > SMALL_PU), (needs <= 0).sum()))
+        if (next_off := next_off[next_off < choices[-1].max()]).empty:
+            return min(choices, key=lambda rooms: (rooms.max().round(DIGITS), rooms.sum()))
+        struck = np.maximum(struck, next_off.groupby(jumps["bus"]).max().reindex(struck.index, fill_value=0))
+        pushes = push(jumps := jumps.drop(next_off.index))
+
+
+class NoPowerFlow(Exception):
+    pass
+
+
+def pushed_out(case, tree, voltages, jumps):
+    """How far each bus moves outwards if these loads jump, all at the same end of the band."""
+    if not voltages:
+        raise NoPowerFlow
+    groups = defaultdict(lambda: Changes(np.zeros(1)))
+    for jump in jumps.itertuples():
+        angle = round(np.angle(across(voltages, jump.place, map(int, jump.leg)), deg=True) / 30) % 12
+        groups[angle, jump.further.real + jump.further.imag > 0].loads[jump.bus, jump.leg] += jump.further  # opposite jumps must not cancel
     before = magnitudes(tree, voltages)
-    moves = pd.DataFrame(0.0, before.index, LIMITS)
-    for (end, _), further in groups.items():
-        if not (after := own_voltages(with_further_loads(case, further), {})):
-            return None
-        moves[LIMITS[end]] += (OUTWARDS[end] * (magnitudes(tree, after) - before)).clip(lower=0)
-    return moves.groupby("bus").max().round(DIGITS)
+    moves = 0 * before
+    for changes in groups.values():
+        changes.apply_to(other := copy.copy(case))
+        if not (after := own_voltages(other, {})):
+            raise NoPowerFlow
+        moves += (OUTWARDS[jumps["end"].iloc[0]] * (magnitudes(tree, after) - before)).clip(lower=0)
+    return moves.groupby("bus").max()

@@ -2,6 +2,7 @@
 
 mod change;
 mod coordinates;
+mod jumps;
 mod limits;
 mod margins;
 mod phases;
@@ -91,6 +92,7 @@ pub struct Case {
     coordinates: Coordinates,
     switches: Vec<Switch>,
     unsupplied: BTreeSet<BusId>,
+    jumps: BTreeMap<BusId, jumps::Jump>,
 }
 
 impl Case {

@@ -43,6 +43,7 @@ impl Case {
     pub fn read_session(&self, path: &Path, session: Session) -> Result<Conditions, InputError> {
         let mut conditions = self.read_rows(path)?.swap_remove(session.0 as usize - 1);
         complete(&mut conditions, &self.network, |_| true).map_err(lacks_row(path, session))?;
+        self.check_jumps(path, session, &conditions)?;
         Ok(conditions)
     }
 
@@ -60,7 +61,8 @@ impl Case {
             .into_iter()
             .filter_map(|(id, charge)| Some((network.device_index(id)?, charge)))
             .collect();
-        let case = Self { switches, unsupplied, charges, ..Self::new(network, Vec::new()) };
+        let jumps = super::jumps::read(&folder.join(BUSES.0))?;
+        let case = Self { switches, unsupplied, charges, jumps, ..Self::new(network, Vec::new()) };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 
@@ -112,17 +114,19 @@ impl Case {
                 let is_covered: Vec<_> = own.iter().zip(real).map(|(&own, real)| own || !real).collect();
                 complete(&mut conditions, &self.network, |bus| is_covered[bus])
                     .map_err(lacks_row(path, session))?;
+                self.check_jumps(path, session, &conditions)?;
                 sessions.insert(session, Provisional { conditions, is_covered });
             }
         }
         Ok(sessions)
     }
 
-    /// Checks that the rows from `path` cover every device in every session.
+    /// Checks that the rows from `path` cover every device in every session, and that the limits allow for their loads.
     fn completed(mut self, path: &Path) -> Result<Self, InputError> {
         for (session, conditions) in self.sessions().zip(&mut self.conditions) {
             complete(conditions, &self.network, |_| true).map_err(lacks_row(path, session))?;
         }
+        self.sessions().try_for_each(|session| self.check_jumps(path, session, self.conditions(session)))?;
         Ok(self)
     }
 }
@@ -132,7 +136,6 @@ pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Cha
     let path = folder.join(BUSES.0);
     let mut buses = read_buses(&path)?;
     let charges = read_devices(&folder.join(DEVICES.0), &mut buses, &read_referred(&folder.join(BUSES.0))?)?;
-    check_room(&path, &buses)?;
     let mut specs: Vec<_> = buses.values().map(|(_, spec)| spec.clone()).collect();
     super::limits::read(folder, &mut specs)?;
     super::steppers::read(folder, &mut specs)?;
@@ -179,27 +182,6 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
         return Err(InputError::in_file(path, "there are no buses"));
     }
     Ok(buses)
-}
-
-/// An importer may have left less room inside the limits, because its devices were too small to make loads jump.
-fn check_room(path: &Path, buses: &Buses) -> Result<(), InputError> {
-    let mut table = open(path, &["bus"], &["room_for_kva"])?;
-    let mut is_sized = false;
-    let mut unsized_bus = None;
-    while let Some([bus, room]) = table.next_row()? {
-        let (row, spec) = &buses[&BusId(bus.integer()?)];
-        let kva = KW_PER_MW * spec.devices.iter().map(|device| device.s_max_mva).sum::<f64>();
-        is_sized |= !room.is_empty();
-        if kva > 1.001 * room.optional(Cell::non_negative)?.unwrap_or(0.0) {
-            unsized_bus.get_or_insert((*row, spec.bus));
-        }
-    }
-    let Some((row, bus)) = unsized_bus.filter(|_| is_sized) else { return Ok(()) };
-    let problem = format!(
-        "the devices at bus {bus} exceed room_for_kva, so the limits no longer allow for the jumps of OpenDSS's loads. \
-         Change the circuit, and import again. Or narrow each bus's limits by its room_saved_pu, and delete both columns"
-    );
-    Err(InputError::in_row(path, row, problem))
 }
 
 /// The buses whose voltages an importer has referred through a ratio, so that they are not the real ones.
