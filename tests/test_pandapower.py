@@ -246,6 +246,21 @@ def test_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line(command
     assert after == pytest.approx(before, abs=1e-9, nan_ok=True)
 
 
+@pytest.mark.parametrize("before, after", [([1, 0, 0], [0, 1, 1]), ([1, 0, 1], [1, 1, 0])], ids=["open at both ends", "open at one end"])
+def test_the_charging_of_a_cable_is_allowed_for_after_its_switches_have_moved(before, after, command, tmp_path):
+    net, options = with_capacitor(0.2)
+    net.shunt["in_service"] = False
+    pp.create_switch(net, 3, 2, "l")
+    cable = pp.create_line_from_parameters(net, 2, 3, 10, 0.2, 0.1, 300, 1)
+    for end in (2, 3):
+        pp.create_switch(net, end, cable, "l")
+    net.switch["closed"] = np.array(before, bool)
+    feederwide.from_pandapower(net, **options).write(tmp_path)
+    command("change", tmp_path, *(f"--{'close' if now else 'open'}={switch}" for switch, now in enumerate(after) if now != before[switch]))
+    net.switch["closed"] = np.array(after, bool)
+    assert 1.044 < highest_at_noon(feederwide.Case.read(tmp_path), net, options) < 1.051
+
+
 def town():
     """One of everything."""
     net = pp.create_empty_network(sn_mva=10, f_hz=60)

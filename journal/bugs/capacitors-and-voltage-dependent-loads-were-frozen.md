@@ -13,4 +13,7 @@ which hold shunts and load laws exactly. A device at the bus of such a load is r
 Now `buses.csv` keeps what each bus's shunts can do, and its limits without room. `change` takes the room out, switches, and sizes it again with the importer's own code, `grid::shunts`.
 So switching can affect more hosts: all whose limits move.
 
-**Tests.** `test_a_capacitor_is_allowed_for_at_other_voltages_than_the_networks_own`, `test_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line`, `tests/test_commits_hold.py`, and `test_a_load_that_depends_on_the_voltage_keeps_its_law`.
+A switch also moves its own line's charging, which the forecasts have where it was at the import, or lack if the line was open at both ends. Closing such a cable gave 1.0598 pu.
+`switches.csv` now has the charging, and `change` adds what has moved to the swing at each end. That room is for the whole of it, so it is wide for a long cable; importing the network as it is now switched takes it back.
+
+**Tests.** `test_a_capacitor_is_allowed_for_at_other_voltages_than_the_networks_own`, `test_a_capacitor_is_allowed_for_after_it_is_switched_to_another_line`, `test_the_charging_of_a_cable_is_allowed_for_after_its_switches_have_moved`, `tests/test_commits_hold.py`, and `test_a_load_that_depends_on_the_voltage_keeps_its_law`.

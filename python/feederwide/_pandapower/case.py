@@ -55,7 +55,7 @@ class Import:
             coordinates=coordinates if len(coordinates) else None,
         )
         notes, compared = [*tally.notes(), *self._notes_on_network(net, len(switches))], list(self._compare(mismatches))
-        if inner is not None and not unbalanced and np.any(list(self.model.shunts.values())):
+        if inner is not None and not unbalanced and (np.any(list(self.model.shunts.values())) or "at_bus" in switches):
             self.case.buses = inner
             notes.append(note_on(table, inner))
         self.case.notes = notes + compared

@@ -48,6 +48,8 @@ class Branch:
     """The share of its rating that `i_max` leaves for its own charging or magnetising current."""
     beside: tuple[str, ...] = ()
     """The names of the parallel branches that it includes."""
+    shunt: complex = 0j
+    """The admittance of a switched line's charging."""
 
     def reversed(self) -> "Branch":
         referred = {"impedance": self.impedance * self.ratio**2, "i_max": self.i_max / self.ratio, "ratio": 1 / self.ratio}
@@ -123,7 +125,7 @@ class Model:
                 branch.spare = min(round(own_current / i_max, 4), 0.999)
                 branch.i_max *= 1 - branch.spare
                 if table == "line":
-                    closed = replace(branch, start=self.fused.get(row.from_bus, -1), end=self.fused.get(row.to_bus, -1))
+                    closed = replace(branch, start=self.fused.get(row.from_bus, -1), end=self.fused.get(row.to_bus, -1), shunt=at_start[0, at] + at_end[0, at])
                     self.switches += [(switch, closed) for switch in in_lines[row.Index]]
                 elif table == "switch":
                     self.switches.append((row, branch))

@@ -125,6 +125,8 @@ def switch_table(model: Model, buses: dict[int, Bus]) -> pd.DataFrame:
         ends = frozenset([branch.start, branch.end])
         if len(ends & buses.keys()) == 2 and len(between[ends]) == 1 and abs(buses[min(ends)].referral / buses[max(ends)].referral - 1) < 1e-9:
             row = {"switch": switch.Index, "from_bus": min(ends), "to_bus": max(ends), "closed": switch.closed}
+            if shunt := branch.shunt / buses[branch.start].referral ** 2:  # switching moves it, and `feederwide change` allows for that
+                row |= {"at_bus": model.fused[switch.bus], "was_closed": switch.closed, "charging_g_pu": shunt.real, "charging_b_pu": shunt.imag}
             rows.append(row | line_cells(branch, buses[branch.start].referral))
     return pd.DataFrame(sorted(rows, key=lambda row: row["switch"]))
 

@@ -58,7 +58,7 @@ impl Change {
         let moves_shunts =
             self.open.len() + self.close.len() + self.add_buses.len() + self.remove_buses.len() > 0;
         if moves_shunts {
-            room::remove(&mut files.buses).map_err(refuse)?;
+            room::remove(&mut files.buses, &files.switches).map_err(refuse)?;
         }
         for line in old.unrated_reactances().iter().filter(|_| self.rates_reactances) {
             files.buses.set(files.buses.rows_with("bus", line.bus.0)[0], "i_max_pu", line.safe_rating_pu);
@@ -68,7 +68,7 @@ impl Change {
         self.remove_buses.iter().try_for_each(|&bus| files.remove_bus(bus)).map_err(refuse)?;
         self.add_buses.iter().try_for_each(|row| files.add_bus(row)).map_err(refuse)?;
         if moves_shunts {
-            room::add(&mut files.buses).map_err(refuse)?;
+            room::add(&mut files.buses, &files.switches).map_err(refuse)?;
         }
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
