@@ -4,7 +4,7 @@ from contextlib import nullcontext
 
 import pandas as pd
 import pytest
-from feederwide import ImportMismatch, InputError, UnsupportedElement, from_opendss
+from feederwide import ImportMismatch, InputError, OpenDssPlant, UnsupportedElement, from_opendss
 from feederwide.opendss.sandbox import has_landlock
 from opendssdirect import dss
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
@@ -217,3 +217,14 @@ def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(
     battery = "new storage.depot bus1=c.2.4 phases=1 kv=2.4 kva=100 kwrated=100 %idlingkw=0"
     with pytest.raises(ImportMismatch, match="with batteries charging"):
         from_opendss(circuit(STATION, *grounds, FOUR_WIRES, "edit load.shop kw=0.1", "disable pvsystem.field", battery))
+
+
+def test_a_rating_holds_while_a_load_is_on_another_law_inside_the_band(circuit, tmp_path):
+    shop = "new load.shop bus1=b kv=0.48 kw=100 kvar=60\nnew pvsystem.roof bus1=b kv=0.48 kva=400 pmpp=400 irradiance=0"
+    master = circuit("new transformer.shop buses=[a b] conns=[delta wye] kvs=[12.47 0.48] kvas=[100 100] xhl=8 %loadloss=6", shop)
+    case = from_opendss(master, v_min_pu=0.9, v_max_pu=1.1, curves_and_margins=False)
+    case.write(tmp_path / "imported")
+    case.forecast.loc[case.forecast["device"].notna(), ["p_kw", "p_max_kw"]] = 400.0
+    _, record = run(case, master, tmp_path)
+    plant = OpenDssPlant(master, tmp_path / "case", imported=tmp_path / "imported")
+    assert 0.7 < plant.loadings(1, record)["Transformer.shop"] < 1.005

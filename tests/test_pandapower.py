@@ -261,6 +261,35 @@ def test_the_charging_of_a_cable_is_allowed_for_after_its_switches_have_moved(be
     assert 1.044 < highest_at_noon(feederwide.Case.read(tmp_path), net, options) < 1.051
 
 
+@pytest.mark.parametrize("kind", ["line", "transformer", "coupler"])
+def test_the_rating_of_a_switch_holds(kind):
+    net = lane()
+    far = pp.create_bus(net, 0.4 if kind == "transformer" else 20)
+    pp.create_sgen(net, far, 0.6, sn_mva=0.6, controllable=True)
+    if kind == "line":
+        pp.create_switch(net, 2, pp.create_line(net, 2, far, 1, "48-AL1/8-ST1A 20.0"), "l", in_ka=0.01)
+    elif kind == "transformer":
+        pp.create_switch(net, 2, pp.create_transformer(net, 2, far, "0.63 MVA 20/0.4 kV", tap_pos=-1), "t", in_ka=0.01)
+    else:
+        pp.create_switch(net, 2, far, "b", in_ka=0.01)
+        with pytest.raises(feederwide.ImportMismatch, match="switch 0 merges its buses"):
+            feederwide.from_pandapower(net)
+        net.switch["z_ohm"] = 0.5
+    feederwide.from_pandapower(net, curves_and_margins=False).simulate(links="lan").to_pandapower(net)
+    pp.runpp(net, numba=False)
+    assert 97 < net.res_switch["loading_percent"].max() < 100.5
+
+
+def test_parallel_transformers_with_different_phase_shifts_are_refused():
+    """The import's comparison with pandapower does not notice the current that circulates here."""
+    net = lane()
+    pp.create_load(net, far := pp.create_bus(net, 0.4), 0.2)
+    for shift, share in [(150, 1), (150.3, 0.5)]:
+        pp.create_transformer_from_parameters(net, 2, far, 0.4, 20, 0.4, 1, 6, 0, 0, shift_degree=shift, df=share)
+    with pytest.raises(feederwide.UnsupportedElement, match="another ratio or phase shift"):
+        feederwide.from_pandapower(net)
+
+
 def town():
     """One of everything."""
     net = pp.create_empty_network(sn_mva=10, f_hz=60)

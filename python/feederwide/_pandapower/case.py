@@ -13,7 +13,7 @@ from .._case import Case
 from .._fidelity import Mismatches
 from .._series import Changes, session_hours
 from .customers import KW_PER_MW, LOADS, Customer, Tally, read_customers
-from .model import Model
+from .model import Model, value
 from .network import bus_table, coordinate_table, grow_trees, switch_table
 from .room import narrowed, note_on
 
@@ -39,6 +39,9 @@ class Import:
             phased = self.model.in_phases()
             self.phased_buses = bus_table(net, phased, grow_trees(phased), *band_pu)
         customers = list(read_customers(net, self.model, tally, mismatches))
+        for row in net.switch[net.switch["closed"] & (net.switch["et"] == "b")].itertuples():
+            if value(row, "in_ka") and self.model.fused.get(row.bus, -1) == self.model.fused.get(row.element):
+                mismatches.add("switches", f"switch {row.Index} merges its buses, so a case cannot keep its in_ka. Give it a z_ohm, or no in_ka")
         self.fixed = [customer for customer in customers if not customer.is_device]
         self.devices: dict[int, Customer] = {}
         """The element of each device that was not added."""

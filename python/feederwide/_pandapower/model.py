@@ -24,6 +24,7 @@ ZERO_SEQUENCE_DATA = {
     "line": ["r0_ohm_per_km", "x0_ohm_per_km", "c0_nf_per_km"],
     "trafo": ["vector_group", "vk0_percent", "vkr0_percent", "mag0_percent", "mag0_rx", "si0_hv_partial"],
 }
+SWITCHED = {"l": "line", "t": "trafo"}
 # pandapower multiplies a grid's short-circuit impedance by this, the voltage factor of IEC 60909.
 VOLTAGE_FACTOR = 1.1
 # What pandapower's converters write for the rating of a branch that has none.
@@ -44,6 +45,8 @@ class Branch:
     ratio: float = 1.0
     shift_deg: float | None = None
     """Only a Dyn transformer of an unbalanced model has one. Its zero-sequence impedance is from its `end` to ground."""
+    turn_deg: float = 0.0
+    """By how much it turns the voltage. Only a branch in parallel would notice."""
     spare: float = 0.0
     """The share of its rating that `i_max` leaves for its own charging or magnetising current."""
     beside: tuple[str, ...] = ()
@@ -52,7 +55,7 @@ class Branch:
     """The admittance of a switched line's charging."""
 
     def reversed(self) -> "Branch":
-        referred = {"impedance": self.impedance * self.ratio**2, "i_max": self.i_max / self.ratio, "ratio": 1 / self.ratio}
+        referred = {"impedance": self.impedance * self.ratio**2, "i_max": self.i_max / self.ratio, "ratio": 1 / self.ratio, "turn_deg": -self.turn_deg}
         return replace(self, start=self.end, end=self.start, **referred)
 
 
@@ -106,17 +109,19 @@ class Model:
         impedances = matrices[..., column.BR_R] + 1j * matrices[..., column.BR_X]
         at_start = (matrices[..., column.BR_G] + 1j * matrices[..., column.BR_B]) / 2
         at_end = at_start + (matrices[..., column.BR_G_ASYM] + 1j * matrices[..., column.BR_B_ASYM]) / 2
-        kv, in_lines = net.bus["vn_kv"].to_dict(), defaultdict(list)
-        for switch in net.switch[net.switch["et"] == "l"].itertuples():
-            in_lines[switch.element].append(switch)
+        kv, switches_in = net.bus["vn_kv"].to_dict(), defaultdict(list)
+        for switch in net.switch.itertuples():
+            switches_in[("switch", switch.Index) if switch.et == "b" else (SWITCHED.get(switch.et), switch.element)].append(switch)
         for table, (first, _) in net._pd2ppc_lookups["branch"].items():
             elements = net.switch[net._impedance_bb_switches] if table == "switch" else net[table]
             for at, row in enumerate(elements.itertuples(), first):
                 if not (own := matrices[0, at])[column.BR_STATUS]:
                     continue
                 start, end = bus_at.get(own[column.F_BUS]), bus_at.get(own[column.T_BUS])
-                i_max = current_limit(table, row, kv, own[column.TAP]) / self.sequences
-                branch = Branch(f"{table} {row.Index}", start, end, impedances[:, at], i_max, own[column.TAP])  # type: ignore[arg-type]
+                switches = switches_in[table, row.Index]
+                through = (switch_limit(one, kv) * (own[column.TAP] if one.bus == value(row, "hv_bus") else 1) for one in switches)
+                i_max = min([current_limit(table, row, kv, own[column.TAP]), *through]) / self.sequences
+                branch = Branch(f"{table} {row.Index}", start, end, impedances[:, at], i_max, own[column.TAP], turn_deg=own[column.SHIFT])  # type: ignore[arg-type]
                 if table == "trafo" and self.unbalanced:
                     if start is None and end is not None:
                         raise UnsupportedElement(f"{branch.name} is connected only on its wye side, which is unsupported")
@@ -126,14 +131,14 @@ class Model:
                 branch.i_max *= 1 - branch.spare
                 if table == "line":
                     closed = replace(branch, start=self.fused.get(row.from_bus, -1), end=self.fused.get(row.to_bus, -1), shunt=at_start[0, at] + at_end[0, at])
-                    self.switches += [(switch, closed) for switch in in_lines[row.Index]]
+                    self.switches += [(switch, closed) for switch in switches]
                 elif table == "switch":
                     self.switches.append((row, branch))
                 if table == "line" or all(bus in self.fused for bus in ends_of(table, row)):
                     self._connect(branch, at_start[:, at], at_end[:, at])
         for row in net.switch[(net.switch["et"] == "b") & ~net.switch["closed"]].itertuples():
             impedance = np.array([np.nan_to_num(row.z_ohm) / kv[row.bus] ** 2 * (2 + 1j) / abs(2 + 1j)])  # pandapower's r = 2 x
-            self.switches.append((row, Branch(f"switch {row.Index}", self.fused.get(row.bus, -1), self.fused.get(row.element, -1), impedance)))
+            self.switches.append((row, Branch(f"switch {row.Index}", self.fused.get(row.bus, -1), self.fused.get(row.element, -1), impedance, switch_limit(row, kv))))
 
     def _connect(self, branch: Branch, at_start: NDArray[Any], at_end: NDArray[Any]) -> None:
         """A branch that is open at one end still draws its charging or magnetising current from the other."""
@@ -178,10 +183,14 @@ def current_limit(table: str, row: Any, kv: dict[int, float], ratio: float) -> f
     if table == "switch" or value(row, "max_i_ka" if table == "line" else "sn_mva", UNRATED) >= UNRATED:
         return np.inf
     if table == "line":
-        rated = row.max_i_ka * np.sqrt(3) * kv[row.from_bus]
+        rated = row.max_i_ka * np.sqrt(3) * min(kv[row.from_bus], kv[row.to_bus])
     else:
         rated = row.sn_mva * min(kv[row.lv_bus] / row.vn_lv_kv, ratio * kv[row.hv_bus] / row.vn_hv_kv)
     return float(rated * row.parallel * value(row, "df", 1) * (value(row, "max_loading_percent") or 100) / 100) or np.inf
+
+
+def switch_limit(row: Any, kv: dict[int, float]) -> float:
+    return float(value(row, "in_ka", np.inf) * np.sqrt(3) * kv[row.bus]) or np.inf
 
 
 def loadings(net: Any, unbalanced: bool) -> dict[str, float]:

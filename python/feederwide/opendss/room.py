@@ -23,7 +23,7 @@ import pandas as pd
 from .._native import VOLTAGE_TOLERANCE_PU
 from .._series import Changes
 from .circuit import some
-from .comparison import magnitudes, own_voltages
+from .comparison import currents, magnitudes, own_voltages
 from .loads import across
 
 LIMITS = ("v_min_pu", "v_max_pu")
@@ -34,8 +34,10 @@ DIGITS = 4
 BATCHES, SMALL_PU = 20, 0.003
 # A load that is struck off withstands this multiple of the push, which differs a little in other states.
 MARGIN = 1.05
-# The room is also for loads above their peaks: by the first share at least, and up to the second while that keeps it this narrow.
-HEADROOMS, NARROW_PU = (0.05, 0.5), 0.012
+# The room is also for all loads being this share above their peaks, and for any one bus's being the second share more, as far as it stays this narrow.
+HEADROOMS, NARROW_PU = (0.05, 0.45), 0.012
+# A load's current grows as its voltage falls.
+CURRENT_MARGIN = 1.15
 
 
 def leave_room(case, tree, customers, drawn, mismatches):
@@ -43,32 +45,32 @@ def leave_room(case, tree, customers, drawn, mismatches):
     if (jumps := jumps_of(customers, drawn)).empty:
         return []
     note = f"{some(jumps['name'].unique())}: OpenDSS changes a load's law at Vminpu and Vmaxpu, but a case keeps the law of the expected voltage"
-    bands, voltages = case.buses.set_index("bus"), own_voltages(case, {})
+    bands = case.buses.set_index("bus")
     jumps["gap"] = [OUTWARDS[jump.end] * (jump.edge - bands.at[jump.bus, LIMITS[jump.end]]) for jump in jumps.itertuples()]
-    ends, push = dict(list(jumps.groupby("end"))), partial(pushed_out, case, tree, voltages)
     try:
+        ends, push = dict(list(jumps.groupby("end"))), partial(pushed_out, case, tree, voltages := flow_of(case))
         widest = pd.DataFrame({end: push(own) for end, own in ends.items()})
-        headroom = (NARROW_PU / widest.max(axis=1) - 1).clip(*HEADROOMS).round(3)
+        headroom = np.minimum(NARROW_PU / widest.max(axis=1) - 1, HEADROOMS[0] + HEADROOMS[1] * greatest_parts(tree, jumps)).clip(lower=HEADROOMS[0]).round(3)
         rooms = {LIMITS[end]: room_for(own, push, widest[end], headroom * widest[end]) for end, own in ends.items()}
+        notes = lower_ratings(case, tree, voltages, jumps[jumps["gap"] < -VOLTAGE_TOLERANCE_PU], mismatches)
     except NoPowerFlow:
         return [mismatches.add("voltages", f"{note}. Without a power flow, the limits could not allow for that")]
     case.buses["jump_headroom"] = case.buses["bus"].map(headroom)
     rooms = pd.DataFrame(rooms).reindex(index=bands.index, columns=LIMITS).fillna(0).round(DIGITS)
     if not rooms.any(axis=None):
-        return []
+        return notes
     for limit, outwards in zip(LIMITS, OUTWARDS):
         case.buses[limit] = (case.buses[limit] - outwards * case.buses["bus"].map(rooms[limit])).round(9)
     raised, lowered = rooms.max()
-    return [f"{note}. To allow for that, lower limits are raised by up to {raised:g} pu, and upper ones lowered by up to {lowered:g} pu"]
+    return [f"{note}. To allow for that, lower limits are raised by up to {raised:g} pu, and upper ones lowered by up to {lowered:g} pu", *notes]
 
 
 def record_sizes(case, customers, drawn):
     """Notes in the finished case how great the jumps are that its room is for, and the loads that make them."""
     if len(jumps := jumps_of(customers, drawn)):
-        jump_kva = jumps["further"].abs().groupby([jumps["bus"], jumps["end"]]).sum().groupby("bus").max()
         loads = case.forecast[case.forecast["device"].isna() & (case.forecast["p_kw"] >= 0)]
         load_kva = np.hypot(loads["p_kw"], loads["q_kvar"]).groupby([loads["bus"], loads["session"]]).sum().groupby("bus").max()
-        sizes = pd.DataFrame({"jump_kva": jump_kva, "jump_of_kva": load_kva}).dropna().round(6)
+        sizes = pd.DataFrame({"jump_kva": kva_at_buses(jumps), "jump_of_kva": load_kva}).dropna().round(6)
         case.buses = case.buses.join(sizes[sizes["jump_of_kva"] > 0], on="bus")
 
 
@@ -81,6 +83,10 @@ def jumps_of(customers, drawn):
         for (end, leg), (p_share, q_share) in load.model.errors.items():
             rows.append((load.name, load.number, load.bus, leg, end, complex(p_share * p_kw, q_share * q_kvar), load.model.edges[end, leg]))
     return pd.DataFrame(rows, columns=["name", "bus", "place", "leg", "end", "further", "edge"])
+
+
+def kva_at_buses(jumps):
+    return jumps["further"].abs().groupby([jumps["bus"], jumps["end"]]).sum().groupby("bus").max()
 
 
 def room_for(jumps, push, pushes, headroom):
@@ -101,23 +107,60 @@ def room_for(jumps, push, pushes, headroom):
         pushes = push(jumps := jumps.drop(next_off.index))
 
 
+def greatest_parts(tree, jumps):
+    """Roughly, the greatest share of each bus's push that the loads of one bus make."""
+    total = kva_at_buses(jumps).reindex(range(len(tree) + 1), fill_value=0).to_numpy(copy=True)
+    greatest, parents = total.copy(), {bus.number: bus.branch.parent.number if bus.branch else 0 for bus in tree}
+    for bus, parent in reversed(parents.items()):
+        total[parent], greatest[parent] = total[parent] + total[bus], max(greatest[parent], greatest[bus])
+    pushes = {0: np.full(2, 1e-30)}
+    for bus in tree:
+        impedance = abs(bus.branch.impedance).max() if bus.branch else 1e-9
+        pushes[bus.number] = pushes[parents[bus.number]] + impedance * np.array([greatest[bus.number], total[bus.number]])
+    return pd.Series({bus.number: np.divide(*pushes[bus.number]) for bus in tree})
+
+
+def lower_ratings(case, tree, voltages, jumps, mismatches):
+    """Leaves room in the current limits for the loads that change their law inside the band, and returns notes."""
+    limits = case.buses.set_index("bus")["i_max_pu"].dropna()
+    if jumps.empty or limits.empty:
+        return []
+    rated = [tree[number - 1] for number in limits.index]
+    flows = [list(flows_with(case, voltages, own)) for _, own in jumps.groupby("end")]
+    further = [max(sum(abs(currents(bus, after) - currents(bus, voltages)) for after in of_end).max() for of_end in flows) for bus in rated]
+    shares = (CURRENT_MARGIN * np.array(further) / limits).round(3)
+    if not shares.any():
+        return []
+    case.buses["i_max_pu"] *= 1 - case.buses["bus"].map(shares.clip(upper=0.5)).fillna(0)
+    note = f"{tree[shares.idxmax() - 1].branch.element.name}: loads beyond it change their law inside the band, and its current by up to {shares.max():.1%} of its rating"
+    if shares.max() > 0.5:
+        return [mismatches.add("currents", f"{note}. Widen their Vminpu and Vmaxpu")]
+    return [f"{note}. Each i_max_pu is lowered to allow for that"]
+
+
 class NoPowerFlow(Exception):
     pass
 
 
 def pushed_out(case, tree, voltages, jumps):
     """How far each bus moves outwards if these loads jump, all at the same end of the band."""
-    if not voltages:
-        raise NoPowerFlow
+    before = magnitudes(tree, voltages)
+    moves = (OUTWARDS[jumps["end"].iloc[0]] * (magnitudes(tree, after) - before) for after in flows_with(case, voltages, jumps))
+    return sum((move.clip(lower=0) for move in moves), 0 * before).groupby("bus").max()
+
+
+def flows_with(case, voltages, jumps):
+    """The voltages after each group of these jumps."""
     groups = defaultdict(lambda: Changes(np.zeros(1)))
     for jump in jumps.itertuples():
         angle = round(np.angle(across(voltages, jump.place, map(int, jump.leg)), deg=True) / 30) % 12
         groups[angle, jump.further.real + jump.further.imag > 0].loads[jump.bus, jump.leg] += jump.further  # opposite jumps must not cancel
-    before = magnitudes(tree, voltages)
-    moves = 0 * before
     for changes in groups.values():
         changes.apply_to(other := copy.copy(case))
-        if not (after := own_voltages(other, {})):
-            raise NoPowerFlow
-        moves += (OUTWARDS[jumps["end"].iloc[0]] * (magnitudes(tree, after) - before)).clip(lower=0)
-    return moves.groupby("bus").max()
+        yield flow_of(other)
+
+
+def flow_of(case):
+    if not (voltages := own_voltages(case, {})):
+        raise NoPowerFlow
+    return voltages
