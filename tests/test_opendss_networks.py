@@ -71,12 +71,16 @@ def test_a_commit_has_the_same_voltages_in_opendss(circuit, tmp_path, name):
 @pytest.mark.parametrize("name", ["a neutral reactor", "a floating capacitor", "a grounding bank behind a delta", "a high leg"])
 def test_the_reduction_is_exact(circuit, name):
     master = circuit(FARM, *CIRCUITS[name], "batchedit pvsystem..* irradiance=0.3 vmaxpu=2", then=WIDE_BAND)
-    assert error_pu(from_opendss(master, ratings="bank" not in name and "transformers"), master) < 1e-5
+    with pytest.warns(ImportMismatch, match="zero-sequence") if "bank" in name else nullcontext():
+        case = from_opendss(master, accept=["Transformer.bank"])
+    assert error_pu(case, master) < 1e-5
 
 
 def test_a_grounding_bank_may_be_further_on(circuit):
     master = circuit(DELTA, ONWARDS.replace("=1 ", "=0.02 "), BANK.format("c"), WYE_CUSTOMERS, "edit pvsystem.field vmaxpu=2", then=WIDE_BAND)
-    assert error_pu(from_opendss(master, ratings=False), master) < 1e-5
+    with pytest.warns(ImportMismatch, match="zero-sequence"):
+        case = from_opendss(master, accept=["Transformer.bank"])
+    assert error_pu(case, master) < 1e-5
 
 
 def test_a_transformer_keeps_its_rating_when_its_neutral_is_eliminated(circuit):

@@ -363,14 +363,15 @@ def test_what_cannot_be_imported_is_named(spoil, message):
 MATPOWER = {
     "baseMVA": 10,
     "bus": [[1, 3, 0, 0, 0, 0, 1, 1, 0, 110, 1, 1, 1], [5, 1, 2, 0.6, 0, 0, 1, 1, 0, 20, 1, 1.1, 0.9], [7, 2, 0.5, 0, 0, 0, 1, 1, 0, 20, 1, 1.1, 0.9]],
-    "gen": [[1, 0, 0, 1e9, -1e9, 1.03, 100, 1, 1e9, -1e9], [7, 0.2, 0, 0, 0, 1, 100, 1, 0.35, 0.05]],
+    "gen": [[1, 0, 0, 9, -9, 1.03, 100, 1, 10, 0], [7, 0.2, 0, 0, 0, 1, 100, 1, 0.35, 0.05]],
     "branch": [[5, 1, 0, 0.2, 0, 0, 0, 0, 0, 0, 1], [5, 7, 0.1, 0.1, 0, 3, 0, 0, 1.05, 0, 1]],
 }
 
 
 def test_a_matpower_case_keeps_its_numbers_and_an_unrated_reactance_gets_a_safe_rating(tmp_path):
     scipy.io.savemat(tmp_path / "lane.mat", {"mpc": MATPOWER})
-    case = feederwide.from_pandapower(feederwide.read_matpower(tmp_path / "lane.mat"))
+    with pytest.warns(feederwide.ImportMismatch, match="ext_grid 0 has limits"):
+        case = feederwide.from_pandapower(feederwide.read_matpower(tmp_path / "lane.mat"), accept=["ext_grid 0"])
     buses, current = case.buses.set_index("bus"), case.power_flow().set_index("bus").at[5, "i_pu"]
     assert buses.loc[7, ["r_pu", "i_max_pu", "v_max_pu"]].tolist() == pytest.approx([0.01 * 1.05**2, 3 / 1.05, 1.1 * 1.05])
     assert 2 * current < buses.at[5, "i_max_pu"] < 3 * current and "feeds bus 5" in note(case, "unrated")

@@ -290,15 +290,21 @@ def test_best_effort_names_the_limit_that_cannot_be_kept():
     assert "the current to bus 1 may be up to" in record.report().html
 
 
-def test_a_case_that_cannot_be_written_leaves_the_old_one_whole(tmp_path):
+@pytest.mark.parametrize("is_scratch_full", [True, False])
+def test_a_case_that_cannot_be_written_leaves_the_old_one_whole(tmp_path, monkeypatch, is_scratch_full):
     old = feederwide.generate(buses=200, depth=10, sessions=4)
     old.limits = pd.DataFrame({"v_margin_pu": [0.005]})
     old.write(tmp_path)
     before = {path.name: path.read_bytes() for path in tmp_path.iterdir()}
     new, limits = feederwide.generate(buses=300, depth=10, sessions=4), resource.getrlimit(resource.RLIMIT_FSIZE)
-    resource.setrlimit(resource.RLIMIT_FSIZE, (len(before["forecast.csv"]) // 2, limits[1]))
+    fill = lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (len(before["forecast.csv"]) // 2, limits[1]))
     try:
-        with pytest.raises(OSError):
+        with pytest.raises(OSError), monkeypatch.context() as patch:
+            if is_scratch_full:
+                fill()
+            else:  # the tables are first written to a temporary folder
+                replace = feederwide._native.replace_case
+                patch.setattr(feederwide._native, "replace_case", lambda *folders: fill() or replace(*folders))
             new.write(tmp_path)
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
