@@ -8,7 +8,9 @@ Found by reading.
 
 **Fix.** The list is read bus by bus, and a bus may have 4 MB. The same answer now takes 243 MB, and is refused.
 
-**Test.** `a_huge_bus_is_refused_but_many_buses_are_read`.
+That left lists of short numbers, and of many short buses, which took several times their length once parsed. So a bus is now measured before it is parsed, and refused unless it has 8 bytes for each value,
+as true ones have. A list may have 65,536 buses.
 
-**Left open.** The list may still have 64 MB, since a client does not know how many buses a host has, and a list of numbers in it takes several times its length.
-`known_issue_a_false_list_of_buses_takes_several_times_its_length` shows that.
+**Tests.** `a_huge_bus_is_refused_but_many_buses_are_read`, `a_false_list_of_buses_takes_no_more_than_its_length`.
+
+**What cannot be ruled out.** A false host can still cost as much as a true one with a list of 64 MB. `status` has only an address, so the same bytes from a true host must be read.

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use feederwide_node::{Bundle, BusStatus, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
+use serde::de::IgnoredAny;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -23,6 +24,10 @@ const LONG_ANSWER_BYTES_MAX: usize = 64 << 20;
 const SHORT_ANSWER_BYTES_MAX: usize = 1 << 20;
 /// The same for one bus, which may have thousands of devices or links.
 const BUS_BYTES_MAX: usize = 4 << 20;
+/// A true bus has a name for nearly every value, and so at least this many bytes. A parsed number takes as many.
+const BYTES_PER_VALUE_MIN: usize = 8;
+/// A parsed bus takes several times the length of the shortest. This is five times the design size of a whole network.
+const BUSES_MAX: usize = 1 << 16;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
@@ -212,15 +217,14 @@ fn buses_in(json: &[u8]) -> Result<Vec<BusStatus>> {
         if !buses.is_empty() {
             rest = rest.trim_ascii().strip_prefix(b",").context("its buses are no list")?;
         }
-        let mut parser =
-            serde_json::Deserializer::from_slice(&rest[..rest.len().min(BUS_BYTES_MAX)]).into_iter();
-        match parser.next().context("its buses are no list")? {
-            Err(error) if error.is_eof() && rest.len() > BUS_BYTES_MAX => {
-                bail!("one of its buses is too long")
-            }
-            bus => buses.push(bus?),
-        }
-        rest = &rest[parser.byte_offset()..];
+        let mut parser = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
+        parser.next().context("its buses are no list")??;
+        let bus = rest.split_off(..parser.byte_offset()).expect("the parser stays within its input");
+        let values = bus.iter().filter(|byte| b",[".contains(byte)).count();
+        ensure!(bus.len() <= BUS_BYTES_MAX, "one of its buses is too long");
+        ensure!(bus.len() >= values * BYTES_PER_VALUE_MIN, "one of its buses has too many values");
+        ensure!(buses.len() < BUSES_MAX, "it has too many buses");
+        buses.push(serde_json::from_slice(bus)?);
     }
     Ok(buses)
 }
@@ -251,13 +255,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it keeps")]
-    fn known_issue_a_false_list_of_buses_takes_several_times_its_length() {
+    fn a_false_list_of_buses_takes_no_more_than_its_length() {
         let applied = r#""session":1,"age_s":0,"is_provisional":false,"is_unproved":false"#;
         let false_bus = bus(&format!(r#","applied":{{{applied},"left_out":[{}0]}}"#, "0,".repeat(100_000)));
         let buses = buses_in(format!("[{false_bus}]").as_bytes()).unwrap_or_default();
         let kept: usize =
             buses.iter().flat_map(|bus| &bus.applied).map(|it| size_of_val(&it.left_out[..])).sum();
         assert!(kept <= false_bus.len(), "it keeps {kept} bytes");
+        let too_many = format!("[{}]", vec![bus(""); BUSES_MAX + 1].join(","));
+        assert_eq!(count(&too_many), Err("it has too many buses".to_owned()));
     }
 }
