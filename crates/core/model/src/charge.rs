@@ -29,6 +29,12 @@ pub struct Charge {
 }
 
 impl Charge {
+    /// What a provisional forecast may count on. It can be used a quarter of an hour after the reading, by when a
+    /// setpoint has taken up to a quarter of the energy, or of the room for it.
+    pub fn ahead(self) -> Self {
+        Self { capacity_mwh: 0.75 * self.capacity_mwh, ..self }
+    }
+
     /// The part of `range` that the battery can keep up. If there is none, the nearest power that it can.
     pub fn narrow(self, range: DeviceRange) -> DeviceRange {
         let full_mw = self.capacity_mwh * 3600.0 / ENDURANCE.as_secs_f64();

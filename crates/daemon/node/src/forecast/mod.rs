@@ -169,7 +169,7 @@ impl Row {
         Ok(Power { p: megawatts("p_kw", Some(self.p_kw))?, q: megawatts("q_kvar", self.q_kvar)? })
     }
 
-    fn range(&self) -> Result<DeviceRange> {
+    fn range(&self, kind: ForecastKind) -> Result<DeviceRange> {
         let bounds = self.p_min_kw.zip(self.p_max_kw);
         if let Some((least, greatest)) = bounds.filter(|(least, greatest)| least > greatest) {
             bail!("p_min_kw {least} is above p_max_kw {greatest}");
@@ -179,7 +179,9 @@ impl Row {
             p_min: megawatts("p_min_kw", self.p_min_kw)?,
             p_max: megawatts("p_max_kw", self.p_max_kw)?,
         };
-        Ok(self.charge()?.map_or(range, |charge| charge.narrow(range)))
+        let charge =
+            self.charge()?.map(|charge| if kind == ForecastKind::Real { charge } else { charge.ahead() });
+        Ok(charge.map_or(range, |charge| charge.narrow(range)))
     }
 }
 
@@ -235,7 +237,7 @@ impl Submission {
             let draft = drafts.get_mut(&row.bus);
             let draft =
                 draft.with_context(|| format!("bus {} is not on this node, or not in `buses`", row.bus));
-            draft.and_then(|draft| draft.add(row)).with_context(|| row_name(index))?;
+            draft.and_then(|draft| draft.add(row, self.kind())).with_context(|| row_name(index))?;
         }
         drafts.into_iter().map(|(bus, draft)| Ok((bus, draft.finish(self)?))).collect()
     }
@@ -279,7 +281,7 @@ impl<'a> Draft<'a> {
         Self { wanted, load: None, phase_loads: Vec::new(), ranges: vec![None; wanted.devices.len()] }
     }
 
-    fn add(&mut self, row: &Row) -> Result<()> {
+    fn add(&mut self, row: &Row, kind: ForecastKind) -> Result<()> {
         let (bus, phases) = (row.bus, self.wanted.phases.as_ref());
         if let Some(phases) = phases.filter(|_| row.device.is_none()) {
             return self.add_phase_load(phases, row);
@@ -292,7 +294,10 @@ impl<'a> Draft<'a> {
         if let Some(device) = row.device {
             let index = self.wanted.devices.iter().position(|&own| own == device);
             let index = index.with_context(|| format!("device {device} is not at bus {bus}"))?;
-            ensure!(self.ranges[index].replace(row.range()?).is_none(), "device {device} has a row already");
+            ensure!(
+                self.ranges[index].replace(row.range(kind)?).is_none(),
+                "device {device} has a row already"
+            );
         } else {
             ensure!(self.load.replace(row.load()?).is_none(), "bus {bus} has a load row already");
         }

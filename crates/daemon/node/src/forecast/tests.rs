@@ -86,6 +86,14 @@ fn a_bad_row_is_named_with_its_value() {
 }
 
 #[test]
+fn a_provisional_forecast_counts_on_less_of_a_reading() {
+    let mut row = Row { p_min_kw: Some(-800.0), p_max_kw: Some(800.0), ..Row::default() };
+    (row.capacity_kwh, row.soc) = (Some(100.0), Some(0.42));
+    let most_kw = |kind| (1e3 * row.range(kind).unwrap().p_max).round();
+    assert_eq!([ForecastKind::Real, ForecastKind::Provisional].map(most_kw), [40.0, 30.0]);
+}
+
+#[test]
 fn a_reading_narrows_the_range_or_is_refused() {
     let range = |reading: &str| {
         let body = format!("bus,device,p_kw,p_min_kw,p_max_kw,capacity_kwh,soc\n5,70,0,-8,8,{reading}\n");

@@ -43,11 +43,10 @@ impl<'a> Meters<'a> {
         self.logbook.flush();
     }
 
-    pub fn add_readings(&self, forecast: &mut Submission) {
+    /// Adds those that were taken as this `session` began.
+    pub fn add_readings(&self, forecast: &mut Submission, session: Session) {
         for row in &mut forecast.rows {
-            if let Some(&charge) =
-                row.device.and_then(|device| self.readings.get(&(forecast.session, device)))
-            {
+            if let Some(&charge) = row.device.and_then(|device| self.readings.get(&(session, device))) {
                 row.set_charge(charge);
             }
         }

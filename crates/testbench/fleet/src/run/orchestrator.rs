@@ -195,7 +195,10 @@ impl<'a> Orchestrator<'a> {
     fn deliver_provisional(&mut self, node: usize, sessions: RangeInclusive<u32>) {
         let (division, until) = (self.division, Instant::now() + DEADLINE);
         for session in sessions.map(Session) {
-            if let Some(forecast) = division.provisional_submission(session, &division.runnable_on()[node]) {
+            if let Some(mut forecast) =
+                division.provisional_submission(session, &division.runnable_on()[node])
+            {
+                self.meters.add_readings(&mut forecast, Session(session.0.max(2) - 1));
                 self.post(node, forecast, unix_micros() as f64 / 1e6, until);
             }
         }
@@ -203,7 +206,7 @@ impl<'a> Orchestrator<'a> {
 
     fn deliver(&mut self, node: usize, session: Session, buses: &[usize], until: Instant) {
         let mut forecast = self.division.submission(session, buses);
-        self.meters.add_readings(&mut forecast);
+        self.meters.add_readings(&mut forecast, session);
         let issued_unix_s = *self.issued.entry(session).or_insert(unix_micros() as f64 / 1e6);
         self.post(node, forecast, issued_unix_s, until);
     }

@@ -8,7 +8,9 @@ use crate::log::HostEvent;
 use feederwide_faults::{ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::Asker;
-use feederwide_model::{BusId, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Resolution, Session};
+use feederwide_model::{
+    BusId, Charge, DeviceTiming, Fingerprint, Forecast, HostId, Instant, Resolution, Session,
+};
 use feederwide_plant::{Meter, Mode, Readings, Registers};
 use feederwide_record::ChargeRow;
 use feederwide_supervisor::{Answer, Cause, Contents, Failure, Request, Writes};
@@ -69,21 +71,22 @@ impl Equipment {
         Some(answer)
     }
 
-    /// Reads the batteries, and narrows their ranges as a node does with the readings in a forecast.
+    /// Reads the batteries, and narrows their ranges as a node does with the readings in a forecast. Returns those too.
     pub fn narrowed(
         &mut self,
         case: &Case,
         bus: usize,
         session: Session,
         queue: &mut EventQueue,
-    ) -> Forecast {
+    ) -> (Forecast, Vec<(usize, Charge)>) {
         let mut forecast = case.forecast_at(session, bus);
-        for (nth, charge) in self.meter.read(queue.now.as_secs_f64(), &forecast) {
+        let charges = Vec::from_iter(self.meter.read(queue.now.as_secs_f64(), &forecast));
+        for &(nth, charge) in &charges {
             forecast.ranges[nth] = charge.narrow(forecast.ranges[nth]);
             let row = ChargeRow { session, device: case.sites()[bus].devices[nth].id, soc: charge.soc };
             queue.log_at_device(bus, HostEvent::Metered(row));
         }
-        forecast
+        (forecast, charges)
     }
 }
 

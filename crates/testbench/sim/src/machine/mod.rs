@@ -206,7 +206,7 @@ impl Machine {
         let (now, issued) = (queue.now, unix_time(queue.now, 0.0));
         for (bus, config) in self.buses.iter_mut().zip(&self.config.buses) {
             let Some(equipment) = &mut bus.equipment else { continue };
-            let forecast = equipment.narrowed(case, bus.index, session, queue);
+            let (forecast, charges) = equipment.narrowed(case, bus.index, session, queue);
             let record = |kind, forecast| {
                 ForecastRecord::new(&config.site, kind, issued, Vec::from_iter(equipment.tree), forecast)
             };
@@ -224,7 +224,10 @@ impl Machine {
                 .for_each(|wait| send(now + wait, &real));
             // The first session has no period before it, so its provisional forecast comes at the last moment.
             let ahead = if session == Session(1) { 1 } else { session.0 + 1 }..=session.0 + 1;
-            for forecast in ahead.filter_map(|number| case.provisional_at(Session(number), bus.index)) {
+            for mut forecast in ahead.filter_map(|number| case.provisional_at(Session(number), bus.index)) {
+                for &(nth, charge) in &charges {
+                    forecast.ranges[nth] = charge.ahead().narrow(forecast.ranges[nth]);
+                }
                 let session = self.faults.number_of(bus.index, forecast.session);
                 send(now, &record(ForecastKind::Provisional, Forecast { session, ..forecast }));
             }

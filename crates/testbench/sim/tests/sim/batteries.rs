@@ -53,6 +53,19 @@ fn lost_disks_lose_no_count_of_the_energy() {
 }
 
 #[test]
+fn a_bus_that_has_only_provisional_forecasts_does_not_overfill_its_batteries() {
+    let case = with_capacities(sunny(20, 4, 8), 0.25).with_persistence_forecasts();
+    let lose = |session| {
+        let keys = format!("session = {session}; who = {{ share = 0.8 }}");
+        script(&keys, "'forecast', delivery = 'never'")
+    };
+    let options = with_script(&String::from_iter((2..=8).map(lose)));
+    checked(&case, &options);
+    let total = batteries(&case, &options);
+    assert!(total.highest_soc <= 0.98 && total.cut_off == 0, "{total:?}");
+}
+
+#[test]
 fn verify_objects_to_charging_a_full_battery() {
     let case = with_small_batteries();
     let mut record = record_of(&case, &Options::default());

@@ -123,10 +123,16 @@ impl Case {
         !self.charges.is_empty()
     }
 
-    /// Narrows a battery's range in a session to what its charge then allows.
+    /// Narrows a battery's range in a session to what its charge then allows, and that in the provisional forecast sent with it.
     pub fn narrow(&mut self, session: Session, device: usize, charge: Charge) {
         let range = &mut self.conditions_mut(session).ranges[device];
         *range = charge.narrow(*range);
+        // The first session has no period before it, so its own provisional forecast has the same reading.
+        let first = if session == Session(1) { session } else { Session(session.0 + 1) };
+        for (_, provisional) in self.provisional.range_mut(first..=Session(session.0 + 1)) {
+            let range = &mut provisional.conditions.ranges[device];
+            *range = charge.ahead().narrow(*range);
+        }
     }
 
     /// Takes the case apart, so that it can be changed and put together again. Its charges, coordinates, switches and
