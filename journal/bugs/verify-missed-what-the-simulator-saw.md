@@ -11,4 +11,4 @@ each added it themselves. A commit after the true deadline was noticed only by `
 prints the breaches, and the overdue commit is among them.
 
 **Test.** `a_breach_that_only_the_simulator_saw_fails_verify_and_heads_the_report`, in `crates/cli/tests/processes/cases.rs`.
-It copies a breach into a record, since the shipped controller makes none on demand.
+It copies a breach into a record, since the shipped controller makes none on demand. `a_breach_ends_the_simulator_with_1` has `sim`'s exit code.

@@ -16,6 +16,7 @@ mod scenario;
 use clap::Parser;
 use feederwide_grid::InputError;
 use feederwided::{exit, output};
+use std::io::ErrorKind::{AlreadyExists, NotADirectory};
 use std::process::ExitCode;
 
 /// The simulator allocates for every datagram, on many threads. `feederwided` keeps the system's leaner allocator.
@@ -34,7 +35,13 @@ fn main() -> ExitCode {
     Cli::parse().command.run().unwrap_or_else(|error| exit::report(&blame(error))).into()
 }
 
-/// An [`InputError`] is the user's without any command having to say so.
+/// An [`InputError`] is the user's without any command having to say so. So is a file where a folder was to be.
 fn blame(error: anyhow::Error) -> anyhow::Error {
-    if error.chain().any(|cause| cause.is::<InputError>()) { exit::bad_input(error) } else { error }
+    let mut kinds = error.chain().filter_map(|cause| cause.downcast_ref().map(std::io::Error::kind));
+    let is_file = kinds.any(|kind| matches!(kind, AlreadyExists | NotADirectory));
+    if is_file || error.chain().any(|cause| cause.is::<InputError>()) {
+        exit::bad_input(error)
+    } else {
+        error
+    }
 }

@@ -7,6 +7,7 @@ use feederwide_grid::planning::HighSun;
 use feederwide_model::{DeviceRange, Session};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Row, Submission};
+use feederwide_provision::PublisherLogin;
 use feederwide_publish::{Batch, Fleet, Outcome, clients_of, histories, over_http, through_broker};
 use std::collections::BTreeSet;
 use std::fs;
@@ -59,6 +60,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<Exit> {
     let fleet = Fleet::read(&args.roster).map_err(bad_input)?;
+    args.broker.as_deref().map(PublisherLogin::read).transpose().map_err(bad_input)?;
     let clients = args.clients(&fleet).map_err(bad_input)?;
     let batches = args.batches(&fleet, &clients).map_err(bad_input)?;
     let issued = batches[0].id.issued_unix_s.unwrap_or_default();

@@ -70,7 +70,11 @@ pub fn run(args: &Args) -> Result<Exit> {
     }
     let each_s = started.elapsed().as_secs_f64() / sessions as f64;
     say!("Simulated in {each_s:.2} s a session. The record is in {}.", out.display())?;
-    Ok(if summary.breaches.is_empty() { Exit::Success } else { Exit::CheckFailed })
+    Ok(exit_of(&summary))
+}
+
+fn exit_of(summary: &Summary) -> Exit {
+    if summary.breaches.is_empty() { Exit::Success } else { Exit::CheckFailed }
 }
 
 fn print(summary: &Summary) -> Result<()> {
@@ -116,4 +120,16 @@ fn print_failover(summary: &Summary, buses: usize) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_breach_ends_the_simulator_with_1() {
+        let breach = r#"{"promise": "recovery", "source": 0, "session": 1, "detail": "a stale iterate"}"#;
+        let broken = Summary { breaches: vec![serde_json::from_str(breach).unwrap()], ..Summary::default() };
+        assert_eq!([&Summary::default(), &broken].map(exit_of), [Exit::Success, Exit::CheckFailed]);
+    }
 }

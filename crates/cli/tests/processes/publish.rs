@@ -124,6 +124,26 @@ fn a_broker_that_restarts_mid_session_does_not_even_cost_that_session() {
     wait_until_applied(&hosts, 2);
 }
 
+/// A broker that is busy with the handshakes of 12,000 hosts is as good as down.
+#[test]
+#[should_panic(expected = "the broker at")]
+fn known_issue_a_broker_that_is_away_for_the_whole_wait_costs_the_session() {
+    let bench = Bench::new(1);
+    let (_broker, hosts) = Broker::provision(&bench, 1, "--links lan");
+    start_all(&hosts);
+    bench.succeed(&to_broker(&bench, 1, "--wait-s 1"));
+}
+
+#[test]
+fn a_wrong_folder_is_bad_input() {
+    let bench = Bench::new(1);
+    bench.succeed("provision case --out bundles");
+    bench.refuses(&to_broker(&bench, 1, ""), "publisher.json");
+    for command in ["sim case --out", "provision case --out", "generate --buses 9 --depth 3"] {
+        bench.exits(&format!("{command} session-1.csv"), 2);
+    }
+}
+
 #[test]
 fn of_two_overlapping_forecasts_the_newer_stays_retained_whichever_is_sent_last() {
     let bench = Bench::new(3);
