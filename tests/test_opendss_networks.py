@@ -214,6 +214,15 @@ def test_a_forecast_whose_loads_could_jump_further_than_the_limits_allow_for_is_
         case.provisional = None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the publisher has no lines, and a node has not the whole forecast")
+def test_known_issue_publish_refuses_loads_that_could_jump_further(circuit, command, tmp_path, capfd):
+    (case := from_opendss(town_with_a_jump(circuit))).write(tmp_path / "case")
+    command("provision", "case", "--out", "bundles", "--broker", "127.0.0.1:1", cwd=tmp_path)
+    case.forecast.assign(q_kvar=2 * case.forecast["q_kvar"]).to_csv(tmp_path / "heavy.csv", index=False)
+    command(*"publish bundles heavy.csv --session 1 --energy-price 80 --loss-price 50 --broker broker --wait-s 0".split(), check=False, cwd=tmp_path)
+    assert "jump_of_kva" in capfd.readouterr().err
+
+
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):
     grounds = [f"new reactor.{bus} bus1={bus}.4 bus2={bus}.0 phases=1 r=1 x=0" for bus in "bc"]
     with pytest.raises(ImportMismatch, match="in full sun"):

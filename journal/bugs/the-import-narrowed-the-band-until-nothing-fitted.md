@@ -9,7 +9,8 @@ and gives each room for the push of those that are left. Of any loads that jump,
 The feeder's widest room is now 0.019 pu, and that at its far end 0.008 pu. If no power flow can size the room, the import is refused.
 
 No room holds for loads of any size, so `buses.csv` keeps the peaks, and reading a forecast refuses loads that could push much further (`case/jumps.rs`). A headroom of 5% alone refused ckt7 with 10% of noise on its loads, so a narrow room is also for any one bus being half as heavy again.
-`publish` and the nodes do not check that: none of them has both the lines and the whole forecast.
+`publish` and the nodes do not check that: none of them has both the lines and the whole forecast. A cap for each bus would fit the roster, but refuses ordinary noise.
+`test_known_issue_publish_refuses_loads_that_could_jump_further` shows that gap.
 
 A jump is now counted up to 0.03 pu outside the band, and not 0.01: a great one that lay 0.012 pu outside held itself up, at 1.079 pu. It costs only as much room as its push exceeds that distance.
 
