@@ -64,7 +64,8 @@ def in_parallel(branches: list[Branch]) -> Branch:
     """They are full as soon as one of them is."""
     first, *others = branches
     for other in others:
-        if abs(other.ratio / first.ratio - 1) > 1e-6 or abs((other.turn_deg - first.turn_deg + 180) % 360 - 180) > 1e-6:
+        turn_deg = (other.turn_deg - first.turn_deg + 180) % 360 - 180
+        if abs(other.ratio / first.ratio - 1) > 1e-6 or abs(turn_deg) > 1e-6 or other.shift_deg != first.shift_deg:
             raise UnsupportedElement(f"{other.name} runs beside a branch of another ratio or phase shift, which is unsupported")
     if not others:
         return first

@@ -199,7 +199,7 @@ class Network:
             bus.shunts.append((element, element.on(bus.keys).shunt * bus.kv**2))
         if branch := bus.branch:
             if abs(branch.ratio.imag @ [voltages[key] for key in branch.parent.keys]).max() > 1e-5:
-                raise UnsupportedElement(f"{branch.element.name} is not a ratio followed by an impedance")
+                raise UnsupportedElement(f"{branch.element.name} is not a ratio followed by an impedance. If others run beside it, put them on the same tap")
             branch.ratio = branch.ratio.real
             if branch.grounding is not None:
                 branch.parent.shunts.append((replace(branch.element, series=0 * branch.element.series), branch.grounding))
