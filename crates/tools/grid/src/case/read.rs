@@ -28,7 +28,9 @@ impl Case {
         let path = folder.join(FORECAST.0);
         case.conditions = case.read_rows(&path)?;
         case.provisional = case.read_provisional(&folder.join(PROVISIONAL))?;
-        case.completed(&path)
+        let case = case.completed(&path)?;
+        case.sessions().try_for_each(|session| case.check_jumps(&path, session, case.conditions(session)))?;
+        Ok(case)
     }
 
     /// The same case with the forecasts in a file like `forecast.csv`. It ends with the last session that has a row.
@@ -121,12 +123,11 @@ impl Case {
         Ok(sessions)
     }
 
-    /// Checks that the rows from `path` cover every device in every session, and that the limits allow for their loads.
+    /// Checks that the rows from `path` cover every device in every session.
     fn completed(mut self, path: &Path) -> Result<Self, InputError> {
         for (session, conditions) in self.sessions().zip(&mut self.conditions) {
             complete(conditions, &self.network, |_| true).map_err(lacks_row(path, session))?;
         }
-        self.sessions().try_for_each(|session| self.check_jumps(path, session, self.conditions(session)))?;
         Ok(self)
     }
 }
