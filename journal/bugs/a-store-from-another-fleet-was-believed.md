@@ -10,8 +10,11 @@ A store keeps the number of the node that made it, and a node of another fleet s
 
 **A bus that is moved into the centre's shard** (A8) could let a session be committed twice: the restarted centre no longer asked that bus whether it had taken the decision. Buses are moved by
 provisioning anew. That now restarts every controller of the tree, and a tree without a survivor never commits a forecast from before its boots.
-What remains is to remove a bus and add it on another host, in two changes within one session, which the procedure for changes forbids.
+
+**A bus that is removed, and added again on the centre's host,** did the same within one fleet (the rest of A8, X8 and K28). A tree's fingerprint now covers which neighbours share a home, so the forecast
+names only the old tree, and the new one can neither commit nor close that session. A reload restarts a controller whose neighbour has entered or left its shard.
 
 **Cost.** A table in the store. Provisioning anew needs a restart of each node, which starts with an empty store.
 
 **Tests.** `the_store_of_another_fleet_is_set_aside` and `a_bundle_of_another_fleet_is_not_reloaded` in the node, and `each_fleet_has_a_number_of_its_own`.
+`switching::a_bus_that_comes_back_on_the_centres_host_does_not_let_it_decide_again` in the controller, and `hosts::a_tree_commits_after_a_bus_has_come_back_on_its_neighbours_host` in the simulator.

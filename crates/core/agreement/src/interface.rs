@@ -21,7 +21,7 @@ pub trait Payload {
 pub struct Boot<P: Payload> {
     /// This bus.
     pub bus: BusId,
-    /// Of its own line, neighbours and devices.
+    /// Of its own line, neighbours and devices, and of `same_shard`.
     pub site: Fingerprint,
     /// What its votes are proved for: the site, and whatever else must stay the same for them to be applied.
     pub footing: Fingerprint,
@@ -29,8 +29,7 @@ pub struct Boot<P: Payload> {
     pub was_ever_rewired: bool,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
-    /// Those of them that are in this bus's shard. They must have been so for its former incarnations too, in any
-    /// session that is still open.
+    /// Those of them that are in this bus's shard.
     pub same_shard: Vec<BusId>,
     /// The records that could be read from the disk. They may be old, and any may be missing.
     pub saved: Vec<Record<P::Summary, P::Setpoints, P::Obstacle>>,

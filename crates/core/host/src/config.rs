@@ -65,12 +65,20 @@ impl<T: Tap> Host<T> {
     /// The others carry on, with their setpoints.
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
         let Config { settings, mut buses, adjacent, failover } = config;
+        let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
+            BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
+        };
+        let homes = [homes(&mut self.buses.iter().map(|bus| &bus.config)), homes(&mut buses.iter())];
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
         for config in buses {
+            let has_same_shard = config.site.neighbours.iter().all(|other| {
+                let [was_in, is_in] = homes.each_ref().map(|homes| homes.get(other) == Some(&config.home));
+                was_in == is_in
+            });
             let bus = match former.remove(&config.site.bus) {
-                Some(bus) => bus.reconfigured(config, settings == self.settings),
+                Some(bus) => bus.reconfigured(config, has_same_shard && settings == self.settings),
                 None => Bus::new(config, BTreeMap::new()),
             };
             self.buses.push(bus);

@@ -1,6 +1,6 @@
 //! Names one version of one tree.
 
-use crate::Site;
+use crate::{BusId, Site};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -30,15 +30,33 @@ impl Fingerprint {
         Self(hash(site) << MEMBER_BITS | low_bits(hash(&site.bus), MEMBER_BITS))
     }
 
+    /// The same, with those of its neighbours that are `in_shard` with it. A restarted centre does not ask such buses what
+    /// became of its decision, so a tree in which they differ must be another version.
+    pub fn of_hosted(site: &Site, in_shard: impl Fn(BusId) -> bool) -> Self {
+        let inner_links = site.neighbours.iter().filter(|&&other| in_shard(other));
+        inner_links
+            .map(|other| Self(hash(&(site.bus, other)) << MEMBER_BITS))
+            .fold(Self::of(site), Self::plus)
+    }
+
     /// Whether both are of the same buses, whatever their lines and devices.
     pub fn has_buses_of(self, other: Self) -> bool {
         low_bits(self.0 ^ other.0, MEMBER_BITS) == 0
     }
 
-    /// Of the whole tree of each of these sites. A site that no source feeds through the others has none.
+    /// Of the whole tree of each of these sites, if each has a host of its own.
     pub fn of_trees(sites: &[Site]) -> Vec<Option<Self>> {
+        Self::of_hosted_trees(sites, |place| place)
+    }
+
+    /// The same, given the home of the site at each place. A site that no source feeds through the others has none.
+    pub fn of_hosted_trees<H: Eq>(sites: &[Site], home_of: impl Fn(usize) -> H) -> Vec<Option<Self>> {
         let places: BTreeMap<_, _> =
             sites.iter().enumerate().map(|(place, site)| (site.bus, place)).collect();
+        let own = |&place: &usize| {
+            let in_shard = |other| places.get(&other).is_some_and(|&other| home_of(other) == home_of(place));
+            Self::of_hosted(&sites[place], in_shard)
+        };
         let mut trees = vec![None; sites.len()];
         for source in (0..sites.len()).filter(|&place| sites[place].line.is_none()) {
             let (mut members, mut pending) = (Vec::new(), vec![source]);
@@ -49,7 +67,7 @@ impl Fingerprint {
                 pending.extend(children.filter(|&&child| is_fed(&sites[child])));
                 members.push(place);
             }
-            let tree = members.iter().map(|&place| Self::of(&sites[place])).reduce(Self::plus);
+            let tree = members.iter().map(own).reduce(Self::plus);
             members.into_iter().for_each(|place| trees[place] = tree);
         }
         trees

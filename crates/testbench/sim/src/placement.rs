@@ -102,7 +102,7 @@ impl<'a> Placement<'a> {
         }
         let saved_iterates = sites.iter().map(|_| SavedIterates::default()).collect();
         let scheduled_faults = options.scheduled_faults(case)?;
-        let trees = Fingerprint::of_trees(sites);
+        let trees = Fingerprint::of_hosted_trees(sites, |bus| seats[bus][0].host);
         Ok(Self { case, options, seats, scheduled_faults, saved_iterates, trees, machines })
     }
 

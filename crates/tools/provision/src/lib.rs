@@ -92,12 +92,12 @@ impl<'a> Division<'a> {
         Ok(Self {
             case,
             hosts,
+            trees: Fingerprint::of_hosted_trees(case.sites(), |bus| host_of[bus]),
             host_of,
             runnable_on: buses_of.clone(),
             buses_of,
             groups: Vec::new(),
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
-            trees: Fingerprint::of_trees(case.sites()),
         })
     }
 

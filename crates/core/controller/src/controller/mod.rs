@@ -130,7 +130,7 @@ impl Controller {
         let is_advice = is_advisory && site.equipment().next().is_some();
         let boot = Boot {
             bus: site.bus,
-            site: Fingerprint::of(&site),
+            site: Fingerprint::of_hosted(&site, |other| same_shard.contains(&other)),
             footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
             was_ever_rewired,
             neighbours: site.neighbours.clone(),

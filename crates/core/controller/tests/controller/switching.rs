@@ -3,6 +3,7 @@
 use crate::feeder::{BUSES, Feeder};
 use feederwide_controller::{EventKind, Forecasts, Key, Phase, Slot};
 use feederwide_model::{BusId, Fingerprint, Session};
+use std::ops::Range;
 
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
 const REWIRED: [(usize, &[u64]); 3] = [(3, &[2]), (4, &[0, 5]), (0, &[1, 4])];
@@ -92,6 +93,40 @@ fn a_change_in_the_middle_of_a_session_never_has_it_committed_twice() {
             assert!(feeder.commits(3), "{order:?} {gap_ms} {start_ms}");
         }
     }
+}
+
+/// Bus 1 takes the centre's decision unheard. It is then removed, and added again on the centre's host.
+#[test]
+fn a_bus_that_comes_back_on_the_centres_host_does_not_let_it_decide_again() {
+    let host = |feeder: &mut Feeder, shard: Range<usize>| {
+        for bus in shard.clone() {
+            feeder.buses[bus].config.same_shard = shard.clone().map(|other| BusId(other as u64)).collect();
+            feeder.restart(bus);
+        }
+        feeder.run(1.0);
+        feeder.status(0).tree.map(|tree| vec![tree])
+    };
+    let mut feeder = Feeder::after(0);
+    feeder.named_trees = host(&mut feeder, 2..BUSES);
+    assert!(feeder.commits(1));
+    feeder.offer(2, 0..BUSES);
+    while feeder.reported(2, EventKind::Converged, 2).is_none() {
+        feeder.run(0.001);
+    }
+    feeder.buses[1].muted = true;
+    feeder.run(1.0);
+    assert_eq!(feeder.reporters(EventKind::Release, 2), [1]);
+    feeder.buses[1].muted = false;
+    feeder.buses[1].disk.clear();
+    let new_trees = host(&mut feeder, 1..BUSES);
+    feeder.offer(2, [1]);
+    feeder.run(70.0);
+    assert_eq!(feeder.reporters(EventKind::Release, 2), [1], "it was decided again");
+    assert_eq!(feeder.reporters(EventKind::Failed, 2), []);
+    feeder.named_trees = new_trees;
+    assert!(feeder.commits(3));
+    feeder.run(70.0);
+    assert_eq!(feeder.reporters(EventKind::Failed, 2), []);
 }
 
 fn assert_neighbours_agree(feeder: &Feeder) {

@@ -46,7 +46,7 @@ pub struct Fleet {
     /// As `change` notes it in the bundles.
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
     /// By bus index.
-    homes: Vec<usize>,
+    pub homes: Vec<usize>,
     pub machines: Vec<Machine>,
     /// With their buses' indices, and the sessions whose setpoints they hold.
     devices: BTreeMap<DeviceId, (usize, Registers, Option<Session>)>,
@@ -173,7 +173,7 @@ impl Fleet {
     }
 
     pub fn publish(&mut self, session: u32, issued: UnixTime) {
-        let trees = Fingerprint::of_trees(self.case.sites());
+        let trees = Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus]);
         for machine in 0..self.machines.len() {
             let now = self.clocks(machine);
             let (Machine { config, host: Some(host), wall_lag_s, .. }, mut out) =

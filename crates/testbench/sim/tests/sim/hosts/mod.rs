@@ -459,6 +459,20 @@ fn a_removed_device_is_waited_out_by_a_host_that_has_lost_its_disk() {
     assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(2)], vec![None]));
 }
 
+/// It was removed and added again, and no host got the bundle in between. So the sites of its neighbours are the same.
+#[test]
+fn a_tree_commits_after_a_bus_has_come_back_on_its_neighbours_host() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 2], false);
+    fleet.run_session(1);
+    fleet.homes[1] = 1;
+    for machine in 0..3 {
+        fleet.reload(machine, fleet.config(machine, false));
+    }
+    fleet.run_for(30);
+    fleet.run_session(2);
+    assert_eq!(fleet.held(0..4), [Some(2)]);
+}
+
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
 fn remove_a_battery(has_standbys: bool) -> Fleet {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
