@@ -18,7 +18,7 @@
 //! an answer, it is never passed back to the side that it came from.
 
 use crate::Outcomes;
-use feederwide_model::{Fingerprint, Instant, SessionId, UnixTime};
+use feederwide_model::{Fingerprint, Instant, Session, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
 /// One side's answer to a bus that is catching up.
@@ -79,9 +79,18 @@ pub(crate) struct Watermark {
 
 impl Watermark {
     /// From the votes on the bus's own disk, and every neighbour's answer.
-    pub fn new(saved_vote: SessionId, replies: &[RecoveryReply], border: SessionId) -> Self {
+    ///
+    /// After a change of the network the answers may rule out no session. But no former incarnation has voted in one that
+    /// was issued after the bus `booted`, unless a vote gives the lie to the clocks.
+    pub fn new(
+        saved_vote: SessionId,
+        replies: &[RecoveryReply],
+        border: SessionId,
+        booted: UnixTime,
+    ) -> Self {
         let RecoveryReply { voted, seen_vote, unknown_up_to, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
+        let voted = voted.min(seen_vote.max(SessionId::new(booted, Session(0))));
         let unrecalled =
             replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
         Self {
@@ -98,7 +107,7 @@ impl Watermark {
         self.unknown_up_to.get_or_insert(SessionId(session.0.saturating_sub(1)));
     }
 
-    /// Notes that the tree has changed during `session`. A survivor may now join, and tell an age or an older boot. It
+    /// Notes that the tree has got other buses during `session`. A survivor may now join, and tell an age or an older boot. It
     /// has not said whether this bus voted in the sessions that the answers cannot speak for, and the disks prove nothing.
     pub fn note_change(&mut self, session: SessionId) {
         self.voted = self.voted.max(self.unknown_up_to.unwrap_or(session));

@@ -72,7 +72,7 @@ impl<P: Payload> Agreement<P> {
         }
         let border = self.peers.iter().map(Peer::border_watermark).max().unwrap_or_default();
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
-        let watermark = Watermark::new(self.votes.session(), &replies, border);
+        let watermark = Watermark::new(self.votes.session(), &replies, border, booted);
         self.watermark = Some(watermark);
         let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
         self.switch.doubt(foreign.fold(self.outcomes.committed(), SessionId::max));

@@ -247,7 +247,7 @@ impl<P: Payload> Agreement<P> {
         self.peers[port].oldest_boot = told.into_iter().chain(versions.oldest_boot).min();
         if side != before.side {
             self.view = self.view.minus(before.side).plus(side);
-            if let Some(watermark) = &mut self.watermark {
+            if let Some(watermark) = self.watermark.as_mut().filter(|_| !side.has_buses_of(before.side)) {
                 watermark.note_change(self.session);
             }
             self.votes.note(Change::Own);

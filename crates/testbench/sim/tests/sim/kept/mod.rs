@@ -33,16 +33,26 @@ fn assert_recovers(name: &str, options: Options) {
     assert_eq!(checked(&case, &options).last().unwrap().outcome, Verdict::Applied);
 }
 
-/// One seed in 50 shows it.
+/// One seed in 50 used to show it.
 #[test]
-#[should_panic(expected = "have restarted since it began")]
-fn known_issue_a_session_is_written_off_while_a_tree_without_a_commit_is_joining() {
+fn no_session_is_written_off_while_a_tree_without_a_commit_is_joining() {
     for seed in 0..1000 {
         let options =
             Options { period: Duration::from_secs(2), links: Profile::Bursty, seed, ..Options::default() };
         let (case, options) = read("joining-a-changed-tree", options);
         assert_eq!(crate::unchecked(&case, &options).1.sessions.last().unwrap().reason, None);
     }
+}
+
+#[test]
+fn a_session_that_only_a_joining_bus_had_is_reported_after_a_change() {
+    let options = Options {
+        period: Duration::from_secs(20),
+        links: Profile::Radio,
+        seed: 43002414,
+        ..Options::default()
+    };
+    assert_recovers("only-a-joining-bus-had-it", options);
 }
 
 #[test]
