@@ -1,12 +1,20 @@
 # A moved bus reported another tree's failure
 
-X23, and half of K47. A bus applied a session, was moved to another tree, and lost its disk. It then reported that session as failed, because its new tree had failed it.
+X23 and K47. A bus applied a session, was moved to another tree, and lost its disk. It then reported that session as failed, because its new tree had failed it.
+A moved bus that had its disk never reported a forecast for the old network, if that came after the change.
 
-**Cause.** A bus with an empty disk takes its neighbours' word for where it has been.
+**Cause.** A bus with an empty disk takes its neighbours' word for where it has been. And they can tell no moved bus anything of its old tree.
 
 **Fix.** If the forecast is older than its boot, such a bus compares the buses of the tree that it sees with those of the trees that the session was for. If they differ it reports `in_doubt`.
-It waits until it has caught up and can tell, unless a neighbour is down. If the session had ended before its boot, only its status shows the doubt: in the log, that was doubt without a vote in strained seed 54000015.
+If the session had ended before its boot, only its status shows the doubt: in the log, that was doubt without a vote in strained seed 54000015. The first form of this fix had four holes:
 
-**Left.** With a neighbour down, or after a second restart, it still believes its neighbours. Waiting for ever would cost every wiped bus its report whenever a neighbour is down.
+- After a second restart the bus believed what it had saved of its neighbours' words. Now only a vote on its disk tells it where it has been.
+- With a neighbour down it could not see its tree, and believed the others. Now it waits.
+- Without the forecast it went by its neighbours' version, which may be the new one already. Now the tree of their last commit or vote must fit too, and if there is none it says nothing.
+- It changed its mind at the new tree's first commit. Now it goes by what it heard first.
 
-**Tests.** `switching::a_bus_that_is_moved_and_loses_its_disk_does_not_report_its_new_trees_failure` in the controller, and `known_issue_a_moved_bus_...` beside it.
+A bus that has once seen the session's own tree keeps to that. Without this rule, a later change gave doubt without a vote in seed 72000248.
+
+**Cost.** A bus without a saved vote reports a session from before its boot only once all its neighbours have answered. The survivors report it in time.
+
+**Tests.** Those in the controller's `switching` that have `moved` in their names. `a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed` tries 64 combinations.

@@ -76,8 +76,14 @@ struct Entry<O> {
     passed_over: bool,
     /// Whether a namesake may be committed, so that `failed` would be untrue of its number.
     has_namesake: bool,
-    /// Whether the bus may have been in another tree then, and has no disk to tell. That one may have committed it.
+    /// Whether the bus may have been in another tree then, and cannot tell whether that one has committed it.
     may_be_foreign: bool,
+    /// Whether it has seen the session's own tree around it, which no later change takes back.
+    is_native: bool,
+    /// For a bus with neither its disk nor the forecast: the version that it first heard of.
+    first_version: Option<Fingerprint>,
+    /// Likewise the [last tree](Past::last_tree), if there was one when it caught up.
+    former_tree: Option<Option<Fingerprint>>,
 }
 
 impl<O: Copy> Entry<O> {
@@ -95,6 +101,9 @@ impl<O: Copy> Entry<O> {
             passed_over: false,
             has_namesake: false,
             may_be_foreign: false,
+            is_native: false,
+            first_version: None,
+            former_tree: None,
         }
     }
 
@@ -121,6 +130,35 @@ impl<O: Copy> Entry<O> {
 
     fn may_be_committed_elsewhere(&self) -> bool {
         self.has_namesake || self.may_be_foreign
+    }
+
+    /// Whether the tree that the bus sees has other buses than any that the session was for. Without the forecast it goes by
+    /// the version that it first heard of. Its neighbours may have moved on by then, so their last commit or vote must fit too.
+    fn is_for_other_buses(&self, view: Fingerprint) -> bool {
+        let fits = |tree: Fingerprint| view.has_buses_of(tree);
+        if self.trees.is_empty() {
+            !(self.first_version.is_none_or(fits) && self.former_tree.flatten().is_some_and(fits))
+        } else {
+            !self.trees.iter().copied().any(fits)
+        }
+    }
+
+    /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
+    fn review_tree(&mut self, past: Past, is_fresh: bool) -> bool {
+        let is_forgotten = past.was_blank && !is_fresh;
+        if is_forgotten && self.trees.is_empty() {
+            self.first_version = self.first_version.or(past.version);
+            self.former_tree = self.former_tree.or(past.view.map(|_| past.last_tree));
+        }
+        // The neighbours of a moved bus can tell it nothing of its old tree.
+        let is_unanswered = self.part == Part::Unknown && self.failed.is_none() && !self.passed_over;
+        let is_stranded = past.is_moved && !is_fresh && self.has_forecast() && is_unanswered;
+        if is_forgotten || is_stranded {
+            let mut seen = past.view.into_iter().chain(past.saved_view.filter(|_| !self.trees.is_empty()));
+            self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
+        }
+        self.may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;
+        is_forgotten && self.forecast < Forecast::OnRecord && past.view.is_none() && !self.is_native
     }
 
     fn ends_at(&self) -> Instant {
@@ -172,15 +210,7 @@ impl<O: Copy> Entry<O> {
         self.review_part(now, *known, issued);
         self.has_namesake |=
             [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
-        let is_forgotten = past.was_blank && !calendar.is_fresh(issued.unwrap_or(session.issued()), now);
-        let named = if self.trees.is_empty() { past.version.as_slice() } else { &self.trees };
-        let is_other =
-            |view: Fingerprint| !named.is_empty() && !named.iter().any(|&tree| view.has_buses_of(tree));
-        self.may_be_foreign = is_forgotten && past.view.is_some_and(is_other);
-        // Only the whole tree's fingerprint tells, so the bus waits for that unless a neighbour is down.
-        let awaits_view = is_forgotten
-            && self.forecast < Forecast::OnRecord
-            && !blocker.is_some_and(|why| why.is_silence());
+        let awaits_view = self.review_tree(past, calendar.is_fresh(issued.unwrap_or(session.issued()), now));
         if (self.part == Part::Unknown || awaits_view) && past.watermark.is_none() && past.sole.is_none() {
             return true;
         }
@@ -188,9 +218,12 @@ impl<O: Copy> Entry<O> {
             (self.deadline, self.blocker) = (Deadline::Passed, blocker);
         }
         let failure = self.failure(past.covers(session, issued));
-        // It owes no word on another tree's session that had ended before its boot.
+        // It owes no word on another tree's session that had ended before its boot, nor on a rumour that names no tree.
+        let is_rumour = self.trees.is_empty() && self.former_tree.flatten().is_none();
         let had_ended = calendar.booted.is_some_and(|booted| booted - session.issued() >= DEADLINE);
-        let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| !(self.may_be_foreign && had_ended));
+        let doubt_due = self
+            .doubt_due(past.sole.is_some())
+            .filter(|_| !(self.may_be_foreign && (had_ended || is_rumour)));
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));
         }

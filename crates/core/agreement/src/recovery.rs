@@ -177,8 +177,14 @@ pub(crate) struct Past {
     pub oldest_boot: Option<UnixTime>,
     /// The tree as the bus sees it, if it has heard of every boot in that.
     pub surveyed: Option<Fingerprint>,
-    /// Whether its disk did not tell which tree it had been in.
+    /// Whether its disk had no vote to tell which tree it had been in.
     pub was_blank: bool,
+    /// Before its first commit: the last tree that it or a former incarnation saw, unless its neighbours are of another.
+    pub saved_view: Option<Fingerprint>,
+    /// Whether a neighbour has last voted or committed with other buses than it has.
+    pub is_moved: bool,
+    /// The tree of the newest commit or vote that it or a neighbour knows of.
+    pub last_tree: Option<Fingerprint>,
     /// The tree as it sees it once it has caught up, and the version that the current session belongs to.
     pub view: Option<Fingerprint>,
     pub version: Option<Fingerprint>,

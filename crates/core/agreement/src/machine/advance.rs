@@ -302,6 +302,9 @@ impl<P: Payload> Agreement<P> {
         Past {
             watermark: self.watermark,
             was_blank: self.was_blank,
+            saved_view: self.saved_view(),
+            is_moved: self.is_moved(),
+            last_tree: self.last_tree().or(self.peers.iter().find_map(|peer| peer.versions.commit)),
             view: self.view(),
             version: self.version,
             sole: self.sole,

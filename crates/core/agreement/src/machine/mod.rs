@@ -46,7 +46,7 @@ pub struct Agreement<P: Payload> {
     calendar: Calendar,
     /// The newest session that the bus heard of before it first knew the tree's time.
     heard_undated: SessionId,
-    /// Whether the disk did not tell which tree the bus had been in.
+    /// Whether the disk had no vote, so that all it says of the trees that the bus has been in may be hearsay.
     was_blank: bool,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
@@ -134,7 +134,7 @@ impl<P: Payload> Agreement<P> {
             machine: None,
             calendar: Calendar::new(Clocks::default(), now),
             heard_undated: SessionId(0),
-            was_blank: commit_record.tree.is_none() && votes.latest().is_none(),
+            was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
             watermark: None,
             sole: None,
             session: SessionId(0),

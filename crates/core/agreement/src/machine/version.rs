@@ -76,9 +76,23 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// The tree of the newest commit, and before the first, that of the newest vote.
-    fn last_tree(&self) -> Option<Fingerprint> {
+    pub(super) fn last_tree(&self) -> Option<Fingerprint> {
         let committed = self.commit_record.commit.and(self.commit_record.tree);
         committed.or(self.votes.latest().map(|vote| vote.tree))
+    }
+
+    /// Before its first commit: the tree that the bus last saw for itself, if its version has the same buses.
+    pub(super) fn saved_view(&self) -> Option<Fingerprint> {
+        let CommitRecord { commit, tree, .. } = self.commit_record;
+        tree.filter(|&tree| {
+            commit.is_none() && self.version.is_some_and(|version| version.has_buses_of(tree))
+        })
+    }
+
+    /// Whether a neighbour's last commit or vote was among other buses than this bus's.
+    pub(super) fn is_moved(&self) -> bool {
+        let mut theirs = self.peers.iter().filter_map(|peer| peer.versions.commit);
+        self.last_tree().is_some_and(|own| theirs.any(|theirs| !own.has_buses_of(theirs)))
     }
 
     /// Whether a neighbour was in this bus's tree then, as far as either knows.

@@ -139,11 +139,17 @@ fn assert_neighbours_agree(feeder: &Feeder) {
 
 /// Makes two trees of the chain, with buses 0 to 2 and 3 to 5. Then bus 2 is to be moved, and fed from bus 5.
 fn two_trees() -> Feeder {
+    let mut feeder = two_trees_without_a_commit();
+    assert!(feeder.commits(1));
+    feeder
+}
+
+fn two_trees_without_a_commit() -> Feeder {
     let mut feeder = Feeder::after(0);
     let source = &mut feeder.buses[3].config.site;
     (source.line, source.v_min_pu, source.v_max_pu) = (None, 1.0, 1.0);
     switch(&mut feeder, &[(2, &[1]), (3, &[4])]);
-    assert!(feeder.commits(1));
+    feeder.run(1.0);
     feeder
 }
 
@@ -182,8 +188,7 @@ fn a_bus_that_is_moved_and_loses_its_disk_does_not_report_its_new_trees_failure(
 }
 
 #[test]
-#[should_panic(expected = "its old tree has applied")]
-fn known_issue_a_moved_bus_without_a_disk_believes_its_new_tree_after_a_second_restart() {
+fn a_moved_bus_without_a_disk_does_not_believe_its_new_tree_after_a_second_restart() {
     let mut feeder = two_trees();
     feeder.offer_to_all_but(2, 3);
     feeder.run(70.0);
@@ -196,8 +201,7 @@ fn known_issue_a_moved_bus_without_a_disk_believes_its_new_tree_after_a_second_r
 }
 
 #[test]
-#[should_panic(expected = "never reports")]
-fn known_issue_a_moved_bus_is_silent_about_an_earlier_forecast_that_it_gets_after_the_change() {
+fn a_moved_bus_reports_an_earlier_forecast_that_it_gets_after_the_change() {
     let mut feeder = two_trees();
     let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
     feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
@@ -208,6 +212,41 @@ fn known_issue_a_moved_bus_is_silent_about_an_earlier_forecast_that_it_gets_afte
     feeder.run(130.0);
     let kinds = [EventKind::Failed, EventKind::InDoubt];
     assert!(kinds.iter().any(|&kind| feeder.reported(2, kind, 2).is_some()), "it never reports the session");
+}
+
+/// Bus 2 is moved and loses its disk, and bus 1 may come with it, but be down. Some of the new tree had the forecast.
+#[test]
+fn a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed() {
+    for bits in 0..1 << 5 {
+        let case @ [has_forecast, has_follower, restarts, is_first, is_late] =
+            std::array::from_fn(|bit| bits & 1 << bit != 0);
+        for given in [3..4, 4..6] {
+            let mut feeder = if is_first { two_trees_without_a_commit() } else { two_trees() };
+            let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+            feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+            feeder.offer(2, (0..3).chain(given.clone()));
+            feeder.run(if is_late { 70.0 } else { 2.0 });
+            assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
+            feeder.buses[1].muted = has_follower;
+            feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
+            if has_follower {
+                switch(&mut feeder, &[(0, &[]), (1, &[2]), (2, &[5, 1]), (5, &[4, 2])]);
+            } else {
+                switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+            }
+            feeder.run(5.0);
+            if restarts {
+                feeder.restart(2);
+            }
+            feeder.run(70.0);
+            feeder.buses[1].muted = false;
+            feeder.run(10.0);
+            feeder.named_trees = None;
+            assert!(feeder.commits(3));
+            feeder.run(70.0);
+            assert!(feeder.reported(2, EventKind::Failed, 2).is_none(), "{case:?} {given:?}");
+        }
+    }
 }
 
 #[test]
