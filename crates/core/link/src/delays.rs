@@ -32,6 +32,12 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 const NOTABLE_JUMP_MS: i32 = 1000;
 /// The moving averages weigh about this many samples.
 const MEMORY: u32 = 128;
+/// A datagram with more excess than this is slow.
+const SLOW_MS: i32 = 200;
+/// Congestion passes sooner, and will come again. A longer spell of slow datagrams is an outage, which says nothing of
+/// what the link does afterwards, unless there has been another within the second span.
+const LONGEST_CONGESTION: Duration = Duration::from_secs(10);
+const OUTAGES_RECUR_WITHIN: Duration = Duration::from_secs(600);
 
 /// A clock's reading, or the difference of two clocks' readings, in wrapping milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,12 +89,25 @@ pub(crate) struct Delays {
     sample_count: usize,
     short_excess: Moments,
     urgent_excess: Moments,
+    spell: Option<Spell>,
+    /// When the last outage ended in which urgent news was timed.
+    outage_ended: Option<Instant>,
     /// What the neighbour last said, and the sequence number that brought it.
     outbound: (Report, u64),
     /// The least lag last told to the neighbour, and when.
     told: Option<(Stamp, Instant)>,
     /// Whether a clock has jumped by more than drift can explain.
     pub has_seen_jump: bool,
+}
+
+/// A time in which every datagram has been slow.
+#[derive(Clone, Copy, Debug)]
+struct Spell {
+    began: Instant,
+    lasted: Duration,
+    /// As they were before it.
+    least_lag: Stamp,
+    urgent_excess: Moments,
 }
 
 impl Delays {
@@ -102,6 +121,8 @@ impl Delays {
             sample_count: 0,
             short_excess: Moments::default(),
             urgent_excess: Moments::default(),
+            spell: None,
+            outage_ended: None,
             outbound: (assumed, 0),
             told: None,
             has_seen_jump: false,
@@ -112,6 +133,7 @@ impl Delays {
     pub fn observe(&mut self, sent: Stamp, copies: u8, now: Instant) -> Duration {
         let lag = Stamp::at(now).lag_behind(sent);
         self.track_least(lag, now);
+        self.track_spell(lag, now);
         let excess = Duration::from_millis(lag.ms_above(self.least_lag()).max(0).unsigned_abs().into());
         if copies <= LONGEST_SAMPLED_TRAIN {
             self.samples_ms[self.sample_count % SAMPLES] = sample_ms(excess) * u16::from(copies);
@@ -133,7 +155,22 @@ impl Delays {
         self.least_lags[0] = self.least_lags[0].least(lag);
         if self.has_clock_jumped() {
             self.has_seen_jump |= self.round_trip_ms() < -NOTABLE_JUMP_MS;
-            self.least_lags = [lag; 2];
+            (self.least_lags, self.spell) = ([lag; 2], None);
+        }
+    }
+
+    /// Forgets the timings of an outage once it is over. They would otherwise inflate the variance for many sessions.
+    fn track_spell(&mut self, lag: Stamp, now: Instant) {
+        let (least_lag, urgent_excess) = (self.least_lag(), self.urgent_excess);
+        let spell = self.spell.take();
+        let spell = spell.unwrap_or(Spell { began: now, lasted: Duration::ZERO, least_lag, urgent_excess });
+        if lag.ms_above(spell.least_lag) > SLOW_MS {
+            self.spell = Some(Spell { lasted: now - spell.began, ..spell });
+        } else if spell.lasted > LONGEST_CONGESTION && spell.urgent_excess != urgent_excess {
+            let before = self.outage_ended.replace(now);
+            if before.is_none_or(|ended| spell.began - ended > OUTAGES_RECUR_WITHIN) {
+                self.urgent_excess = spell.urgent_excess;
+            }
         }
     }
 
@@ -216,7 +253,7 @@ fn sample_ms(excess: Duration) -> u16 {
 }
 
 /// A mean and variance: plain at first, then exponentially weighted.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Moments {
     count: u32,
     mean_ms: f32,
@@ -229,5 +266,28 @@ impl Moments {
         let (weight, deviation) = (1.0 / self.count as f32, f32::from(sample_ms) - self.mean_ms);
         self.mean_ms += weight * deviation;
         self.variance_ms2 = (1.0 - weight) * (self.variance_ms2 + weight * deviation * deviation);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Times urgent news once a second, with two spells in which it is 2 s late. Returns whether those are forgotten.
+    fn forgets(spell_s: u64, apart_s: u64) -> bool {
+        let mut delays = Delays::new(Stamp(0), Stamp(0), Instant::default());
+        for second in 0..20 + apart_s + spell_s {
+            let is_slow = [10, 10 + apart_s].iter().any(|&from| (from..from + spell_s).contains(&second));
+            let at = |second| Instant::default() + Duration::from_secs(second);
+            let now = at(second);
+            let excess = delays.observe(Stamp::at(at(second - 2 * u64::from(is_slow))), 1, now);
+            delays.observe_one_way_delay(excess);
+        }
+        delays.one_way_delay().variance_s2 == 0.0
+    }
+
+    #[test]
+    fn only_a_lone_outage_is_forgotten() {
+        assert_eq!([forgets(30, 1000), forgets(30, 100), forgets(5, 1000)], [true, false, false]);
     }
 }

@@ -140,8 +140,7 @@ fn known_issue_a_session_that_only_joining_buses_knew_of_is_not_reported_in_time
 }
 
 #[test]
-#[should_panic(expected = "gave up early")]
-fn known_issue_one_slow_commit_costs_a_deep_tree_its_next_session() {
+fn one_slow_commit_does_not_cost_a_deep_tree_its_next_session() {
     let recipe = Recipe {
         buses: 200,
         depth: 199,
