@@ -15,6 +15,10 @@ If the session had ended before its boot, only its status shows the doubt: in th
 
 A bus that has once seen the session's own tree keeps to that. Without this rule, a later change gave doubt without a vote in seed 72000248.
 
+**Setpoints.** The guarantees used to assume that no moved bus loses its disk. The model check now has that case, and it keeps promises 1 and 2. Such a bus logs its release under its new neighbours' commit,
+since it cannot tell whether it was one of the voters. If *every* bus of the new tree has lost its commit, none releases or shows `local_control`, and so the procedure keeps the real switch open.
+
 **Cost.** A bus without a saved vote reports a session from before its boot only once all its neighbours have answered. The survivors report it in time.
 
 **Tests.** Those in the controller's `switching` that have `moved` in their names. `a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed` tries 64 combinations.
+The search `change_that_moves_a_bus_and_a_lost_disk`, and two deep ones with the deadline.

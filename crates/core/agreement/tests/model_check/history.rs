@@ -84,6 +84,13 @@ impl History {
                 }
             }
             Event::Decided(commit) => self.act_on(scenario, bus, commit),
+            // A moved bus must release anyway. Without its disk, it does so for the commit of its new neighbours.
+            Event::Released { commit, vote: None }
+                if scenario.lossy_disks
+                    && let Some(maker) = self.other_tree_of(bus, commit) =>
+            {
+                self.act_on(scenario, maker, commit)
+            }
             Event::Released { commit, .. } | Event::Applied { commit, .. } => {
                 self.story(scenario, bus, commit.session).answered |= 1 << bus;
                 self.act_on(scenario, bus, commit);
@@ -137,6 +144,14 @@ impl History {
         );
         self.demand(meant(session) >= self.newest_applied[bus], Promise::NothingStale);
         self.newest_applied[bus] = meant(session);
+    }
+
+    /// A bus of the tree that has made this `commit`, if that is not the tree of `bus`.
+    fn other_tree_of(&self, bus: usize, commit: Commit) -> Option<usize> {
+        let has_made = |story: &Story| story.committed == Some(commit.candidate);
+        let (_, story) =
+            self.stories().find(|&(session, story)| session == meant(commit.session) && has_made(story))?;
+        buses_in(story.members).next().filter(|_| story.members & 1 << bus == 0)
     }
 
     fn act_on(&mut self, scenario: &Scenario, bus: usize, commit: Commit) {

@@ -115,6 +115,7 @@ keeps_every_promise! {
     change_that_moves_a_centre_to_another_tree: MOVED_COORDINATOR { history: 1, slow_disks: true, deadline: true };
     change_of_devices_before_any_commit: REFITTED_PAIR { sessions: 2, changed_in: 2, restarts: 1, deadline: true, broadcast: true };
     change_that_moves_a_bus_before_any_commit: MOVED_BUS { sessions: 2, changed_in: 2, broadcast: true };
+    change_that_moves_a_bus_and_a_lost_disk: MOVED_BUS { history: 1, restarts: 1, lossy_disks: true, broadcast: true };
     change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 }
 
@@ -140,6 +141,12 @@ keeps_every_promise! {
         history: 1, sessions: 0, restarts: 3, lossy_disks: true, deadline: true
     };
     deep_change_that_moves_a_bus_and_a_restart: MOVED_BUS { history: 1, restarts: 1, deadline: true };
+    deep_change_that_moves_a_bus_and_a_lost_disk_at_the_deadline: MOVED_BUS {
+        history: 1, restarts: 1, lossy_disks: true, broadcast: true, deadline: true
+    };
+    deep_change_that_moves_a_centre_and_a_lost_disk: MOVED_COORDINATOR {
+        history: 1, restarts: 1, lossy_disks: true, broadcast: true, deadline: true
+    };
     deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
     deep_a_paused_relay: CHAIN_OF_4 { machine: 0b0111, pause: true };
     deep_a_relay_and_two_lost_disks: CHAIN_OF_4 { machine: 0b0111, restarts: 2, lossy_disks: true };
