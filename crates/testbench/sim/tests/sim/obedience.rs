@@ -192,6 +192,16 @@ fn a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved() {
     assert!(reason.contains("whether or not it keeps its fallback_kw"), "{reason}");
 }
 
+/// The case now gives the inverter a cap of 49 kW, and the record is judged as if it still kept its former 10.
+#[test]
+#[should_panic(expected = "under the case's caps")]
+fn known_issue_a_lost_inverter_may_keep_a_lower_cap_that_its_bus_has_forgotten() {
+    let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
+    let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
+    let record = record_of(&former.clone().with_solar_fallback(0.049), &losing_it_and_restarting("empty"));
+    assert_eq!(breaches(&former, &record), []);
+}
+
 /// The setpoints suit all the sun, and the record is made to say that the votes assumed no cap.
 #[test]
 fn verify_does_not_take_the_votes_word_for_a_cap() {
