@@ -11,6 +11,7 @@ and the bus does not vote until the stepper is seen to move. The controller save
 A step that got no answer may only have been lost, so it is repeated twice before it counts, and the bus does not vote meanwhile. A refused one leaves the position known.
 
 **Cost.** A jammed tap fails its tree's sessions until someone moves it or takes it out of the case, and the void commit stays in force meanwhile: 0.006 pu over a limit in the trial, which the next session used to cure. A bus that loses its disk forgets the doubt, and finds it again with its next step.
+With steppers and standbys, 250 sweep seeds applied 846 sessions on time, for 849 before. Without standbys the totals are the same.
 
 **What held.** Taps that travel for 6 s or 15 s, a jammed one, and capacitors that close at once or after 40 s: each commit was right or shown as void. So were three-phase inverters on unequal phases, with and without curves.
 
