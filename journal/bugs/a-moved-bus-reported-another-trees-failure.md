@@ -14,6 +14,7 @@ If the session had ended before its boot, only its status shows the doubt: in th
 - It changed its mind at the new tree's first commit. Now it goes by what it heard first.
 
 A bus that has once seen the session's own tree keeps to that. Without this rule, a later change gave doubt without a vote in seed 72000248.
+And it logs doubt only after 30 s. In seed 72009928, which is `kept::a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree`, it saw the remains of an old bundle's tree for 0.4 s.
 
 **Setpoints.** The guarantees used to assume that no moved bus loses its disk. The model check now has that case, and it keeps promises 1 and 2. Such a bus logs its release under its new neighbours' commit,
 since it cannot tell whether it was one of the voters. If *every* bus of the new tree has lost its commit, none releases or shows `local_control`, and so the procedure keeps the real switch open.

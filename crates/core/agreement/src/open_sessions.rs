@@ -26,6 +26,9 @@ const CAPACITY: usize = 256;
 /// Clocks that have just been put right take a few round trips to correct the stamps of boots.
 const STAMPS_SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
+/// A bus that has just caught up can see a tree that is no longer there, until news has crossed the deepest one.
+const VIEWS_SETTLE_WITHIN: Duration = Duration::from_secs(30);
+
 /// How far this incarnation has got with a session's forecast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Forecast {
@@ -76,8 +79,8 @@ struct Entry<O> {
     passed_over: bool,
     /// Whether a namesake may be committed, so that `failed` would be untrue of its number.
     has_namesake: bool,
-    /// Whether the bus may have been in another tree then, and cannot tell whether that one has committed it.
-    may_be_foreign: bool,
+    /// Since when the bus has suspected that it was in another tree then, which may have committed it.
+    foreign_since: Option<Instant>,
     /// Whether it has seen the session's own tree around it, which no later change takes back.
     is_native: bool,
     /// For a bus with neither its disk nor the forecast: the version that it first heard of.
@@ -100,7 +103,7 @@ impl<O: Copy> Entry<O> {
             failed: None,
             passed_over: false,
             has_namesake: false,
-            may_be_foreign: false,
+            foreign_since: None,
             is_native: false,
             first_version: None,
             former_tree: None,
@@ -129,7 +132,7 @@ impl<O: Copy> Entry<O> {
     }
 
     fn may_be_committed_elsewhere(&self) -> bool {
-        self.has_namesake || self.may_be_foreign
+        self.has_namesake || self.foreign_since.is_some()
     }
 
     /// Whether the tree that the bus sees has other buses than any that the session was for. Without the forecast it goes by
@@ -144,7 +147,7 @@ impl<O: Copy> Entry<O> {
     }
 
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
-    fn review_tree(&mut self, past: Past, is_fresh: bool) -> bool {
+    fn review_tree(&mut self, now: Instant, past: Past, is_fresh: bool) -> bool {
         let is_forgotten = past.was_blank && !is_fresh;
         if is_forgotten && self.trees.is_empty() {
             self.first_version = self.first_version.or(past.version);
@@ -157,7 +160,8 @@ impl<O: Copy> Entry<O> {
             let mut seen = past.view.into_iter().chain(past.saved_view.filter(|_| !self.trees.is_empty()));
             self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
-        self.may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;
+        let may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;
+        self.foreign_since = may_be_foreign.then(|| self.foreign_since.unwrap_or(now));
         is_forgotten && self.forecast < Forecast::OnRecord && past.view.is_none() && !self.is_native
     }
 
@@ -168,8 +172,9 @@ impl<O: Copy> Entry<O> {
     /// When it is to be reported as in doubt, if ever. A bus that `may_have_copy` cannot speak for that one's votes.
     fn doubt_due(&self, may_have_copy: bool) -> Option<Instant> {
         match self.part {
-            _ if may_have_copy || self.may_be_committed_elsewhere() => Some(self.ends_at()),
+            _ if may_have_copy || self.has_namesake => Some(self.ends_at()),
             Part::Voted => Some(self.ends_at()),
+            _ if let Some(since) = self.foreign_since => Some(since + VIEWS_SETTLE_WITHIN),
             Part::Unknowable(until) => Some(until),
             Part::Unknown | Part::NoVote => None,
         }
@@ -210,7 +215,8 @@ impl<O: Copy> Entry<O> {
         self.review_part(now, *known, issued);
         self.has_namesake |=
             [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
-        let awaits_view = self.review_tree(past, calendar.is_fresh(issued.unwrap_or(session.issued()), now));
+        let awaits_view =
+            self.review_tree(now, past, calendar.is_fresh(issued.unwrap_or(session.issued()), now));
         if (self.part == Part::Unknown || awaits_view) && past.watermark.is_none() && past.sole.is_none() {
             return true;
         }
@@ -223,7 +229,7 @@ impl<O: Copy> Entry<O> {
         let had_ended = calendar.booted.is_some_and(|booted| booted - session.issued() >= DEADLINE);
         let doubt_due = self
             .doubt_due(past.sole.is_some())
-            .filter(|_| !(self.may_be_foreign && (had_ended || is_rumour)));
+            .filter(|_| !(self.foreign_since.is_some() && (had_ended || is_rumour)));
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));
         }

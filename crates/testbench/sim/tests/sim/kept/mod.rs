@@ -69,6 +69,7 @@ fn a_session_is_dated_rightly_although_no_forecast_was_on_record_promptly() {
 
 recovers! {
     a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
+    a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree: "glimpse-of-a-former-tree", 150 s, Field, 72009928;
     the_cost_is_proved_after_a_skewed_clock: "skewed-clock", 150 s, Field, 13006;
     a_cost_near_zero_is_proved_after_a_rolled_back_source: "rolled-back-source", 150 s, Field, 42921;
     a_cost_near_zero_is_proved_after_a_power_loss: "power-loss", 150 s, Field, 17530;
