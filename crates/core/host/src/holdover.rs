@@ -18,8 +18,8 @@ use std::time::Duration;
 /// From the last renewal of the lease. Whenever a split begins, the next session's deadline is within this.
 const HOLDOVER: Duration = Duration::from_secs(360);
 
-/// The same on a successor's clock, which may run faster.
-const LONGEST_HOLDOVER: Duration = Duration::from_secs(368);
+/// What pauses that no clock shows can make of it, on a successor's clock, which may run faster.
+const LONGEST_HOLDOVER: Duration = Terms::LAST_RENEWAL.saturating_add(Duration::from_secs(5));
 
 /// A session is shown as in doubt this long before its deadline, since wall clocks may differ by as much.
 const REPORT_LEAD: Duration = Duration::from_secs(3);
@@ -46,9 +46,12 @@ impl Shard {
     /// `terms` as holdovers change them: this host's own, or those of the hosts that may have held the lease before it.
     pub fn with_holdovers(&self, terms: Terms, failover: &Failover, now: Instant) -> Terms {
         match (self.holdover, terms.former_until) {
-            (Some(own), _) => {
-                Terms { renew_until: own.confirmed_at + HOLDOVER, is_holdover: true, ..Terms::RENEW_ONLY }
-            }
+            (Some(Holdover { confirmed_at, .. }), _) => Terms {
+                renew_until: confirmed_at + HOLDOVER,
+                confirmed_at,
+                is_holdover: true,
+                ..Terms::RENEW_ONLY
+            },
             (None, Some(gained)) if self.guard == Guard::Standbys => {
                 let heard_by = failover.all_deferred_at(self.home, now).unwrap_or(Instant::NEVER);
                 Terms { formers_renew_until: heard_by.min(gained + LONGEST_HOLDOVER), ..terms }
@@ -65,10 +68,7 @@ impl<T: Tap> Host<T> {
         let Some(Holdover { confirmed_at, is_renewing }) = shard.holdover else { return };
         let has_successor =
             shard.epoch().is_some() || self.failover.rival_heard_at(shard.home) >= Some(confirmed_at);
-        // The monotonic clock of a paused virtual machine stands still, while a successor's wait runs on.
-        let is_time_over =
-            confirmed_at + HOLDOVER <= now || self.last_step.wall - shard.renewed_by_wall >= HOLDOVER;
-        let is_over = has_successor || is_time_over || !is_renewing;
+        let is_over = has_successor || confirmed_at + HOLDOVER <= now || !is_renewing;
         if is_over && is_renewing {
             shard.places.iter().for_each(|&place| self.buses[place].stop());
             out.push(Output::LeftDevices(shard.home));

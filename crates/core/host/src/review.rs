@@ -81,10 +81,6 @@ impl<T: Tap> Host<T> {
         let lease = self.failover.lease(shard.home, now.instant);
         let has_stopped = shard.stop_unless_under(lease, now.instant);
         if shard.set_leases(&self.failover, self.has_seen_second_copy, now.instant) {
-            // A grant that is read after a pause may have been given before it.
-            if lease.is_some_and(|lease| self.woke_at < Some(lease.confirmed_at())) {
-                shard.renewed_by_wall = self.last_step.wall;
-            }
             let awaiting = std::mem::take(&mut shard.awaiting_lease);
             for place in awaiting {
                 self.schedule.mark(Task::Controller(place));

@@ -13,7 +13,7 @@ use crate::holdover::Holdover;
 use crate::piece::Piece;
 use feederwide_failover::{Failover, Group, Lease};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Epoch, HostId, Instant, UnixTime};
+use feederwide_model::{Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -37,8 +37,6 @@ pub(crate) struct Shard {
     pub pieces: Vec<Piece>,
     witnesses: Vec<HostId>,
     pub holdover: Option<Holdover>,
-    /// What the machine's own wall clock showed at the last renewal of the lease.
-    pub renewed_by_wall: UnixTime,
     /// Until when it may outbid a rival without the lease.
     young_until: Instant,
     /// When one of its buses was last given a real forecast.

@@ -1,6 +1,7 @@
 //! The visits to one device. A *visit* reads it, and then writes for as long as something is amiss and that is permitted.
 
 use crate::fitness::Fitness;
+use crate::holdover::Renewals;
 use crate::lapse::Lapse;
 use crate::permit::{Permit, mark_after};
 use crate::shedding::Shedding;
@@ -82,7 +83,7 @@ pub(crate) struct DeviceVisits {
     /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
     timer_s: i32,
     mark_s: Option<i32>,
-    renewal_due: Instant,
+    renewals: Renewals,
     /// When the setpoint runs out that it was last found to hold under our mark. A holdover keeps up only that one.
     own_until: Instant,
     /// By what the controller was last told.
@@ -120,7 +121,7 @@ impl DeviceVisits {
             lapse: Lapse::new(timing, now),
             timer_s: 0,
             mark_s: None,
-            renewal_due: now,
+            renewals: Renewals::default(),
             own_until: now,
             is_left_out: false,
             doubted_at: now,
@@ -235,7 +236,7 @@ impl DeviceVisits {
                 self.permit.left(contents);
             }
             if matches!(change, Change::Hold(..) | Change::Renew) {
-                self.renewal_due = asked + self.timing.renewal_interval();
+                self.renewals.schedule(asked, self.timer().revert, reading.reading_time, self.timing);
             }
         }
         self.permit.found(contents, turn.now);
@@ -381,6 +382,7 @@ impl DeviceVisits {
         self.blocked_since = needed.filter(|_| !is_permitted).map(|_| self.blocked_since.unwrap_or(now));
         let renew_until = terms.renew_until.min(now + READING_LASTS);
         let renew_until = if terms.is_holdover { renew_until.min(self.own_until) } else { renew_until };
+        let may_renew = now < renew_until && self.renewals.allow(self.timer().longest_hold(), terms);
         let shedding = self.needed_shedding(reading, is_permitted).filter(|_| follows && done.is_none());
         match needed.or(shedding) {
             Some(change) if Some(change) == done => {
@@ -390,10 +392,8 @@ impl DeviceVisits {
                 self.permitted_until = Some(terms.change_until);
                 self.write(change, reading, terms.change_until, turn)
             }
-            Some(change @ Change::Shed(..)) if now < renew_until => {
-                self.write(change, reading, renew_until, turn)
-            }
-            _ if follows && done != Some(Change::Renew) && self.renewal_due <= now && now < renew_until => {
+            Some(change @ Change::Shed(..)) if may_renew => self.write(change, reading, renew_until, turn),
+            _ if follows && done != Some(Change::Renew) && self.renewals.due(terms) <= now && may_renew => {
                 self.write(Change::Renew, reading, renew_until, turn)
             }
             _ if follows => self.rest(DeviceState::Following, asked, turn),
@@ -441,7 +441,14 @@ impl DeviceVisits {
         }
         if !matches!(change, Change::Release | Change::Fallback) {
             self.lapse.note_timer_started(turn.now);
+            let delay = if writes == Writes::InDoubt { self.timing.write_delay } else { Duration::ZERO };
+            self.renewals.count(self.timer().longest_hold() + delay, turn.now, turn.terms);
         }
+    }
+
+    /// The timings, with the length that the timer has while the setpoint is ours.
+    fn timer(&self) -> DeviceTiming {
+        DeviceTiming { revert: Duration::from_secs(self.timer_s.unsigned_abs().into()), ..self.timing }
     }
 
     /// Such a write puts nothing in force, however late it lands.
@@ -552,7 +559,8 @@ impl DeviceVisits {
 
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);
         let watch = since_doubt.mul_f64(WATCH_SHARE).max(CLOSEST_WATCH).min(self.timing.renewal_interval());
-        let renewal = Some(self.renewal_due).filter(|&due| state == DeviceState::Following && due > now);
+        let renewal =
+            Some(self.renewals.due(turn.terms)).filter(|&due| state == DeviceState::Following && due > now);
         let settled = self.lapse.settled_at(turn.terms).filter(|&settled_at| settled_at > asked);
         self.stage =
             Stage::Resting { until: renewal.into_iter().chain(settled).fold(now + watch, Instant::min) };

@@ -9,6 +9,7 @@
 //! | `registers` | what a driver is asked, and what it answers |
 //! | `permit` | whether a device may be written to: the lease, and the evidence that no successor has begun |
 //! | `lapse` | when a device has surely dropped its setpoint |
+//! | `holdover` | when a setpoint is renewed, and how often without the lease |
 //! | `fitness` | whether a device that answers can be counted on to take a setpoint |
 //! | `shedding` | the cap that an overloaded line brings down |
 //! | `device` | the visits to one device |
@@ -17,6 +18,7 @@
 
 mod device;
 mod fitness;
+mod holdover;
 mod lapse;
 mod permit;
 mod registers;

@@ -14,6 +14,7 @@
 
 use crate::Contents;
 use feederwide_model::{DeviceTiming, Instant};
+use std::time::Duration;
 
 /// What the lease allows. All times are on the host's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -37,6 +38,9 @@ pub struct Terms {
 const PAST: Instant = Instant::from_micros(0);
 
 impl Terms {
+    /// A holdover's last renewal comes within this real time of the last confirmation of the lease, even if clocks stand still.
+    pub const LAST_RENEWAL: Duration = Duration::from_secs(495);
+
     /// For controllers that have not caught up yet. They keep up the setpoints in force, and change nothing.
     pub const RENEW_ONLY: Self = Self {
         change_until: PAST,

@@ -223,64 +223,93 @@ fn a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_f
         fleet.run_session(2);
         assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(1)], vec![is_alive.then_some(1)]));
         assert_eq!(fleet.statuses(0)[0].phase, Phase::Failed);
-        fleet.run_for(248);
+        fleet.run_for(380);
         fleet.run_session(3);
         assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
     }
 }
 
-/// Each pause is too short for the devices to revert. Every step of the fleet checks the second promise.
-fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
-    let mut fleet = with_standbys();
-    [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
-    fleet.machines[2].is_cut = true;
-    for _ in 0..6 {
-        fleet.pause(2, 12);
-        fleet.machines[2].wall_lag_s += if stops_wall_clock { 12.0 } else { 0.0 };
-        fleet.run_for(12);
-    }
-    assert_eq!(fleet.held([2]), [Some(1)]);
-    fleet.run_for(226);
-    fleet.run_session(2);
-    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(2)], vec![None]));
-}
-
-#[test]
-fn pauses_do_not_lengthen_a_holdover() {
-    pause_a_lost_site_now_and_then(false);
-}
-
-#[test]
-#[should_panic(expected = "hold different sessions")]
-fn known_issue_pauses_that_no_clock_shows_lengthen_a_holdover() {
-    pause_a_lost_site_now_and_then(true);
-}
-
-/// The grants are in the machine's queue as it is paused, and they are the last that it gets.
-#[test]
-fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
+/// Five machines with standbys and this revert time, that have applied session 2. Only its home reaches the middle device.
+fn with_a_lonely_site(revert_s: u64) -> Fleet {
     let mut fleet = with_standbys();
     for machine in 0..5 {
         let mut config = fleet.config(machine, true);
-        config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(120);
+        config.settings.devices.as_mut().unwrap().revert = Duration::from_secs(revert_s);
         fleet.reload(machine, config);
     }
     fleet.run_for(150);
     fleet.run_session(2);
     [0, 1, 3, 4].into_iter().for_each(|other| _ = fleet.machines[other].out_of_reach.insert(2));
+    fleet
+}
+
+/// Each renewal is put off by a pause that is just too short for the device to revert, and a session is always waiting.
+/// Every step of the fleet checks the second promise.
+fn pause_a_lost_site_now_and_then(stops_wall_clock: bool) {
+    for (revert_s, pause_s, run_s) in [(30, 5, 24), (4, 1, 2)] {
+        let mut fleet = with_a_lonely_site(revert_s);
+        fleet.machines[2].is_cut = true;
+        let (began, mut held_s, mut published_s) = (fleet.now, 0, 0);
+        while fleet.held([0, 1, 3, 4]) != [Some(3)] {
+            fleet.pause(2, pause_s);
+            fleet.machines[2].wall_lag_s += if stops_wall_clock { pause_s as f64 } else { 0.0 };
+            fleet.run_for(run_s);
+            let past_s = (fleet.now - began).as_secs();
+            assert!(past_s < 600, "{revert_s}");
+            held_s = if fleet.held([2]) == [Some(2)] { past_s } else { held_s };
+            if past_s >= 460 && std::mem::replace(&mut published_s, past_s) == 0 {
+                fleet.publish(3, fleet.wall());
+            }
+        }
+        assert!(held_s > 340 && fleet.held([2]) == [None], "{revert_s}: {held_s}");
+    }
+}
+
+#[test]
+fn pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait() {
+    pause_a_lost_site_now_and_then(false);
+}
+
+#[test]
+fn nor_do_pauses_that_no_clock_shows() {
+    pause_a_lost_site_now_and_then(true);
+}
+
+/// Long pauses, of which any may let the device revert.
+#[test]
+fn nor_do_a_few_long_ones() {
+    for phase_s in 0..3 {
+        let mut fleet = with_a_lonely_site(30);
+        fleet.run_for(4 * phase_s);
+        fleet.machines[2].is_cut = true;
+        for _ in 0..6 {
+            fleet.pause(2, 12);
+            fleet.machines[2].wall_lag_s += 12.0;
+            fleet.run_for(12);
+        }
+        fleet.run_for(356);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
+}
+
+/// The grants are in the machine's queue as it is paused, and they are the last that it gets.
+#[test]
+fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
+    let mut fleet = with_a_lonely_site(120);
     while !fleet.in_flight.iter().any(|(to, _)| *to == HostId(2)) {
         fleet.step();
     }
     fleet.machines[2].is_cut = true;
     let queued = Vec::from_iter(fleet.in_flight.iter().filter(|(to, _)| *to == HostId(2)).cloned());
-    fleet.pause(2, 70);
+    fleet.pause(2, 20);
     let now = fleet.machines[2].clock(fleet.now);
     for (_, datagram) in queued {
         fleet.machines[2].host.as_mut().unwrap().on_datagram(now, &datagram).unwrap();
     }
-    fleet.run_for(300);
+    fleet.run_for(350);
     assert_eq!(fleet.held([2]), [Some(2)]);
-    fleet.run_for(110);
+    fleet.run_for(250);
     fleet.run_session(3);
     assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
 }
@@ -434,7 +463,7 @@ fn a_removed_device_is_waited_out_by_a_host_that_starts_after_the_next_forecast(
         } else {
             fleet.start(1)
         }
-        fleet.run_for(420);
+        fleet.run_for(552);
         fleet.run_session(3);
         assert_eq!((fleet.held([0, 1, 3]), fleet.held([2])), (vec![Some(3)], vec![None]));
     }

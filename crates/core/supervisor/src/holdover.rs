@@ -1,0 +1,52 @@
+//! How far a former holder's renewals can have carried a setpoint, by the one clock that no pause stops: the device's.
+//!
+//! A setpoint is renewed only while it is in force. So each renewal comes within one run of the timer after the last,
+//! whatever the host's clocks showed, and counting them bounds the real time. To make them last, they are made late.
+
+use crate::Terms;
+use feederwide_model::{DeviceTiming, Instant};
+use std::time::Duration;
+
+/// In a holdover, a renewal waits until this share of the timer is left. By default that allows for one visit that fails.
+const MARGIN_SHARE: f64 = 0.2;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Renewals {
+    /// Each write since the lease was confirmed that may have started the timer: when, and at most how long after the last.
+    unconfirmed: Vec<(Instant, Duration)>,
+    due: Instant,
+    due_in_holdover: Instant,
+}
+
+impl Renewals {
+    /// A write that was `asked` for then has started a timer of this length.
+    pub fn schedule(
+        &mut self,
+        asked: Instant,
+        timer: Duration,
+        reading_time: Duration,
+        timing: DeviceTiming,
+    ) {
+        self.due = asked + timing.renewal_interval();
+        let timer = timer.min(timing.revert);
+        let margin = timer.mul_f64(MARGIN_SHARE).max(DeviceTiming::ANSWER_TIME) + 2 * reading_time;
+        self.due_in_holdover = self.due.max(asked + timer.saturating_sub(margin));
+    }
+
+    pub fn due(&self, terms: Terms) -> Instant {
+        if terms.is_holdover { self.due_in_holdover } else { self.due }
+    }
+
+    /// A write may have started the timer, at most `span` after the last did.
+    pub fn count(&mut self, span: Duration, now: Instant, terms: Terms) {
+        self.unconfirmed.retain(|&(at, _)| at >= terms.confirmed_at);
+        // Without standbys they need no lease, and nobody waits them out.
+        self.unconfirmed.extend((terms.renew_until < Instant::NEVER).then_some((now, span)));
+    }
+
+    /// Whether a renewal that comes within `span` of the last is surely one that a successor waits for.
+    pub fn allow(&self, span: Duration, terms: Terms) -> bool {
+        let spans = self.unconfirmed.iter().filter(|&&(at, _)| at >= terms.confirmed_at);
+        !terms.is_holdover || spans.fold(span, |sum, &(_, span)| sum + span) <= Terms::LAST_RENEWAL
+    }
+}
