@@ -69,6 +69,8 @@ impl<T: Tap> Host<T> {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
         };
         let homes = [homes(&mut self.buses.iter().map(|bus| &bus.config)), homes(&mut buses.iter())];
+        let placed = self.buses.iter().filter(|_| !self.shards.is_empty());
+        let former_pieces = placed.map(|bus| ((bus.config.home, bus.config.site.bus), bus.piece)).collect();
         let mut former: BTreeMap<BusId, Bus> =
             self.buses.drain(..).map(|bus| (bus.config.site.bus, bus)).collect();
         buses.sort_by_key(|bus| bus.site.bus);
@@ -86,7 +88,7 @@ impl<T: Tap> Host<T> {
 
         self.settings = settings;
         self.forwards.clear();
-        self.regroup(&failover.groups, &adjacent, out);
+        self.regroup(&failover.groups, &adjacent, &former_pieces, out);
         if failover.host != self.number {
             self.number = failover.host;
             self.failover = Failover::boot(self.number, self.entropy.draw(), clock_epoch(now), now.instant);
@@ -103,15 +105,32 @@ impl<T: Tap> Host<T> {
     }
 
     /// Divides the buses into their shards.
-    fn regroup(&mut self, groups: &[Group], adjacent: &BTreeMap<BusId, HostId>, out: &mut Vec<Output>) {
+    fn regroup(
+        &mut self,
+        groups: &[Group],
+        adjacent: &BTreeMap<BusId, HostId>,
+        former_pieces: &BTreeMap<(HostId, BusId), usize>,
+        out: &mut Vec<Output>,
+    ) {
         let mut former = std::mem::take(&mut self.shards);
         for home in BTreeSet::from_iter(self.buses.iter().map(|bus| bus.config.home)) {
             let places: Vec<_> =
                 (0..self.buses.len()).filter(|&place| self.buses[place].config.home == home).collect();
             places.iter().for_each(|&place| self.buses[place].shard = self.shards.len());
             let group = groups.iter().find(|group| group.home == home);
-            let kept = former.extract_if(.., |shard| shard.home == home).next();
+            let mut kept = former.extract_if(.., |shard| shard.home == home).next();
+            let is_supervised = |bus: &BusId| {
+                self.buses.iter().any(|own| own.config.site.bus == *bus && own.supervising.is_some())
+            };
+            kept.iter_mut().for_each(|shard| shard.marked_over.retain(is_supervised));
             let pieces = self.divide(&places, adjacent);
+            let origin = |piece| {
+                let own = places.iter().map(|&place| &self.buses[place]).filter(|bus| bus.piece == piece);
+                let origins = own.filter_map(|bus| former_pieces.get(&(home, bus.config.site.bus)));
+                let origins = BTreeSet::from_iter(origins.copied());
+                origins.first().copied().filter(|_| origins.len() == 1)
+            };
+            let pieces = (0..).zip(pieces).map(|(piece, adjacent)| (adjacent, origin(piece))).collect();
             self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places, pieces));
         }
         for shard in former {

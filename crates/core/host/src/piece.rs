@@ -29,6 +29,17 @@ impl Piece {
         Self { adjacent, ..Self::default() }
     }
 
+    /// The same buses, or some of them, with other hosts next to them. Those that stay keep the lease.
+    pub fn beside(&self, adjacent: BTreeSet<HostId>) -> Self {
+        let places = adjacent.iter().map(|host| self.adjacent.iter().position(|old| old == host));
+        let joint = match adjacent == self.adjacent {
+            true => self.joint.clone(),
+            false if self.adjacent.is_disjoint(&adjacent) => return Self::new(adjacent),
+            false => self.joint.rearranged(places),
+        };
+        Self { adjacent, joint, ..*self }
+    }
+
     /// Its lease from the hosts next to it. If there are none, it asks the `others`.
     pub fn joint_lease(&mut self, others: &[HostId], failover: &Failover, now: Instant) -> Option<Lease> {
         let witnesses = self.adjacent.iter().chain(others.iter().filter(|_| self.adjacent.is_empty()));

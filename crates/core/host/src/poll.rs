@@ -35,7 +35,7 @@ impl<T: Tap> Host<T> {
             return None;
         }
         let piece = &shard.pieces[bus.piece];
-        if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
+        if shard.has_second_copy(self.has_seen_second_copy) {
             controller.set_sole_until(piece.confirmed_at());
         }
         let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
@@ -169,6 +169,12 @@ impl<T: Tap> Host<T> {
         let timer = supervisor.poll(now, shard.with_holdovers(terms, &self.failover, now), &mut outputs);
         if supervisor.may_be_held_over() != was_held_over {
             self.schedule.mark(Task::Controller(place));
+        }
+        let (number, marked_over) = (bus.config.site.bus, &mut shard.marked_over);
+        if if supervisor.is_marked_over() { marked_over.insert(number) } else { marked_over.remove(&number) }
+        {
+            self.review_due = now;
+            shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
         }
         if supervisor.awaits_lease() {
             shard.awaiting_lease.insert(place);

@@ -86,7 +86,7 @@ impl<T: Tap> Host<T> {
                 self.schedule.mark(Task::Controller(place));
                 self.schedule.mark(Task::Supervisor(place));
             }
-            if self.has_seen_second_copy && shard.guard == Guard::Witnesses {
+            if shard.has_second_copy(self.has_seen_second_copy) {
                 shard.places.iter().for_each(|&place| self.schedule.mark(Task::Controller(place)));
             }
         }

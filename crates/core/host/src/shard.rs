@@ -13,7 +13,7 @@ use crate::holdover::Holdover;
 use crate::piece::Piece;
 use feederwide_failover::{Failover, Group, Lease};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Epoch, HostId, Instant};
+use feederwide_model::{BusId, Epoch, HostId, Instant};
 use feederwide_supervisor::Terms;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -31,6 +31,8 @@ pub(crate) struct Shard {
     pub places: Vec<usize>,
     /// The places of those whose supervisors or controllers wait for the lease to be renewed.
     pub awaiting_lease: BTreeSet<usize>,
+    /// Without standbys: the buses with a device that a second copy seems to have marked. That shows even through a cut.
+    pub marked_over: BTreeSet<BusId>,
     pub guard: Guard,
     state: State,
     /// With standbys there is just one.
@@ -69,12 +71,13 @@ impl Shard {
         Self { home, ..Self::default() }
     }
 
-    /// Takes the group and the buses that it has after a reload, with the hosts next to each piece of those.
+    /// Takes the group and the buses that it has after a reload, with the hosts next to each piece of those, and the
+    /// former piece that all its buses come from, if there is one.
     pub fn regrouped(
         mut self,
         group: Option<&Group>,
         places: Vec<usize>,
-        pieces: Vec<BTreeSet<HostId>>,
+        pieces: Vec<(BTreeSet<HostId>, Option<usize>)>,
     ) -> Self {
         let guard = match group {
             Some(group) if group.has_standbys() => Guard::Standbys,
@@ -85,13 +88,16 @@ impl Shard {
         let state = match self.state {
             State::Stopped | State::Running(_) => self.state,
             State::Displaced { piece, rival, had_caught_up } => {
-                let same = pieces.iter().position(|adjacent| *adjacent == self.pieces[piece].adjacent);
+                let same = pieces.iter().position(|(adjacent, _)| *adjacent == self.pieces[piece].adjacent);
                 State::Displaced { piece: same.unwrap_or(0), rival, had_caught_up }
             }
         };
-        let kept = |adjacent| {
-            let kept = self.pieces.extract_if(.., |piece| piece.adjacent == adjacent).next();
-            kept.unwrap_or_else(|| Piece::new(adjacent))
+        let kept = |(adjacent, origin): (_, Option<usize>)| {
+            let same = self.pieces.iter().find(|piece| piece.adjacent == adjacent);
+            match same.or(origin.map(|origin| &self.pieces[origin])) {
+                Some(piece) => piece.beside(adjacent),
+                None => Piece::new(adjacent),
+            }
         };
         let pieces = pieces.into_iter().map(kept).collect();
         let witnesses = group.map(|group| group.witnesses.clone()).unwrap_or_default();
@@ -114,6 +120,11 @@ impl Shard {
         matches!(self.state, State::Displaced { .. })
     }
 
+    /// Whether it must reckon with a second copy, given whether the host `has_heard_of_one`.
+    pub fn has_second_copy(&self, has_heard_of_one: bool) -> bool {
+        self.guard == Guard::Witnesses && (has_heard_of_one || !self.marked_over.is_empty())
+    }
+
     /// Whether its controllers may be polled.
     pub fn may_act(&self, now: Instant) -> bool {
         self.epoch().is_some() && (self.guard != Guard::Standbys || self.pieces[0].has_lease(now))
@@ -121,9 +132,9 @@ impl Shard {
 
     /// Takes the leases as they are now. Returns whether that is news.
     ///
-    /// A tree that lies wholly on this host has no witness. It borrows the others' only if the host `has_second_copy`.
-    pub fn set_leases(&mut self, failover: &Failover, has_second_copy: bool, now: Instant) -> bool {
-        let others = if has_second_copy { &self.witnesses[..] } else { &[] };
+    /// A tree that lies wholly on this host has no witness. It borrows the others' only if there is a second copy.
+    pub fn set_leases(&mut self, failover: &Failover, has_heard_of_copy: bool, now: Instant) -> bool {
+        let others = if self.has_second_copy(has_heard_of_copy) { &self.witnesses[..] } else { &[] };
         let mut is_news = false;
         for piece in &mut self.pieces {
             let lease = match self.guard {

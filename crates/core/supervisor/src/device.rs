@@ -83,6 +83,8 @@ pub(crate) struct DeviceVisits {
     /// The length that the timer has while the setpoint is ours: first the one adopted, and then our mark.
     timer_s: i32,
     mark_s: Option<i32>,
+    /// Whether the mark that follows ours has been found in its place, and ours not since.
+    is_marked_over: bool,
     renewals: Renewals,
     /// When the setpoint runs out that it was last found to hold under our mark. A holdover keeps up only that one.
     own_until: Instant,
@@ -121,6 +123,7 @@ impl DeviceVisits {
             lapse: Lapse::new(timing, now),
             timer_s: 0,
             mark_s: None,
+            is_marked_over: false,
             renewals: Renewals::default(),
             own_until: now,
             is_left_out: false,
@@ -178,6 +181,10 @@ impl DeviceVisits {
     /// Whether a session would leave it out, although a former holder may be keeping it from its fallback.
     pub fn may_be_held_over(&self, now: Instant, terms: Terms) -> bool {
         self.is_left_out && self.lapse.may_be_held_over(now, terms)
+    }
+
+    pub fn is_marked_over(&self) -> bool {
+        self.is_marked_over
     }
 
     pub fn awaits_lease(&self) -> bool {
@@ -239,6 +246,11 @@ impl DeviceVisits {
                 self.renewals.schedule(asked, self.timer().revert, reading.reading_time, self.timing);
             }
         }
+        let was_marked = self.mark_s == Some(self.timer_s);
+        let shows_successor = was_marked && contents.timer_s == mark_after(self.timer_s, self.timing);
+        let is_new_successor = shows_successor && !self.is_marked_over;
+        self.is_marked_over =
+            (self.is_marked_over || shows_successor) && self.mark_s != Some(contents.timer_s);
         self.permit.found(contents, turn.now);
         self.fitness.note_reading(reading.reading_time, self.timing, turn.now);
         if matches!(change, Some(Change::Rehearse(_))) {
@@ -265,8 +277,8 @@ impl DeviceVisits {
                 self.shedding.step(setpoint.told_p(), output_mw, turn.now);
             }
         }
-        if self.needs_reading {
-            // A reading from before an order is no evidence for it.
+        if self.needs_reading || is_new_successor {
+            // A reading from before an order is no evidence for it, and a successor may change the terms.
             self.stage = Stage::Resting { until: turn.now };
             return;
         }
@@ -348,7 +360,9 @@ impl DeviceVisits {
         match self.goal {
             Goal::Release if is_in_force => Some(Change::Release),
             _ if self.mark_s != Some(timer_s) => {
-                Some(Change::Mark(self.mark_s.unwrap_or(mark_after(timer_s, self.timing))))
+                // A successor is overtaken in its turn, so that it can see that.
+                let own = self.mark_s.filter(|_| !self.is_marked_over);
+                Some(Change::Mark(own.unwrap_or(mark_after(timer_s, self.timing))))
             }
             Goal::Hold(session, setpoint) if !self.follows(reading) => Some(Change::Hold(
                 session,

@@ -175,6 +175,11 @@ impl Supervisor {
         self.may_be_held_over
     }
 
+    /// Whether a device has been found with the mark that a successor would give it, and has not been marked again.
+    pub fn is_marked_over(&self) -> bool {
+        self.devices.iter().any(DeviceVisits::is_marked_over)
+    }
+
     /// Whether some write is waiting for better [`Terms`], or is under way and may need them.
     pub fn awaits_lease(&self) -> bool {
         self.devices.iter().any(DeviceVisits::awaits_lease)

@@ -26,6 +26,12 @@ struct Part {
 }
 
 impl Joint {
+    /// Goes on with another list of witnesses, given the place of each in the old one. One that is in both still keeps a
+    /// second copy out, whichever list that has.
+    pub fn rearranged(&self, places: impl Iterator<Item = Option<usize>>) -> Self {
+        Self { parts: places.map(|place| *self.parts.get(place?)?).collect(), gains: self.gains }
+    }
+
     /// Takes the lease that is now held from each witness. Returns the joint one, whose epoch only counts its gains.
     pub fn follow(&mut self, leases: &[Option<Lease>]) -> Option<Lease> {
         self.parts.resize(leases.len(), None);

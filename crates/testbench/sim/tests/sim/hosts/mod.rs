@@ -27,14 +27,14 @@ fn chains_without(lengths: &[usize], bare: Option<usize>) -> Case {
         if bare != Some(bus) {
             devices += &format!("{bus},{bus},battery,50,,40,200,200\n");
         }
-        for session in 1..=3 {
+        for session in 1..=4 {
             forecast += &format!("{session},{bus},,100,20,,\n");
             if bare != Some(bus) {
                 forecast += &format!("{session},{bus},{bus},0,,-40,40\n");
             }
         }
     }
-    let sessions = "session,energy_price,loss_price\n1,45,50\n2,50,50\n3,55,50\n".to_owned();
+    let sessions = "session,energy_price,loss_price\n1,45,50\n2,50,50\n3,55,50\n4,45,50\n".to_owned();
     let folder = tempfile::tempdir().unwrap();
     for (name, text) in
         [("buses", buses), ("devices", devices), ("forecast", forecast), ("sessions", sessions)]
@@ -135,16 +135,67 @@ fn a_neighbour_that_has_restarted_does_not_believe_a_former_copy() {
     assert_eq!(fleet.held(0..2), [Some(3)]);
 }
 
-#[test]
-#[should_panic(expected = "a commit is never called failed")]
-fn known_issue_a_former_copy_that_is_cut_off_calls_a_commit_failed() {
+fn commit_beside_a_former_copy_that_is_cut_off(reaches_its_device: bool) {
     let mut fleet = Fleet::new(chains(&[2]), &[0, 1], false);
     fleet.machines[1].is_cut = true;
+    fleet.machines[1].out_of_reach.extend((!reaches_its_device).then_some(1));
     fleet.copy(1);
     fleet.run_for(30);
     fleet.run_session(1);
     assert_eq!(fleet.statuses(0)[0].phase, Phase::Applied);
     assert_ne!(fleet.statuses(1)[0].phase, Phase::Failed, "a commit is never called failed");
+}
+
+#[test]
+fn a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark_calls_no_commit_failed() {
+    commit_beside_a_former_copy_that_is_cut_off(true);
+}
+
+#[test]
+#[should_panic(expected = "a commit is never called failed")]
+fn known_issue_a_former_copy_that_is_cut_off_from_its_devices_too_calls_a_commit_failed() {
+    commit_beside_a_former_copy_that_is_cut_off(false);
+}
+
+/// The first tree is wholly on machine 1, which has a witness in the second.
+#[test]
+fn a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 0, 0, 1, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].is_cut = true;
+    let copy = fleet.copy(1);
+    fleet.run_for(60);
+    assert_eq!(fleet.held(FIRST), [Some(1)]);
+    fleet.run_session(2);
+    assert_eq!(fleet.held(0..8), [Some(2)]);
+    let phases = |fleet: &Fleet| Vec::from_iter(fleet.statuses(1)[FIRST].iter().map(|status| status.phase));
+    assert_eq!(phases(&fleet), [Phase::InDoubt; 4]);
+    fleet.kill(copy);
+    fleet.machines[1].is_cut = false;
+    fleet.run_for(30);
+    fleet.run_session(3);
+    fleet.run_session(4);
+    assert_eq!(fleet.held(0..8), [Some(4)]);
+}
+
+/// Machine 1 gets a new neighbour, which is down.
+#[test]
+fn a_reload_that_adds_an_adjacent_host_does_not_cost_the_lease() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], false);
+    fleet.kill(2);
+    let (new, mut old) = (fleet.config(1, false), fleet.config(1, false));
+    old.adjacent.remove(&BusId(3));
+    fleet.machines[1].config = old;
+    fleet.start(1);
+    fleet.run_for(30);
+    let is_ready = |fleet: &Fleet| fleet.machines[1].host.as_ref().unwrap().status(fleet.now).is_ready;
+    assert!(is_ready(&fleet));
+    fleet.reload(1, new);
+    fleet.run_for(20);
+    assert!(is_ready(&fleet));
+    fleet.kill(0);
+    fleet.run_for(10);
+    assert!(!is_ready(&fleet));
 }
 
 /// Five machines with standbys, that have applied session 1.
