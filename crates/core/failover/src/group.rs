@@ -32,6 +32,21 @@ pub struct Group {
     /// host with an old bundle still counts on them.
     #[serde(default)]
     pub vacant: usize,
+    /// The last time that vacant seats were filled or given up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refill: Option<Refill>,
+}
+
+/// A change of a group's seats. A retired host that is still on could make a majority with members that have missed it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Refill {
+    /// Counts the group's refills, from 1.
+    pub number: u32,
+    /// The hosts that got seats.
+    pub newcomers: Vec<HostId>,
+    /// How many seats there were before.
+    pub former_seats: usize,
 }
 
 impl Group {
@@ -53,7 +68,7 @@ impl Group {
             let others = places.map(|place| hosts[place.rem_euclid(count).cast_unsigned()]);
             let mut standbys = Vec::from_iter(others.into_iter().filter(|&host| seen.insert(host)));
             let witnesses = standbys.split_off(standbys_among(hosts.len()).min(standbys.len()));
-            Self { home, standbys, witnesses, vacant: 0 }
+            Self { home, standbys, witnesses, vacant: 0, refill: None }
         };
         hosts.iter().enumerate().map(group).collect()
     }

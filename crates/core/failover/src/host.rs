@@ -210,6 +210,14 @@ impl Failover {
                     .is_new_forward(datagram, echo, self.own.nonce, now)
                     .then_some(forward);
             }
+            Some((place, Body::Refills(refills))) => {
+                let peer = &mut self.peers[place];
+                for (home, news) in refills {
+                    peer.asks_of_refills |= !news.is_in_effect;
+                    let seats = self.seats.iter_mut().filter(|seat| seat.home() == home);
+                    seats.for_each(|seat| seat.member.on_refill_news(peer.host, news));
+                }
+            }
             None => self.rejected += 1,
         }
         None
@@ -408,6 +416,13 @@ impl Failover {
             peer.send_by(now + CLAIM_INTERVAL);
         }
         out.push(Action::Transmit { to, datagram, train });
+        let refills =
+            Vec::from_iter(shared().filter_map(|seat| Some((seat.home(), seat.member.refill_news(now)?))));
+        if std::mem::take(&mut peer.asks_of_refills) || refills.iter().any(|(_, news)| !news.is_in_effect) {
+            let datagram = peer.envelope.seal(&Body::Refills(refills));
+            let train = Train { payload_bytes: datagram.len(), copies: 1, ..train };
+            out.push(Action::Transmit { to, datagram, train });
+        }
     }
 
     fn seat(&self, shard: HostId) -> Option<&Seat> {

@@ -31,7 +31,7 @@ mod status;
 mod wall_clock;
 mod wire;
 
-pub use group::{Group, Quorums};
+pub use group::{Group, Quorums, Refill};
 pub use host::{Action, Config, Failover};
 pub use lease::Lease;
 pub use replication::RecordKey;

@@ -55,6 +55,8 @@ pub(crate) struct Peer {
     pub wall: Option<Reading>,
     /// When it last said that it has heard another live process of this host.
     pub heard_other_copy_at: Option<Instant>,
+    /// Whether it has said that it does not know a refill to be in effect, and has had no answer.
+    pub asks_of_refills: bool,
     /// Whether its next message holds up a takeover.
     is_urgent: bool,
     pub envelope: Envelope,
@@ -95,6 +97,7 @@ impl Peer {
             state: HostState::default(),
             wall: None,
             heard_other_copy_at: None,
+            asks_of_refills: false,
             is_urgent: false,
             envelope: Envelope::new(own, host, keys),
             secrecy: Secrecy::new(KeyExchange::new(secret, keys, own.0.into(), host.0.into())),

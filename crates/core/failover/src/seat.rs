@@ -62,7 +62,7 @@ impl Seat {
     }
 
     pub fn regrouped(mut self, group: Group, revision: u32, now: Instant) -> Self {
-        self.member.regroup(group);
+        self.member.regroup(group, now);
         if revision == self.revision {
             return self;
         }

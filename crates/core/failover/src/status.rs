@@ -91,7 +91,8 @@ impl Failover {
             peer.map_or(self.has_working_disk, |peer| peer.state.has_working_disk)
         };
         let spare_candidates = group.candidates().filter(is_up).filter(can_save).count().saturating_sub(1);
-        let spare_members = group.members().filter(is_up).count().saturating_sub(group.quorums().to_gain);
+        let counted = group.members().filter(is_up).filter(|&host| seat.member.counts(host));
+        let spare_members = counted.count().saturating_sub(seat.member.quorums().to_gain);
         ShardStatus {
             home: group.home,
             role,

@@ -1,6 +1,6 @@
 //! The datagram between two hosts, as set out in `docs/develop/wire-format.md`.
 
-use crate::lease::{Claim, Grant};
+use crate::lease::{Claim, Grant, RefillNews};
 use feederwide_link::{KeyReply, KeyRequest, LinkKeys, TAG_BYTES, WIRE_VERSION};
 use feederwide_model::{HostId, Instant, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub(crate) enum Body {
     Message(Message),
     /// With the newest stamp that the sender has had from the receiver, as in a message.
     Forward(Moment, Forward),
+    /// Of the groups that have been refilled. It goes with each message while either host does not know one to be in effect.
+    Refills(Vec<(HostId, RefillNews)>),
 }
 
 /// A link's datagram, which a standby is to pass on. The link's own key protects it from end to end.

@@ -13,8 +13,8 @@
 //! The deep searches, listed in `journal/failover.md`, run with
 //! `cargo test --release -p feederwide-failover --test model_check -- --ignored --nocapture --test-threads 1`.
 
-use feederwide_failover::Group;
-use feederwide_failover::lease::{Claim, Grant, Lease, LeaseTiming, Member, Process, Stage};
+use feederwide_failover::lease::{Claim, Grant, Lease, LeaseTiming, Member, Process, RefillNews, Stage};
+use feederwide_failover::{Group, Refill};
 use feederwide_model::{Epoch, HostId, Instant};
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
@@ -52,6 +52,9 @@ struct Scenario {
     stops: bool,
     /// Whether host 2 is retired, and host 3 may take its seat.
     retirement: bool,
+    /// Whether the standby has just had the refill, and the home can take only that. Otherwise a refill is in effect at once,
+    /// as it is for a host that has heard of it from one whose bundle then goes back.
+    keeps_bundles: bool,
     /// Whether there is no standby, and a second copy of the home takes its part.
     copies: bool,
     /// Whether a claim's epoch is at least the wall clock. Otherwise only the members' memories keep epochs rising.
@@ -83,6 +86,7 @@ struct Message {
     stamp: Instant,
     claim: Option<Claim>,
     grant: Option<Grant>,
+    refill: Option<RefillNews>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -129,13 +133,18 @@ enum Step {
     Regroup(usize, Option<u32>),
 }
 
-/// The group of three in which the third seat has this member, or none.
-fn group_with(member: Option<u32>) -> Group {
-    let (witnesses, vacant) = (Vec::from_iter(member.map(HostId)), member.is_none().into());
-    Group { home: HostId(0), standbys: vec![HostId(1)], witnesses, vacant }
-}
-
 impl Scenario {
+    /// The group of three in which the third seat has this member, or none.
+    fn group_with(&self, member: Option<u32>) -> Group {
+        let (witnesses, vacant) = (Vec::from_iter(member.map(HostId)), member.is_none().into());
+        let refill = (member == Some(3) && self.keeps_bundles).then(|| Refill {
+            number: 1,
+            newcomers: witnesses.clone(),
+            former_seats: 3,
+        });
+        Group { home: HostId(0), standbys: vec![HostId(1)], witnesses, vacant, refill }
+    }
+
     fn member(&self, host: usize, nonce: u64, booted: Instant) -> (Process, Member) {
         let is_copy = self.copies && host == 1;
         let own = if is_copy {
@@ -143,14 +152,24 @@ impl Scenario {
         } else {
             Process { host: HostId(host as u32), nonce }
         };
-        let witnesses = if self.retirement && host == 3 { 3..4 } else { 2..2 + self.witnesses };
-        let mut witnesses: Vec<_> = witnesses.map(HostId).collect();
+        if self.retirement && (host == 3 || (host == 1 && self.keeps_bundles)) {
+            return (own, Member::new(own, self.group_with(Some(3)), TIMING, booted));
+        }
+        let mut witnesses: Vec<_> = (2..2 + self.witnesses).map(HostId).collect();
         let standbys = match (self.copies, self.bug) {
             (false, _) => vec![HostId(1)],
             (true, Some(Bug::MajorityOfCopies)) => vec![witnesses.remove(0)],
             (true, _) => Vec::new(),
         };
-        (own, Member::new(own, Group { home: HostId(0), standbys, witnesses, vacant: 0 }, TIMING, booted))
+        (
+            own,
+            Member::new(
+                own,
+                Group { home: HostId(0), standbys, witnesses, vacant: 0, refill: None },
+                TIMING,
+                booted,
+            ),
+        )
     }
 
     fn least_epoch(&self, now: Instant) -> Epoch {
@@ -172,6 +191,9 @@ impl Scenario {
     fn deliver(&self, world: &mut World, message: Message) {
         let to = if message.to.nonce >= COPY { 1 } else { message.to.host.0 as usize };
         let (now, (process, member)) = (world.clock(message.to.host), &mut world.members[to]);
+        if let Some(news) = message.refill {
+            member.on_refill_news(message.from.host, news);
+        }
         if let Some(mut claim) = message.claim {
             if let (Some(Bug::EpochUntold), Stage::Chosen(epoch)) = (self.bug, &mut claim.stage) {
                 *epoch = Epoch(message.stamp.as_micros());
@@ -214,7 +236,9 @@ impl World {
         let ((from, sender), to) = (&self.members[from], self.members[to].0);
         let stamp = self.clock(from.host);
         let (claim, grant) = (sender.claim(stamp), sender.grant_for(to));
-        (claim.is_some() || grant.is_some()).then_some(Message { from: *from, to, stamp, claim, grant })
+        let refill = sender.refill_news(stamp);
+        let message = Message { from: *from, to, stamp, claim, grant, refill };
+        (claim.is_some() || grant.is_some() || refill.is_some()).then_some(message)
     }
 
     fn note_holder(&mut self, has_clocks: bool) {
@@ -257,7 +281,7 @@ impl Model for Scenario {
             last_holder: None,
             takeover: None,
             lost: Duration::ZERO,
-            is_refilled: false,
+            is_refilled: self.keeps_bundles,
             has_epoch_fallen: false,
             winners: Vec::new(),
             has_changed_hands: false,
@@ -312,7 +336,12 @@ impl Model for Scenario {
                     .extend(Some(former).filter(|former| self.zombies && former.lease(now).is_some()));
             }
             Step::Refill => (world.is_refilled, world.members[3]) = (true, self.member(3, 0, now)),
-            Step::Regroup(host, member) => world.members[host].1.regroup(group_with(member)),
+            Step::Regroup(host, member) if self.keeps_bundles && (host, member) != (0, Some(3)) => {
+                return None;
+            }
+            Step::Regroup(host, member) => {
+                world.members[host].1.regroup(self.group_with(member), clock(host))
+            }
             Step::Release(host) => {
                 world.left.releases = before.left.releases.checked_sub(1)?;
                 before.members[host].1.lease(clock(host))?;
@@ -378,6 +407,7 @@ searches! {
     two_copies_and_two_witnesses: { copies: true, witnesses: 2 } breaks [];
     a_home_whose_clock_stands_still: { ticks: 3, stops: true, releases: 1 } breaks [ONE_HOLDER];
     a_seat_is_vacated_and_refilled: { retirement: true } breaks [];
+    a_retired_host_is_left_on: { retirement: true, keeps_bundles: true, bug: Some(Bug::RetiredStaysOn) } breaks [];
     epochs_rise_across_a_restart: { ticks: 3, restarts: 1, clocks: true } breaks [];
     epochs_rise_across_a_refill: { retirement: true, clocks: true } breaks [];
     epochs_rise_across_a_pause: { stops: true, clocks: true } breaks [ONE_HOLDER];
@@ -386,7 +416,7 @@ searches! {
     two_copies_need_only_a_majority: { copies: true, witnesses: 2, ticks: 0, bug: Some(Bug::MajorityOfCopies) } breaks [ONE_HOLDER, RISING_EPOCHS];
     granting_straight_after_a_restart: { ticks: 0, restarts: 1, bug: Some(Bug::NoWaitAfterRestart) } breaks [ONE_HOLDER];
     counting_a_lease_from_its_arrival: { bug: Some(Bug::StampOnArrival) } breaks [ONE_HOLDER, RISING_EPOCHS];
-    refilling_the_seat_of_a_host_that_is_on: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
+    a_retired_host_is_left_on_and_a_bundle_goes_back: { retirement: true, bug: Some(Bug::RetiredStaysOn) } breaks [ONE_HOLDER];
     not_asking_for_the_epoch: { bug: Some(Bug::EpochUntold) } breaks [RISING_EPOCHS];
 
     #[ignore] deep_pauses_and_loss: { ticks: 4, apart: false } breaks [];

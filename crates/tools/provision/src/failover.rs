@@ -80,7 +80,8 @@ impl Division<'_> {
         }
         if !self.has_standbys() {
             let adjacent = BTreeSet::from_iter(candidates.values().flatten().copied());
-            let group = |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0 };
+            let group =
+                |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0, refill: None };
             let mut groups = vec![group(host, Vec::from_iter(adjacent.iter().copied()))];
             groups.extend(adjacent.iter().map(|&home| group(home, vec![host])));
             let plan = FailoverPlan { host, groups, shards, candidates, ..FailoverPlan::default() };

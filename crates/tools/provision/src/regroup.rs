@@ -7,19 +7,24 @@
 //! | --- | --- | --- |
 //! | a host is added | it gets a group of its own, and joins no other | always |
 //! | a member is retired | its seat stays, vacant, so a claim needs as many grants as before | always: each new majority is an old one |
-//! | the groups are refilled | another host takes the seat. If there is none, the seat is given up | once the former member is off: two majorities share a seat, and only one of its occupants is alive |
+//! | the groups are refilled | another host takes the seat. If there is none, the seat is given up | once the former member is off: two majorities share a seat, and only one of its occupants is alive. Also while it is on, unless a member that has had the new bundle goes back to an old one: until enough have, the hosts count the seat as vacant |
 
-use feederwide_failover::Group;
+use feederwide_failover::{Group, Refill};
 use feederwide_model::HostId;
 
 /// Lets the members of a `planned` group for the same home take the vacant seats.
 pub(crate) fn refill(group: &mut Group, planned: &Group) {
-    let mut newcomers =
+    let newcomers =
         Vec::from_iter(planned.members().filter(|&host| !group.includes(host)).take(group.vacant));
+    let former_seats = group.seats();
     let standbys = planned.standbys.len().saturating_sub(group.standbys.len()).min(newcomers.len());
-    group.standbys.extend(newcomers.drain(..standbys));
-    group.witnesses.extend(newcomers);
+    group.standbys.extend(&newcomers[..standbys]);
+    group.witnesses.extend(&newcomers[standbys..]);
     group.vacant = Group::LEAST_HOSTS.saturating_sub(group.members().count());
+    if !newcomers.is_empty() || group.seats() != former_seats {
+        let number = group.refill.as_ref().map_or(1, |last| last.number + 1);
+        group.refill = Some(Refill { number, newcomers, former_seats });
+    }
 }
 
 /// Takes the hosts that are retired out of a group. A witness takes the place of a standby.

@@ -176,8 +176,13 @@ fn next_groups(division: &Division, old: &Shares, are_retired_off: bool) -> Resu
     if kept.is_empty() {
         return Ok(Vec::new());
     }
-    let alone =
-        |home| Group { home: HostId(home as u32), standbys: Vec::new(), witnesses: Vec::new(), vacant: 0 };
+    let alone = |home| Group {
+        home: HostId(home as u32),
+        standbys: Vec::new(),
+        witnesses: Vec::new(),
+        vacant: 0,
+        refill: None,
+    };
     let mut groups = Vec::from_iter((0..division.hosts.len()).map(alone));
     let planned_groups = division.planned_groups();
     let least = Group::LEAST_HOSTS;

@@ -5,7 +5,7 @@
 //! than one term, and the claim is then kept alive by the first round's later grants.
 
 use super::{Claim, Grant, Lease, Process, Stage};
-use crate::{Group, Quorums};
+use crate::Quorums;
 use feederwide_model::{Epoch, HostId, Instant};
 use std::time::Duration;
 
@@ -78,8 +78,8 @@ impl Claimant {
     }
 
     /// Forgets the grants of hosts that have left the group, so that no seat counts twice.
-    pub fn count_only(&mut self, group: &Group) {
-        self.grants.retain(|&(.., host)| group.includes(host));
+    pub fn count_only(&mut self, counts: impl Fn(HostId) -> bool) {
+        self.grants.retain(|&(.., host)| counts(host));
     }
 
     /// A process that is new to a lease may have restarted and forgotten a successor, while this clock stood still. So it

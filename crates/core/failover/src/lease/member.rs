@@ -2,8 +2,9 @@
 
 use super::claimant::Claimant;
 use super::grantor::Grantor;
-use super::{Claim, Grant, Lease, LeaseTiming, Process, Stage};
-use crate::Group;
+use super::seating::Seating;
+use super::{Claim, Grant, Lease, LeaseTiming, Process, RefillNews, Stage};
+use crate::{Group, Quorums};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub struct Member {
     own: Process,
     group: Group,
+    seating: Seating,
     timing: LeaseTiming,
     grantor: Grantor,
     claimant: Option<Claimant>,
@@ -31,8 +33,21 @@ impl Member {
     pub fn new(own: Process, group: Group, timing: LeaseTiming, now: Instant) -> Self {
         assert!(group.includes(own.host), "host {} is not in the group of {}", own.host, group.home);
         assert!(timing.lease <= timing.grant, "a holder must not outlast its grants");
-        let grantor = Grantor::new(timing.grant, now);
-        Self { own, group, timing, grantor, claimant: None, claims_made: 0, released_at: None, rival: None }
+        let (grantor, mut seating) = (Grantor::new(timing.grant, now), Seating::default());
+        if group.refill.is_some() {
+            seating.silent_until = now + timing.grant;
+        }
+        Self {
+            own,
+            group,
+            seating,
+            timing,
+            grantor,
+            claimant: None,
+            claims_made: 0,
+            released_at: None,
+            rival: None,
+        }
     }
 
     /// The group.
@@ -42,11 +57,36 @@ impl Member {
 
     /// Takes another version of the group, and keeps its promise and its claim. Every majority of that version must meet
     /// every majority of the others.
-    pub fn regroup(&mut self, group: Group) {
+    pub fn regroup(&mut self, group: Group, now: Instant) {
+        if group.refill != self.group.refill {
+            self.seating.silent_until = now + self.timing.grant;
+        }
         if let Some(claimant) = &mut self.claimant {
-            claimant.count_only(&group);
+            claimant.count_only(|host| self.seating.counts(host, &group));
         }
         self.group = group;
+    }
+
+    /// Whether the grants of `host` count.
+    pub fn counts(&self, host: HostId) -> bool {
+        self.seating.counts(host, &self.group)
+    }
+
+    /// How many of those a claim needs.
+    pub fn quorums(&self) -> Quorums {
+        self.seating.quorums(&self.group)
+    }
+
+    /// What to tell the other members of the group's last refill, if it has had one.
+    pub fn refill_news(&self, now: Instant) -> Option<RefillNews> {
+        self.seating.news(&self.group, now)
+    }
+
+    /// Takes what a host says of that.
+    pub fn on_refill_news(&mut self, from: HostId, news: RefillNews) {
+        if self.group.includes(from) {
+            self.seating.hear(from, news, self.own.host, &self.group);
+        }
     }
 
     /// The lease, if this process holds it at `now`.
@@ -103,9 +143,7 @@ impl Member {
     /// Takes a member's answer to a claim of this process. A lease that has run out is never revived.
     pub fn on_grant(&mut self, from: Process, grant: Grant, now: Instant) {
         self.release_if_over(now);
-        if let Some(claimant) = self.claimant.as_mut().filter(|_| self.group.includes(from.host)) {
-            claimant.hear(from, grant, self.group.quorums(), now);
-        }
+        self.count(from, grant, now);
     }
 
     /// Gives up the claim and any lease. The controllers must have stopped before the next message is sent.
@@ -174,19 +212,30 @@ impl Member {
         if now < free_from {
             return Some(free_from);
         }
-        let reachable = self.group.members().filter(|&host| host == self.own.host || is_up(host)).count();
+        let reachable = self
+            .group
+            .members()
+            .filter(|&host| self.counts(host) && (host == self.own.host || is_up(host)))
+            .count();
         let place = |host| (Reverse(fitness(host)), self.group.rank_of(host));
         let preferred =
             self.group.candidates().filter(|&host| is_up(host) && place(host) < place(self.own.host));
         let wait = self.timing.stagger * preferred.count() as u32;
-        (reachable >= self.group.quorums().to_gain).then_some(free_from + wait)
+        (reachable >= self.quorums().to_gain).then_some(free_from + wait)
     }
 
     fn grant_to_self(&mut self, now: Instant) {
-        let Some(claimant) = &mut self.claimant else { return };
+        let Some(claimant) = &self.claimant else { return };
         self.grantor.hear(self.own, claimant.claim(), now, now);
         if let Some(grant) = self.grantor.answer(self.own) {
-            claimant.hear(self.own, grant, self.group.quorums(), now);
+            self.count(self.own, grant, now);
+        }
+    }
+
+    fn count(&mut self, from: Process, grant: Grant, now: Instant) {
+        let (counts, quorums) = (self.counts(from.host), self.quorums());
+        if let Some(claimant) = self.claimant.as_mut().filter(|_| counts) {
+            claimant.hear(from, grant, quorums, now);
         }
     }
 }

@@ -26,15 +26,17 @@
 //! leaves after the takeover is never granted. What matters most must therefore wait for a *renewal*, not just a lease.
 //!
 //! `grantor` and `claimant` hold those rules. `member` decides when to claim and when to give up, which affects only
-//! how soon a lease is held. `joint` is for hosts without standbys.
+//! how soon a lease is held. `joint` is for hosts without standbys, and `seating` for groups that have changed.
 
 mod claimant;
 mod grantor;
 mod joint;
 mod member;
+mod seating;
 
 pub use joint::Joint;
 pub use member::Member;
+pub use seating::RefillNews;
 
 use feederwide_model::{Epoch, HostId, Instant};
 use serde::{Deserialize, Serialize};

@@ -94,7 +94,8 @@ impl Fleet {
         let mut groups = Group::plan(&Vec::from_iter(BTreeSet::from_iter((0..sites.len()).map(home))));
         if !has_standbys {
             let witnesses = Vec::from_iter(BTreeSet::from_iter(adjacent.values().copied()));
-            let group = |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0 };
+            let group =
+                |home, witnesses| Group { home, standbys: Vec::new(), witnesses, vacant: 0, refill: None };
             groups = witnesses.iter().map(|&home| group(home, vec![host])).collect();
             groups.push(group(host, witnesses));
         }
