@@ -9,6 +9,9 @@ use std::ops::RangeInclusive;
 /// A device may hear of an order this much before or after its bus recorded giving it.
 const ORDER_SLACK_S: f64 = 1e-3;
 
+/// A holder that wakes with its clocks believes in its lease for this long at most.
+const LEASE_S: f64 = 5.0;
+
 /// The first breach of each check, and the longest time for which a bus applied nothing.
 pub fn check(history: &History, clock_error_s: f64) -> (Vec<Breach>, f64) {
     let mut replay = Replay::new(history, clock_error_s);
@@ -86,7 +89,12 @@ impl<'a> Replay<'a> {
         let state = &mut self.buses[bus];
         if kind == Kind::Release {
             let since_apply_s = state.newest_since_s - self.clock_error_s..=time_s + self.clock_error_s;
-            if session <= state.newest && !may_have_forgotten(history, bus, since_apply_s) {
+            let is_unapplied = || {
+                session == state.newest
+                    && was_never_in_force(history, bus, session, state.newest_since_s, self.clock_error_s)
+            };
+            if session <= state.newest && !may_have_forgotten(history, bus, since_apply_s) && !is_unapplied()
+            {
                 return breach(Promise::SafeFailure, "dropped its setpoints for no newer session");
             }
             state.applying = None;
@@ -121,6 +129,29 @@ fn may_have_forgotten(history: &History, bus: usize, span_s: RangeInclusive<f64>
     own.any(|&(time_s, _, change)| {
         span_s.contains(&time_s) && (change.is_start() || (has_standbys && change == Change::Resumed))
     })
+}
+
+/// Whether `bus` was logged as applying `session` by a holder that had just woken and had a successor already, and none
+/// of its devices was told. The successor then has nothing to keep.
+fn was_never_in_force(
+    history: &History,
+    bus: usize,
+    session: Session,
+    applied_s: f64,
+    clock_error_s: f64,
+) -> bool {
+    let before = history
+        .changes
+        .iter()
+        .rev()
+        .filter(|&&(time_s, at, _)| at == bus && time_s <= applied_s + clock_error_s);
+    let mut since_pause = before.take_while(|(.., change)| *change != Change::Paused);
+    let mut alive = since_pause.clone().take_while(|(.., change)| !change.is_crash());
+    let mut orders = history.sessions[&session].orders.iter();
+    alive.any(|&(time_s, _, change)| {
+        change == Change::Resumed && applied_s <= time_s + LEASE_S + clock_error_s
+    }) && since_pause.any(|(.., change)| matches!(change, Change::StartedOn(_)))
+        && !orders.any(|order| order.time_s.is_some() && history.device(order.device).1 == bus)
 }
 
 /// A device is only ever told setpoints of the session that its bus is applying at that moment.

@@ -245,6 +245,34 @@ fn setpoints_are_kept_until_a_newer_commit() {
     }
 }
 
+/// The bus applies session 2 at 312 s.
+#[test]
+fn a_successor_may_release_only_what_a_woken_holder_has_told_no_device() {
+    let case = Script::new().case;
+    let site = case.sites().iter().find(|site| !site.devices.is_empty()).unwrap();
+    let is_found = |started_s: f64, woken_s: f64, is_told: bool| {
+        let verdict = verdict_with(with_faults(), |record| {
+            for (time_s, kind, reason) in [
+                (290.0, Kind::Crash, "pause"),
+                (started_s, Kind::Restart, "host 1"),
+                (woken_s, Kind::Restart, "pause"),
+            ] {
+                record.events.push(EventRow {
+                    reason: Some(reason.into()),
+                    ..EventRow::new(time_s, site.bus, kind, None)
+                });
+            }
+            for row in record.setpoints.iter_mut().filter(|row| row.session == Session(2)) {
+                row.time_s.take_if(|_| !is_told && site.devices.iter().any(|device| device.id == row.device));
+            }
+            record.events.push(EventRow::new(320.0, site.bus, Release, Some(Session(2))));
+        });
+        verdict.breaches.iter().any(|breach| breach.detail.contains("no newer session"))
+    };
+    assert!(!is_found(300.0, 311.0, false));
+    assert!(is_found(300.0, 311.0, true) && is_found(280.0, 311.0, false) && is_found(300.0, 305.0, false));
+}
+
 #[test]
 fn a_restart_must_not_bring_back_anything_stale() {
     assert_found(Recovery, "went back", |record| add(record, 400.0, Apply, 1));
