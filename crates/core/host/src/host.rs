@@ -45,7 +45,7 @@ pub struct Host<T = ()> {
     pub(crate) has_seen_second_copy: bool,
     /// The clocks at the last step.
     pub(crate) last_step: Now,
-    /// When the wall clock last leapt ahead of the monotonic one, as it does when a virtual machine has been paused.
+    /// When there was last a sign of a pause: the wall clock leapt ahead of the monotonic one, or a second copy was first heard of.
     pub(crate) woke_at: Option<Instant>,
     /// Other hosts' datagrams, which leave with the next review.
     pub(crate) forwards: Vec<Output>,

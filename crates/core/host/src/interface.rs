@@ -67,7 +67,7 @@ pub enum Output {
         /// What is asked.
         request: Request,
     },
-    /// The request that a device has may go on writing for longer than it said.
+    /// The request that a device has may go on writing for longer than it said, or for less.
     Extend {
         /// Who made it.
         asker: Asker,

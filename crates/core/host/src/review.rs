@@ -19,7 +19,10 @@ impl<T: Tap> Host<T> {
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
         self.review_due = self.failover.poll(now.instant, &mut actions);
-        self.has_seen_second_copy |= self.failover.has_seen_second_copy();
+        if self.failover.has_seen_second_copy() && !std::mem::replace(&mut self.has_seen_second_copy, true) {
+            self.woke_at = Some(now.instant);
+            (0..self.buses.len()).for_each(|place| self.schedule.mark(Task::Supervisor(place)));
+        }
         // A shard stops before the datagram leaves that gives up its lease.
         (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
         for action in actions {

@@ -213,7 +213,7 @@ impl DeviceVisits {
                 Err(failure) => self.take_failure(failure, since, change, turn),
             }
         }
-        if let Some(until) = self.permitted_until.as_mut().filter(|until| **until < terms.change_until) {
+        if let Some(until) = self.permitted_until.as_mut().filter(|until| **until != terms.change_until) {
             *until = terms.change_until;
             turn.out.push(Output::Extend(self.reporter.position, *until));
         }

@@ -42,7 +42,7 @@ use stepper::StepperVisits;
 pub enum Output {
     /// Have the driver carry this out, and hand its answer to [`Supervisor::on_answer`]. It must answer every request.
     Request(usize, Request),
-    /// Let the request that the driver has go on writing until then. A slow device can take longer than one term of the lease.
+    /// Let the request that the driver has write until then instead. A slow device can take longer than one term of the lease, and that can end early.
     Extend(usize, Instant),
     /// Tell the controller that the devices have met this order.
     Confirmed(Ticket),

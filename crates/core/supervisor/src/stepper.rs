@@ -158,7 +158,7 @@ impl StepperVisits {
             turn.out.push(Output::Request(self.reporter.position, request));
         }
         if let Some((Request::Step { until, .. }, _)) = &mut self.asked
-            && *until < terms.change_until
+            && *until != terms.change_until
         {
             *until = terms.change_until;
             turn.out.push(Output::Extend(self.reporter.position, *until));

@@ -11,10 +11,8 @@ use crate::{DevicesConfig, clock};
 use feederwide_failover::Lease;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, Instant, Measurement, Site};
 use feederwide_supervisor::{Answer, Request};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 /// A way to reach devices.
@@ -37,28 +35,33 @@ pub(crate) fn configured(config: &DevicesConfig) -> Option<Box<dyn Driver>> {
 /// What a driver is asked. The queue is bounded, since a device has one request at a time.
 pub type Requests = mpsc::UnboundedReceiver<(DeviceId, Request, Extension)>;
 
-/// Until when the writes of a request may go on past its `until`, because the lease has been renewed since.
+/// What has taken the place of a request's `until`, because the lease has been renewed or put in doubt since.
 #[derive(Clone, Default)]
 pub struct Extension {
-    until_us: Arc<AtomicU64>,
-    /// Without standbys the lease may hang on one neighbour, whose death would then keep a commit from every device here.
-    is_spared_confirmation: bool,
+    until: watch::Sender<Option<Instant>>,
+    /// Without standbys the lease may hang on one neighbour, whose death must not keep a commit from every device here.
+    /// So it is enough to listen for as long as a live one would take to tell of a second copy.
+    is_content_with_silence: bool,
 }
 
 impl Extension {
+    /// Two heartbeats between hosts.
+    const SILENCE: Duration = Duration::from_secs(1);
+
     pub(crate) fn new(has_standbys: bool) -> Self {
-        Self { is_spared_confirmation: !has_standbys, ..Self::default() }
+        Self { is_content_with_silence: !has_standbys, ..Self::default() }
     }
 
-    /// With standbys, waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
+    /// Waits until the lease of a request with this `until` has been confirmed by a question asked after `since`, or for the
     /// time that a connection may be idle. Returns whether it has, unless the lease has ended.
     pub(crate) async fn await_confirmation(&self, since: Instant, until: Instant) -> Option<bool> {
         const LONGEST_IDLE: Duration = Duration::from_secs(1);
         const POLL_INTERVAL: Duration = Duration::from_millis(10);
         let began = clock::now();
         loop {
-            let (now, lease) = (clock::now(), Lease { epoch: Epoch(0), expires: until.max(self.until()) });
-            let is_confirmed = self.is_spared_confirmation || lease.confirmed_at() > since;
+            let (now, lease) = (clock::now(), Lease { epoch: Epoch(0), expires: self.or(until) });
+            let is_confirmed = lease.confirmed_at() > since
+                || (self.is_content_with_silence && now >= since + Self::SILENCE);
             if is_confirmed || now >= lease.expires.min(began + LONGEST_IDLE) {
                 return (now < lease.expires).then_some(is_confirmed);
             }
@@ -66,12 +69,12 @@ impl Extension {
         }
     }
 
-    pub(crate) fn until(&self) -> Instant {
-        Instant::from_micros(self.until_us.load(Ordering::Relaxed))
+    pub(crate) fn or(&self, until: Instant) -> Instant {
+        self.until.borrow().unwrap_or(until)
     }
 
     pub(crate) fn set(&self, until: Instant) {
-        self.until_us.store(until.as_micros(), Ordering::Relaxed);
+        self.until.send_replace(Some(until));
     }
 }
 

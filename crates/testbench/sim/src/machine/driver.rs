@@ -56,8 +56,8 @@ impl Machine {
     pub(super) fn go_on(&mut self, asker: Asker, queue: &mut EventQueue) {
         let (now, has_standbys) = (self.clock.read(queue.now), self.world.has_standbys);
         let Some(job) = self.job(asker) else { return };
-        let is_confirmed =
-            !has_standbys || Lease { epoch: Epoch(0), expires: job.until }.confirmed_at() > job.began;
+        let is_confirmed = (!has_standbys && now >= job.began + std::time::Duration::from_secs(1))
+            || Lease { epoch: Epoch(0), expires: job.until }.confirmed_at() > job.began;
         match (job.request, job.values) {
             _ if now >= job.until => {
                 self.take_answer(asker, Err(Failure { cause: Cause::Outdated, writes: Writes::None }), queue)

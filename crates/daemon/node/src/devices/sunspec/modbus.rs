@@ -398,7 +398,7 @@ impl Writer<'_> {
         let is_ours = self.expected.contains(&self.mark) && self.device.holds(self.expected).await?;
         let asked = self.device.forget().await.unwrap_or_default();
         let _fuse = self.device.light_fuse().await?;
-        let (now, until) = (clock::read(), self.until.max(self.extension.until()));
+        let (now, until) = (clock::read(), self.extension.or(self.until));
         if !is_ours || now.instant >= until.min(asked + ANSWER_TIME) || now.shows_pause_since(self.visited_at)
         {
             return Err(Fault::Outdated);

@@ -50,7 +50,7 @@ async fn carry_out(
     let found = read(stepper, &connection).await?;
     // Nothing may be waited for from here to the write.
     let fuse = connection.light_fuse().await?;
-    let (now, until) = (clock::read(), until.max(extension.until()));
+    let (now, until) = (clock::read(), extension.or(until));
     let is_in_time =
         now.instant < until.min(asked + 2 * DeviceTiming::ANSWER_TIME) && !now.shows_pause_since(visited_at);
     if found.is_local || found.contents.position != from || !is_in_time {

@@ -525,6 +525,25 @@ async fn without_standbys_a_live_lease_is_enough_for_a_setpoint() {
 }
 
 #[tokio::test]
+async fn but_it_waits_for_news_of_a_second_copy() {
+    let mut rig = Rig::new().await;
+    let (mut unit, extension) = (rig.unit(DEVICE, 1), Extension::new(false));
+    let request =
+        Request::Write { change: hold(), timer_s: 30, until: clock::now() + Duration::from_secs(5) };
+    let began = clock::now();
+    unit.read().await.unwrap();
+    let revoke = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        extension.set(Instant::default());
+        clock::now()
+    };
+    let (answer, revoked_at) = tokio::join!(unit.answer(request, &extension), revoke);
+    let is_in_force = rig.served().words[at(CONTROLS, Model704::W_SET_ENA)] != 0;
+    // A loaded machine may be too late with the news.
+    assert!((answer.is_err() && !is_in_force) || revoked_at >= began + Extension::SILENCE);
+}
+
+#[tokio::test]
 async fn no_setpoint_is_put_in_force_on_a_lease_from_before_the_connection() {
     for device in [DEVICE, CURVED] {
         let mut rig = Rig::new().await;

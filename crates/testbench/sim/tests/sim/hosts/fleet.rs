@@ -1,14 +1,14 @@
 //! A few bare hosts on a fast network. Unlike the simulator's, they can have witnesses, and each a bundle of its own.
 
 use feederwide_controller::{ClockId, Event, ForecastKind, ForecastRecord, Key, Method, Slot, Status};
-use feederwide_failover::Group;
+use feederwide_failover::{Group, Lease};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, Host, Now, Output, Record, Settings};
 use feederwide_model::{
-    BusId, DeviceId, DeviceTiming, Fingerprint, HostId, Instant, Policy, Resolution, Session, UnixTime,
+    BusId, DeviceId, DeviceTiming, Epoch, Fingerprint, HostId, Instant, Policy, Resolution, Session, UnixTime,
 };
 use feederwide_plant::{Mode, Registers};
-use feederwide_supervisor::{Failure, Request};
+use feederwide_supervisor::{Cause, Change, Failure, Request, Writes};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub struct Machine {
     pub lost: Duration,
     /// How far its wall clock is behind.
     pub wall_lag_s: f64,
+    /// If it waits as the daemon's driver does without standbys: the setpoints in hand, with when they were asked for.
+    pub in_hand: Option<Vec<(Instant, Output)>>,
     is_paused: bool,
     writes: u64,
 }
@@ -33,7 +35,37 @@ pub struct Machine {
 impl Machine {
     fn new(config: Config, disk: BTreeMap<BusId, BTreeMap<Slot, Record>>) -> Self {
         let (host, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes) = Default::default();
-        Self { config, host, disk, is_cut, out_of_reach, lost, wall_lag_s, is_paused, writes }
+        Self { config, host, disk, is_cut, out_of_reach, lost, wall_lag_s, in_hand: None, is_paused, writes }
+    }
+
+    /// Returns what is to be carried out now. A setpoint waits until the lease is confirmed, or for one second.
+    fn delay_setpoints(&mut self, outputs: Vec<Output>, now: Instant) -> Vec<Output> {
+        let (now, mut due) = (self.clock(now), Vec::new());
+        let Some(in_hand) = self.in_hand.as_mut().filter(|_| self.host.is_some()) else { return outputs };
+        for output in outputs {
+            match output {
+                Output::Request { request: Request::Write { change: Change::Hold(..), .. }, .. } => {
+                    in_hand.push((now, output))
+                }
+                Output::Extend { device: extended, until: new, .. } => {
+                    for (_, held) in in_hand.iter_mut() {
+                        if let Output::Request { device, request: Request::Write { until, .. }, .. } = held
+                            && *device == extended
+                        {
+                            *until = new;
+                        }
+                    }
+                }
+                other => due.push(other),
+            }
+        }
+        let is_due = |(since, held): &mut (Instant, Output)| {
+            let Output::Request { request: Request::Write { until, .. }, .. } = held else { return true };
+            Lease { epoch: Epoch(0), expires: *until }.confirmed_at() > *since
+                || now >= *since + Duration::from_secs(1)
+        };
+        due.extend(in_hand.extract_if(.., is_due).map(|(_, held)| held));
+        due
     }
 
     pub fn clock(&self, now: Instant) -> Instant {
@@ -233,7 +265,7 @@ impl Fleet {
 
     fn carry_out(&mut self, machine: usize, outputs: Vec<Output>) {
         let (count, own) = (self.machines.len() as u32, &mut self.machines[machine]);
-        for output in outputs {
+        for output in own.delay_setpoints(outputs, self.now) {
             let (now, host) = (own.clock(self.now), own.host.as_mut().unwrap());
             match output {
                 Output::ToBus { host: to, datagram, .. } if !own.is_cut => {
@@ -252,7 +284,12 @@ impl Fleet {
                     }
                     let (bus, registers, _) = self.devices.get_mut(&device).unwrap();
                     let is_in_reach = !own.out_of_reach.contains(&self.homes[*bus]);
-                    let answer = is_in_reach.then(|| registers.serve(self.now, request)).flatten();
+                    let answer = match request {
+                        Request::Write { until, .. } if own.in_hand.is_some() && until <= self.now => {
+                            Some(Err(Failure { cause: Cause::Outdated, writes: Writes::None }))
+                        }
+                        _ => is_in_reach.then(|| registers.serve(self.now, request)).flatten(),
+                    };
                     host.on_answer(asker, answer.unwrap_or(Err(Failure::silence(request))));
                 }
                 Output::Report(bus, event) => self.reports.push((bus, event)),

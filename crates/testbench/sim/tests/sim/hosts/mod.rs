@@ -567,7 +567,7 @@ fn remove_a_battery(has_standbys: bool) -> Fleet {
 
 /// Without standbys. Machine 1 is paused just before it writes session 2, and a second copy that cannot reach its device
 /// helps to commit session 3. Every step of the fleet checks the second promise.
-fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool) {
+fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool, is_cut: bool) {
     let in_session_2 = || {
         let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 1], false);
         fleet.run_session(1);
@@ -588,6 +588,7 @@ fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool) {
     assert_eq!((fleet.held([0]), fleet.held([1])), (vec![Some(3)], vec![None]));
     let woken = &mut fleet.machines[1];
     (woken.host, woken.lost) = (paused, fleet.now - since);
+    (woken.is_cut, woken.in_hand) = (is_cut, stops_wall_clock.then(Vec::new));
     woken.wall_lag_s = if stops_wall_clock { woken.lost.as_secs_f64() } else { 0.0 };
     fleet.in_flight = queued;
     fleet.run_for(20);
@@ -595,13 +596,33 @@ fn wake_a_replaced_machine_with_a_setpoint_in_hand(stops_wall_clock: bool) {
 
 #[test]
 fn without_standbys_too_a_pause_that_the_wall_clock_shows_stops_a_setpoint_in_hand() {
-    wake_a_replaced_machine_with_a_setpoint_in_hand(false);
+    wake_a_replaced_machine_with_a_setpoint_in_hand(false, false);
+}
+
+#[test]
+fn so_does_a_neighbour_that_has_heard_the_second_copy_if_no_clock_shows_the_pause() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(true, false);
+}
+
+/// Machine 1 waits for a confirmation that never comes.
+#[test]
+fn without_standbys_the_death_of_the_only_neighbour_keeps_no_setpoint_in_hand_from_its_device() {
+    let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 1], false);
+    fleet.run_session(1);
+    fleet.machines[1].in_hand = Some(Vec::new());
+    fleet.publish(2, fleet.wall());
+    while fleet.machines[1].in_hand.as_ref().unwrap().len() < 2 {
+        fleet.step();
+    }
+    fleet.kill(0);
+    fleet.run_for(2);
+    assert_eq!(fleet.held([1, 2]), [Some(2)]);
 }
 
 #[test]
 #[should_panic(expected = "hold different sessions")]
-fn known_issue_without_standbys_a_pause_that_no_clock_shows_lets_an_old_setpoint_through() {
-    wake_a_replaced_machine_with_a_setpoint_in_hand(true);
+fn known_issue_without_standbys_a_pause_that_no_clock_shows_and_a_cut_let_an_old_setpoint_through() {
+    wake_a_replaced_machine_with_a_setpoint_in_hand(true, true);
 }
 
 /// The inverter of bus 1 is lost, and a reload changes its price and scales its rating. Returns its host's unsure caps.
