@@ -17,6 +17,6 @@ One lease for each tree, with a name on the wire, was not chosen: that name chan
 
 **Cost.** A host that has just started votes only once it has its leases, which takes 6 s, and a heartbeat more if it needs several. It could not apply
 sooner before. A tree that lies wholly on one host no longer has the witnesses of that host's other trees against a second copy, until the host has heard
-of one. It cannot have both: a dead witness looks just like a replacement.
+of one, or [found its mark](a-restarted-neighbour-believed-a-former-copy.md). It cannot have both: a dead witness looks just like a replacement.
 
 **Tests.** In the simulator's `hosts`: `a_dead_host_in_one_tree_costs_nothing_in_another`, the one after it, and `a_bus_whose_host_lacks_the_lease_does_not_vote_and_says_so`.

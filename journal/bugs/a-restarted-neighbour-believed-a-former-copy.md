@@ -10,6 +10,10 @@ X7 and K26.
 
 **Cost.** One small write for each restart of a neighbour. Nothing waits for it. A node whose clock has been set back must now outbid its own old epoch even if its neighbours have restarted too.
 
-**What remains.** A neighbour that has lost its disk knows no better. In the other cases of [the guarantees](../../docs/operate/guarantees.md#two-copies-of-a-node) the former copy is cut off. It cannot tell a cut from a replacement, and must keep its setpoints.
+**A former copy that is cut off** called a committed session `failed`. If it had a whole tree, it also went on committing there, and took the devices back from its successor. But the devices can tell it: a successor gives each the mark that follows its own.
+While it finds that mark, it now acts as if a neighbour had told it of a second copy. It reports doubt, and a whole tree needs the lease of the host's other neighbours. A device that resets its timer to just that length has the same effect, until it is marked again.
 
-**Tests.** `a_neighbour_that_has_restarted_does_not_believe_a_former_copy`, and `known_issue_a_former_copy_that_is_cut_off_calls_a_commit_failed`.
+**What cannot be mended.** A neighbour that has lost its disk knows no better. And a former copy that shares no device with its successor sees just what it would if its neighbours had died. Then promise 3 wants `failed`, and a whole tree must go on committing.
+
+**Tests.** `a_neighbour_that_has_restarted_does_not_believe_a_former_copy`, `a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark...`, `a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark`
+and `known_issue_a_former_copy_that_is_cut_off_from_its_devices_too...`.

@@ -21,8 +21,11 @@ that has lost power. We tried four designs on five hosts, with the middle site l
 
 The standby does not wait if it has marked the device, if that was left out already, or if every other candidate has granted its lease.
 
-**Cost.** A site that is lost together with its devices now fails its tree's sessions for six minutes. So does one device that is out of reach at a takeover, unless the last commit had left it out. After a takeover from a silent host, a release is confirmed up to 2 s later.
+**Cost.** A site that is lost together with its devices now fails its tree's sessions for 500 s, which [allows for pauses](pauses-lengthened-a-holdover.md); the table is from when it was 368 s. So does one device that is out of reach at a takeover, unless the last commit had left it out. After a takeover from a silent host, a release is confirmed up to 2 s later.
 In 400 seeds with standbys, curves and meters, 1,549 sessions were applied, against 1,557 a few commits before.
+
+Marking the shard's other devices cannot end that wait. The former holder may reach just the device that the standby does not. It then sees what it would in a split in which the others have died, where it must go on renewing,
+and the standby sees what it would if that host and device were dead.
 
 **What remains.** After six minutes the devices fall back, and so they do if the host restarts. The two cases cannot be told apart, so a hold without end would stop a tree for as long as any one site is lost, which is what standbys
 are there to prevent. The report is in the status and the metrics, but is no event in the log, since the bus has no controller.

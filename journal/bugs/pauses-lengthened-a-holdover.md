@@ -7,12 +7,13 @@ their neighbours took session 2. Two such pauses did no harm.
 
 **Cause.** The host counted its six minutes on a monotonic clock that stood still in each pause, while its successor's wait ran on.
 
-**Fix.** A holdover also ends after six minutes by the machine's own wall clock, which is looked at as soon as it shows a pause.
-They count from the last renewal that was asked for since a pause. At first any renewal did, so a grant that waited out a pause of 70 s in the queue still broke promise 2, with a revert time of 120 s.
+**Fix.** Renewals are counted (`supervisor/src/holdover.rs`). A setpoint is renewed only while it is in force, so each renewal comes within one timer of the last, whatever the host's clocks show.
+A device gets no more than fit into 495 s at that rate, and the successor waits 500 s. To make them last for six minutes, each is made when a fifth of the timer is left.
 
-**Cost.** A wall clock that is set forward during a split ends the holdover that much sooner.
+**What failed.** At first the holdover also ended by the wall clock. That left machines whose two clocks both stand still. A device's own count of the time left is optional in SunSpec, and model 123 has none.
 
-**What remains.** If the wall clock stands still too, and nothing sets it, the host has no clock that shows the pauses, and nobody to ask. Counting renewals would bound the time, at 30 s for each of 36.
-But then every site that is lost with its devices would stop its tree for 18 minutes. A device's own count of the time left could show the pauses, but SunSpec makes that optional, and we did not try it.
+**Cost.** The successor waits 500 s and not 368 s, so a site that is lost with its devices costs two five-minute sessions more often, but no more than two. Each second of holdover costs 1.4 s of that wait.
+We kept the six minutes, since a shorter holdover drops setpoints that promise 3 keeps, while a longer wait only fails sessions safely.
+Late renewals leave less room: in a holdover, a pause of 6 s can let a device revert, where it took 20 s. Devices that are slow or have short timers use their renewals up sooner.
 
-**Tests.** `pauses_do_not_lengthen_a_holdover`, `a_renewal_that_is_read_after_a_pause...` and `known_issue_pauses_that_no_clock_shows_lengthen_a_holdover`.
+**Tests.** `pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait`, `nor_do_pauses_that_no_clock_shows`, `nor_do_a_few_long_ones` and `a_renewal_that_is_read_after_a_pause...`.

@@ -10,10 +10,5 @@ Of two clocks the later counts, so the forecast is taken. Sessions are ordered b
 Session 4 is applied in both. The cause is [K45](a-forecast-from-the-future-came-back.md), where trusting the earlier clock would break promise 3. Silencing the iterates would leave the forecast refused, and was not tried.
 Seed 61108805 with `--failover` shrinks to the same faults: a time 79 minutes ahead, a clock further ahead, and a cut. There a bus also reports nothing by the deadline. It was not traced, and has no test of its own.
 
-**A release after a woken holder's apply: 50096 with `--failover`, `successor-before-apply`.** The holder's clocks stop for 84 s. A successor starts, the woken copy applies session 2, and the successor releases for session 2.
-`may_have_forgotten` in `verify` excuses only a start after the apply. This is probably the check's fault.
-Seed 61103805 with `--failover` shrinks to the same, in `successor-long-before-apply`: the successor has run for three minutes when the holder wakes. In neither run does a device get session 2.
-Both pass since a successor [releases only for a commit that can be applied](a-restart-released-setpoints-with-no-new-commit.md#a-release-that-made-way-for-nothing).
-
 **A changeover behind a session in doubt: 61005521, `doubt-after-commit`.** A cut keeps bus 2 from releasing for session 2, so the centre cannot apply it. Both restart in session 3, in which the only survivor has voted.
 Nobody can rule out a commit of session 3, which stays in doubt, so no restarted bus applies session 2. The sweep's `stranded_bus` takes any survivor to be enough. This is probably the check's fault too.

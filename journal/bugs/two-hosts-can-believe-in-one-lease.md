@@ -1,6 +1,6 @@
 # Two hosts can believe in one lease
 
-K27 and K29. Both are open. The model check shows them in `a_home_whose_clock_stands_still` and `refilling_the_seat_of_a_host_that_is_on`, which fail once they are mended.
+K27 and K29. Both are open, and the second has been narrowed. The model check shows them in `a_home_whose_clock_stands_still` and `a_retired_host_is_left_on_and_a_bundle_goes_back`, which fail once they are mended.
 
 **A clock that stands still (K27): no fix is possible.** Stop the holder with its clocks, just after a renewal. To the others that is a death, so a standby must take the lease. Then wake the holder.
 Its memory and clocks are just as they would be without the pause, so until a message comes it does as a true holder would. A clock that is fast by many small jumps is the same, seen from a grantor.
@@ -10,5 +10,8 @@ Only the harm can be bounded: the lease is never confirmed again, which the same
 After it, B and N must be able to without A, or the refill would be useless. Now cut the two pairs apart, and start A from a disk that has its old bundle. A and R have just the state that they had before the change,
 and B and N see only that A is down. So both pairs gain it. Two fleets of which one was provisioned anew are the same, with no member in common.
 
-A narrower rule would cover a member that has *never* had the new bundle: count N only once every other member has been heard with it. That needs the bundle to name the newcomers, and the hosts
-to remember what they have heard. It is not built. Without `--refill-groups` the seat stays vacant, which is safe whatever R does.
+**What is mended of K29** is the likelier case, in which A has just never had the new bundle. The bundle now names the newcomers, and the hosts count their seats as vacant until so many former members have been heard with it
+that the rest are no majority (`lease/seating.rs`). Members pass that news on, in a new kind of datagram, once any lease from the retired host is over: the search found two holders when they told it at once. The search `a_retired_host_is_left_on` finds two holders without that rule, and none with it.
+
+**Cost.** The news is not saved. So after a whole group has restarted, it is as if the seat were vacant until half of its former seats are heard again. Only the last refill is named, so a member must not miss two.
+Without `--refill-groups` the seat stays vacant, which is safe whatever R does.

@@ -1,6 +1,6 @@
 //! A driver that takes time for each register, like the SunSpec driver behind a gateway.
 //!
-//! It writes a setpoint's values first, with standbys waits for the lease to be confirmed, and then switches it on. Between any two of those
+//! It writes a setpoint's values first, waits for the lease to be confirmed (without standbys, for a second at most), and then switches it on. Between any two of those
 //! its machine can die, be paused or lose its lease, and the device can be lost or be changed by another.
 
 use super::Machine;
