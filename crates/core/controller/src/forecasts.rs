@@ -71,6 +71,13 @@ impl ForecastRecord {
         if lead > LONGEST_LEAD { Err(ForecastError::FromTheFuture(lead)) } else { Ok(()) }
     }
 
+    /// The same where two clocks disagree. The `later` may be ahead by any amount, so it vouches only for a forecast that it
+    /// finds current: the client's clock then agrees with it.
+    pub(crate) fn check_between(&self, earlier: UnixTime, later: UnixTime) -> Result<(), ForecastError> {
+        self.check_not_early(later)?;
+        if self.is_current_at(later) { Ok(()) } else { self.check_not_early(earlier) }
+    }
+
     fn is_early_at(&self, time: UnixTime) -> bool {
         self.check_not_early(time).is_err()
     }
@@ -175,12 +182,18 @@ impl Forecasts {
             || named.any(|&id| site.equipment().all(|own| own != id))
     }
 
-    /// Refuses what a controller with these records would, for a host that is not running one and has this `time`.
-    pub fn check(&self, record: &ForecastRecord, time: UnixTime) -> Result<(), ForecastError> {
+    /// Refuses what a controller with these records would, for a host that is not running one and has this `time`,
+    /// or the `earliest` by another clock.
+    pub fn check(
+        &self,
+        record: &ForecastRecord,
+        earliest: UnixTime,
+        time: UnixTime,
+    ) -> Result<(), ForecastError> {
         if record.kind == ForecastKind::Provisional {
             return Ok(());
         }
-        record.check_not_early(time)?;
+        record.check_between(earliest, time)?;
         let is_disproved = |kept: &ForecastRecord| kept.is_early_at(time) && record.is_current_at(time);
         let newest = self.iter().find(|kept| kept.kind == ForecastKind::Real && !is_disproved(kept));
         let Some(newest) = newest.filter(|&newest| newest != record) else { return Ok(()) };

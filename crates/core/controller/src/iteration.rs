@@ -3,8 +3,9 @@
 //! **Staleness.** A bus steps with the newest iterate of each neighbour, and pauses if one of them gets too old; see
 //! [`crate::staleness`]. Short of that bound nobody waits for anybody.
 //!
-//! **Sessions.** Every iterate is tagged with its sender's session. A bus ignores those from older sessions than
-//! its own, and says nothing to a neighbour that is already in a newer one.
+//! **Sessions.** Every iterate is tagged with its sender's session. Its solver gets only those of its own session. One of a
+//! newer session waits for that forecast, and the bus takes no step meanwhile. So no values cross, even if wrong clocks
+//! have put the sessions in a false order.
 //!
 //! **Restarts.** A bus cannot tell whether its disk is current. So it first says [`IterateMessage::Unknown`], and speaks
 //! on a port only once every neighbour has been heard in this incarnation and every *other* neighbour has given a real
@@ -245,13 +246,22 @@ impl Iteration {
         (self.needs_step, self.is_current) = (true, false);
     }
 
-    /// Gives the solver the last iterate heard on `port`, unless that is for an older session. A bus that has switched
+    /// Gives the solver the last iterate heard on `port`, unless that is for another session. A bus that has switched
     /// to a sun scenario also waits for its neighbours to choose, or their older view of the tree would undo that.
     fn pass_to_solver(&mut self, port: Port) {
-        if let Some(IterateMessage::Iterate(theirs, message, sample)) = &self.peers[port].heard
-            && *theirs >= self.session()
-            && !(self.has_switched && sample.is_some())
+        let IteratePeer { heard, is_taken, .. } = &mut self.peers[port];
+        // One that has waited in vain for its forecast tells this session nothing.
+        if !*is_taken && matches!(heard, Some(IterateMessage::Iterate(theirs, ..)) if *theirs < self.session)
         {
+            *heard = Some(IterateMessage::Unknown);
+        }
+        if let Some(IterateMessage::Iterate(theirs, message, sample)) = heard
+            && *theirs == self.session
+        {
+            *is_taken = true;
+            if self.has_switched && sample.is_some() {
+                return;
+            }
             self.solver.hear(port, message);
             if let Some(sample) = *sample {
                 self.scenarios.hear_sample(port, sample);
@@ -282,11 +292,11 @@ impl Iteration {
         else {
             return;
         };
-        let IteratePeer { heard, was_cold, paused_since, .. } = &mut self.peers[port];
+        let IteratePeer { heard, is_taken, was_cold, paused_since, .. } = &mut self.peers[port];
         *paused_since = (iterate_message == IterateMessage::Paused).then(|| paused_since.unwrap_or(now));
         match (&iterate_message, &*heard) {
             (IterateMessage::Iterate(theirs, ..), _) if *theirs >= self.session => {
-                *heard = Some(iterate_message);
+                (*heard, *is_taken) = (Some(iterate_message), false);
                 self.pass_to_solver(port);
                 self.time_scaler.time(port, age, now);
             }
@@ -386,6 +396,9 @@ impl Iteration {
             self.pass_on_cold(links, now);
             return false;
         };
+        if self.peers.iter().any(|peer| peer.is_ahead_of(self.session)) {
+            return false;
+        }
         let is_fresh = |(peer, link): (&IteratePeer, &Link)| !peer.is_stale(link, now);
         assert!(self.peers.iter().zip(&*links).all(is_fresh), "no step uses a stale iterate");
         self.time_scale = self.time_scaler.time_scale(links.iter().map(link_state), urgency, now);
@@ -419,9 +432,6 @@ impl Iteration {
 
     fn schedule(&self, port: Port, link: &Link, urgency: Urgency, now: Instant) -> Option<(Instant, f64)> {
         let (peer, session) = (&self.peers[port], self.session());
-        if peer.is_ahead_of(session) {
-            return None;
-        }
         match &peer.said {
             IterateMessage::Iterate(tag, said, sample) if *tag == session => {
                 // A neighbour that has switched waits to hear that this bus has chosen too.
@@ -478,6 +488,10 @@ impl Iteration {
 
     pub fn heard(&self, port: Port) -> Option<(SessionId, &Message)> {
         self.peers[port].heard.as_ref()?.iterate()
+    }
+
+    pub fn taken(&self, port: Port) -> Option<(SessionId, &Message)> {
+        self.heard(port).filter(|_| self.peers[port].is_taken)
     }
 
     pub fn said(&self, port: Port) -> Option<(SessionId, &Message)> {

@@ -293,6 +293,11 @@ impl Failover {
         if self.has_standbys() { self.wall_clock.second_opinion } else { Some(Duration::ZERO) }
     }
 
+    /// Likewise how far it is behind.
+    pub fn other_clock_behind(&self) -> Duration {
+        self.wall_clock.other_behind
+    }
+
     fn has_standbys(&self) -> bool {
         self.seats.iter().any(|seat| seat.member.group().has_standbys())
     }

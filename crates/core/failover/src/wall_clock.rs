@@ -38,6 +38,8 @@ pub(crate) struct WallClock {
     pub correction_us: i64,
     /// How far ahead the only other clock is; `None` until some clock has been compared since the last step.
     pub second_opinion: Option<Duration>,
+    /// How far behind that clock is.
+    pub other_behind: Duration,
 }
 
 impl WallClock {
@@ -47,7 +49,7 @@ impl WallClock {
         if own_offset_us.abs_diff(self.own_offset_us) > STEP_US {
             // If it was the monotonic clock that stood still, the correction holds. Of the two guesses the later is safe.
             (self.stepped_at, self.correction_us) = (now, self.correction_us.max(0));
-            self.second_opinion = None;
+            (self.second_opinion, self.other_behind) = (None, Duration::ZERO);
         }
         self.own_offset_us = own_offset_us;
         UnixTime::from_micros(own.as_micros().saturating_add(self.correction_us))
@@ -71,6 +73,7 @@ impl WallClock {
         if ahead_us.clone().next().is_none() {
             return;
         }
+        self.other_behind = Duration::ZERO;
         if ahead_us.clone().all(|ahead_us| ahead_us.unsigned_abs() < TOLERANCE_US) {
             (self.correction_us, self.second_opinion) = (0, Some(Duration::ZERO));
             return;
@@ -87,6 +90,7 @@ impl WallClock {
             self.correction_us = revised(self.correction_us, median_us);
         } else if !ahead_us.iter().any(bears_out) {
             self.correction_us = 0;
+            self.other_behind = Duration::from_micros(revised(0, ahead_us[0]).unsigned_abs());
             self.second_opinion = Some(Duration::from_micros(revised(known_us, median_us).unsigned_abs()));
         }
     }

@@ -11,6 +11,7 @@ use feederwide_controller::{
 use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 const EARLY_MAX: usize = 4;
 
@@ -23,7 +24,7 @@ pub(crate) struct Bus {
     pub records: Records,
     /// For a controller that starts later.
     pub held: Forecasts,
-    /// The last few that were undated or seemed to be from the future, each with when it came.
+    /// The last few that await the clocks, each with when it came.
     early: Vec<(ForecastRecord, Instant)>,
     pub followed: Followed,
     pub unreported: Option<Unreported>,
@@ -149,8 +150,7 @@ impl Bus {
         }
     }
 
-    /// Gives a forecast to the controller, or judges it in its place if that is not running. One that is given again
-    /// `arrived` earlier.
+    /// Gives a forecast to the controller. One that is given again `arrived` earlier.
     pub fn give(
         &mut self,
         record: &ForecastRecord,
@@ -159,14 +159,21 @@ impl Bus {
         now: Now,
         tap: &mut impl Tap,
     ) -> Result<(), ForecastError> {
-        let Some(Running { controller, .. }) = &mut self.running else { return self.check(record, now) };
+        let first_came = self.first_came(record);
+        let Running { controller, .. } = self.running.as_mut().expect("only a running bus is given one");
         controller.set_wall_clock(now.instant, settings.clock, now.wall);
         let taken = match arrived {
             Some(arrived) => controller.on_held_forecast(now.instant, arrived, record.clone()),
-            None => controller.on_forecast(now.instant, record.clone()),
+            // A client that keeps asking must not make a forecast from the future right.
+            None => match first_came.map(|first| controller.check_not_early(record, first)) {
+                Some(Err(why)) => Err(why),
+                _ => controller.on_forecast(now.instant, record.clone()),
+            },
         };
         tap.given_forecast(&self.config.site, record.kind, record.forecast.session, taken.as_ref().err());
-        match taken.inspect_err(|why| self.note_refusal(record, arrived.unwrap_or(now.instant), why)) {
+        // A held one was never refused, so better clocks may still let it in.
+        let taken = taken.map_err(|why| if arrived.is_some() { why.by_lone_clock() } else { why });
+        match taken.inspect_err(|why| self.note_answer(record, arrived.unwrap_or(now.instant), why)) {
             Ok(()) | Err(ForecastError::Undated) if record.kind == ForecastKind::Real => {
                 self.held.note_taken(record.session());
                 Ok(())
@@ -175,14 +182,31 @@ impl Bus {
         }
     }
 
-    /// Judges a forecast for a controller that may start later.
-    pub fn check(&mut self, record: &ForecastRecord, now: Now) -> Result<(), ForecastError> {
-        self.held.check(record, now.wall).inspect_err(|why| self.note_refusal(record, now.instant, why))
+    /// Judges a forecast for a controller that may start later, by a wall clock that `is_compared` with others or not.
+    pub fn check(
+        &mut self,
+        record: &ForecastRecord,
+        is_compared: bool,
+        other_behind: Duration,
+        now: Now,
+    ) -> Result<(), ForecastError> {
+        let came = self.first_came(record).unwrap_or(now.instant);
+        let time = now.wall - (now.instant - came);
+        let checked = self.held.check(record, time - other_behind, time);
+        let checked = checked.map_err(|why| if is_compared { why } else { why.by_lone_clock() });
+        checked.inspect_err(|why| self.note_answer(record, came, why))
     }
 
-    fn note_refusal(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
-        if let ForecastError::FromTheFuture(_) | ForecastError::Undated = why {
-            self.early.retain(|(other, _)| other.session() != record.session());
+    /// When a forecast that awaits the clocks first came.
+    fn first_came(&self, record: &ForecastRecord) -> Option<Instant> {
+        self.early.iter().find(|(other, _)| other == record).map(|&(_, arrived)| arrived)
+    }
+
+    /// Keeps a forecast that awaits the clocks, and forgets one that is refused.
+    fn note_answer(&mut self, record: &ForecastRecord, arrived: Instant, why: &ForecastError) {
+        let arrived = self.first_came(record).unwrap_or(arrived);
+        self.early.retain(|(other, _)| other != record);
+        if why.awaits_clocks() {
             self.early.push((record.clone(), arrived));
             self.early.drain(..self.early.len().saturating_sub(EARLY_MAX));
         }
@@ -203,7 +227,7 @@ impl Bus {
             if record.session() == controller.session() {
                 *arrived = now.instant;
             }
-            // To a clock that has gone ahead, one that was rightly refused looks old.
+            // To a clock that has gone ahead, one from the future looks old.
             controller.check_not_early(record, *arrived).is_ok()
                 && (record.is_current_at(controller.time(*arrived))
                     || self.held.iter().any(|held| held == record))

@@ -4,7 +4,7 @@ use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
 use crate::schedule::{Schedule, Task};
-use crate::shard::{Shard, clock_epoch};
+use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
 use feederwide_controller::{
     Action, Address, Controller, ForecastError, ForecastKind, ForecastRecord, Slot, WIRE_VERSION, addressee,
@@ -157,10 +157,16 @@ impl<T: Tap> Host<T> {
         if shard.is_displaced() {
             self.review_due = now.instant;
         }
-        if shard.may_act(now.instant) {
+        if shard.may_act(now.instant) && bus.running.is_some() {
             bus.give(&record, None, &self.settings, now, &mut self.tap)?;
         } else {
-            bus.check(&record, now)?;
+            let is_borne_out = self.failover.second_opinion().is_some_and(|ahead| ahead.is_zero());
+            bus.check(
+                &record,
+                is_borne_out && shard.guard == Guard::Standbys,
+                self.failover.other_clock_behind(),
+                now,
+            )?;
         }
         // If no controller has it, whichever starts next must report it, even after newer ones have come.
         let has_holder =

@@ -22,7 +22,11 @@ impl<T: Tap> Host<T> {
         let shard = &mut self.shards[bus.shard];
         let controller = &mut bus.running.as_mut().filter(|_| shard.may_act(now.instant))?.controller;
         controller.set_wall_clock(now.instant, self.settings.clock, now.wall);
-        controller.set_second_opinion(now.instant, self.failover.second_opinion());
+        controller.set_second_opinion(
+            now.instant,
+            self.failover.second_opinion(),
+            self.failover.other_clock_behind(),
+        );
         bus.give_early(&self.settings, now, &mut self.tap, &mut self.disk, out);
         let Running { controller, is_caught_up, doubts, .. } = bus.running.as_mut()?;
         if let Some(since) = controller.misled_since() {

@@ -72,6 +72,14 @@ impl UnixTime {
     }
 }
 
+impl Sub<Duration> for UnixTime {
+    type Output = Self;
+
+    fn sub(self, span: Duration) -> Self {
+        Self { micros: self.micros.saturating_sub(span.as_micros().try_into().unwrap_or(i64::MAX)) }
+    }
+}
+
 /// The time since `earlier`, or zero if that is in fact later.
 impl Sub for UnixTime {
     type Output = Duration;

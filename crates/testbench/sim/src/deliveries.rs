@@ -102,7 +102,7 @@ impl Deliveries {
             .iter()
             .filter(|fault| self.overlaps(fault, at..at + Duration::from_micros(1)));
         match why {
-            ForecastError::FromTheFuture(_) => in_force.any(is_of_a_clock),
+            ForecastError::FromTheFuture(_) | ForecastError::SeemsEarly(_) => in_force.any(is_of_a_clock),
             ForecastError::Invalid(_) => {
                 in_force.any(|fault| matches!(fault.effect, Effect::OldBundle { change: Change::Device, .. }))
             }

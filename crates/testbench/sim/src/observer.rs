@@ -61,7 +61,10 @@ impl<'a, S: Sink> Observer<'a, S> {
         if let HostEvent::ClockStopped(span) = entry.what {
             let (from_s, until_s) = (entry.at.as_secs_f64(), (entry.at + span).as_secs_f64());
             self.stopped_clocks.push(StoppedClock { bus, from_s, until_s, refused: Vec::new() });
-        } else if let HostEvent::Refused(session, ForecastError::FromTheFuture(_)) = entry.what
+        } else if let HostEvent::Refused(
+            session,
+            ForecastError::FromTheFuture(_) | ForecastError::SeemsEarly(_),
+        ) = entry.what
             && let Some(stop) = self.stopped_clocks.iter_mut().rfind(|stop| stop.bus == bus)
         {
             stop.refused.push(session);

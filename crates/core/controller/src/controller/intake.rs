@@ -2,7 +2,7 @@
 //!
 //! Sessions are ordered by their times of issue, so one from the future would shut out all others until then.
 //!
-//! 1. A forecast is refused if it was early *when it came*. The passing of time never mends that, but better clocks may.
+//! 1. A forecast is refused if it was early *when it came*. That is final, so until the clocks have been compared it only waits.
 //! 2. A neighbour's word of a session waits for as long as that lies beyond the [`HORIZON`].
 //! 3. A controller whose own session lies beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
 //!    starts it anew without its records, which to the agreement is only a lost disk.
@@ -35,10 +35,10 @@ impl Controller {
         }
     }
 
-    /// Says how far `ahead` the wall clock of some other host is. That counts only if the tree has no other.
+    /// Says how far `ahead` or `behind` the wall clock of some other host is. That counts only if the tree has no other.
     /// With `None`, such a tree does without the time.
-    pub fn set_second_opinion(&mut self, now: Instant, ahead: Option<Duration>) {
-        self.tree_wide.set_second_opinion(ahead, now);
+    pub fn set_second_opinion(&mut self, now: Instant, ahead: Option<Duration>, behind: Duration) {
+        self.tree_wide.set_second_opinion(ahead, behind, now);
     }
 
     /// Takes this bus's share of a forecast. A real one that is stale is not solved, but may still be answered for.
@@ -56,8 +56,7 @@ impl Controller {
         self.on_held_forecast(now, now, record)
     }
 
-    /// Takes a forecast that `arrived` at the host earlier. One that was undated is to be given again, and so is one that
-    /// seemed to be from the future: it may have been the clocks that were wrong.
+    /// Takes a forecast that `arrived` at the host earlier. One that [awaits the clocks](ForecastError::awaits_clocks) is to be given again.
     pub fn on_held_forecast(
         &mut self,
         now: Instant,
@@ -86,9 +85,12 @@ impl Controller {
         if agreed.is_none() && record.session() <= self.session() {
             return if self.is_disproved_by(record, arrived) { Err(ForecastError::Undated) } else { Ok(()) };
         }
-        record.check_not_early(self.time(arrived))?;
-        let is_past =
-            agreed.or(clock.former(arrived)).is_some_and(|time| record.check_not_early(time).is_ok());
+        if let Some((agreed, earliest)) = agreed.zip(clock.earliest(arrived)) {
+            let is_known = record.session() <= self.session();
+            return record.check_between(if is_known { agreed } else { earliest }, agreed);
+        }
+        record.check_not_early(self.time(arrived)).map_err(ForecastError::by_lone_clock)?;
+        let is_past = clock.former(arrived).is_some_and(|time| record.check_not_early(time).is_ok());
         if is_past || record.is_current_at(own) { Ok(()) } else { Err(ForecastError::Undated) }
     }
 

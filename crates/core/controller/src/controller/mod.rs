@@ -474,7 +474,7 @@ impl Controller {
 
     /// The last iterate that this incarnation took from the neighbour on `port`, with its session.
     pub fn heard(&self, port: Port) -> Option<(Session, &Message)> {
-        self.iteration.heard(port).map(|(session, message)| (session.number(), message))
+        self.iteration.taken(port).map(|(session, message)| (session.number(), message))
     }
 
     /// The last iterate that this incarnation gave to the link on `port`, with its session.

@@ -12,6 +12,8 @@ use std::time::Duration;
 pub(super) struct IteratePeer {
     /// The most that the neighbour has told this incarnation: a later `Unknown` takes nothing back.
     pub heard: Option<IterateMessage>,
+    /// Whether that is an iterate which the bus has taken into its own session.
+    pub is_taken: bool,
     /// Its last message, with its age and when it came, until that has been acted on.
     pub early: Option<(IterateMessage, Duration, Instant)>,
     /// Whether it has said that nothing on its side has an iterate.
@@ -34,6 +36,7 @@ impl IteratePeer {
         offer(&IterateMessage::Unknown, link, Duration::ZERO, now);
         Self {
             heard: None,
+            is_taken: false,
             early: None,
             was_cold: false,
             paused_since: None,

@@ -120,6 +120,8 @@ pub(crate) struct TreeClock {
     own: Option<OwnClock>,
     /// How far ahead a clock from outside the tree is; `None` while the host is waiting to hear that.
     pub(super) second_opinion: Option<Duration>,
+    /// And how far behind it is.
+    pub(super) other_behind: Duration,
     /// No earlier than the boot, even if the monotonic clock has jumped.
     booted_at: Instant,
     /// The boot's stamp, and how many clocks it rests on.
@@ -154,6 +156,7 @@ impl TreeClock {
             own_id: ClockId::default(),
             own: None,
             second_opinion: Some(Duration::ZERO),
+            other_behind: Duration::ZERO,
             booted_at: now,
             booted: None,
             former: None,
@@ -283,6 +286,16 @@ impl TreeClock {
         let agreed = self.agreed().map(|agreed| agreed.reading(now));
         let has_majority = self.sample(None).is_some_and(|sample| sample.len() >= 3);
         Clocks { own: own.reading(now), agreed, has_majority, booted: self.booted.map(|(stamp, _)| stamp) }
+    }
+
+    /// The earliest that the time may be: the tree's, unless only two clocks went into that.
+    pub fn earliest(&self, now: Instant) -> Option<UnixTime> {
+        let least = match self.sample(None)?[..] {
+            [_] => Offset(0).minus(Offset::by(self.other_behind)),
+            [(_, one), (_, other)] => one.min(other),
+            _ => self.correction()?,
+        };
+        Some(self.own?.latest.plus(least).reading(now))
     }
 
     /// The tree's time as it was last known. It is behind if the monotonic clock has stood still since.

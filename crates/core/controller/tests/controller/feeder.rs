@@ -26,7 +26,7 @@ pub struct Bus {
     pub config: Config,
     /// The name of its host, and by how much that host's wall clock is ahead.
     pub clock: (String, f64),
-    /// The forecast that it last refused as being from the future, and when that came.
+    /// The forecast that last awaited the clocks, and when that came.
     early: Option<(ForecastRecord, Instant)>,
 }
 
@@ -124,12 +124,13 @@ impl Bus {
         arrived: Option<Instant>,
         now: Instant,
     ) -> Result<(), ForecastError> {
+        let is_early = |why: &ForecastError| matches!(why, ForecastError::FromTheFuture(_));
         let controller = self.read_wall_clock(now);
         let taken = match arrived {
             Some(arrived) => controller.on_held_forecast(now, arrived, record.clone()),
             None => controller.on_forecast(now, record.clone()),
         };
-        if matches!(taken, Err(ForecastError::FromTheFuture(_) | ForecastError::Undated)) {
+        if taken.as_ref().is_err_and(|why| why.awaits_clocks() || arrived.is_some() && is_early(why)) {
             self.early = Some((record.clone(), arrived.unwrap_or(now)));
         }
         if matches!(taken, Ok(()) | Err(ForecastError::Undated)) {
@@ -189,7 +190,7 @@ impl Feeder {
         for bus in buses {
             match self.give(bus, forecast(session)) {
                 // Until it has heard other clocks, it cannot tell that its own is behind.
-                Err(ForecastError::FromTheFuture(_))
+                Err(ForecastError::SeemsEarly(_))
                     if self.buses[bus].clock.1 < 0.0 && self.status(bus).clock_error_s.is_none() => {}
                 taken => taken.unwrap(),
             }

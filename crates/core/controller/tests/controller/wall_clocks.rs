@@ -69,11 +69,14 @@ fn a_tree_that_has_lost_every_disk_neither_commits_an_old_session_again_nor_diso
 fn a_forecast_from_the_future_is_refused_even_just_after_a_boot_and_is_not_taken_when_its_time_comes() {
     for (number, restarted) in [(2, 0..0), (2, 5..6), (14, 0..BUSES)] {
         let mut feeder = Feeder::after(1);
-        restarted.for_each(|bus| feeder.restart(bus));
+        restarted.clone().for_each(|bus| feeder.restart(bus));
         let soon = wall_clock(feeder.now, 40.0);
         for bus in 0..BUSES {
             let refusal = feeder.give_issued(bus, ForecastKind::Real, forecast(number), soon);
-            assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_))));
+            match refusal {
+                Err(ForecastError::SeemsEarly(_)) => assert!(restarted.contains(&bus)),
+                refusal => assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_)))),
+            }
         }
         feeder.run(5.0);
         assert!(feeder.commits(3));
@@ -91,6 +94,31 @@ fn a_clock_that_is_far_ahead_vouches_for_no_forecast_from_the_future() {
     feeder.run(5.0);
     assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(1)));
     assert!(feeder.commits(2));
+}
+
+#[test]
+fn the_later_of_two_clocks_vouches_for_no_forecast_that_it_finds_old() {
+    let mut feeder = with_wrong_clock(1, 86_400.0);
+    [0, 5].into_iter().for_each(|bus| feeder.buses[bus].clock.0 = "small".into());
+    (0..BUSES).for_each(|bus| feeder.restart(bus));
+    feeder.run(5.0);
+    for bus in 0..BUSES {
+        let refusal =
+            feeder.give_issued(bus, ForecastKind::Real, forecast(14), wall_clock(feeder.now, 3600.0));
+        assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_))));
+    }
+    feeder.offer(2, 0..BUSES);
+}
+
+#[test]
+fn no_solver_gets_an_iterate_of_a_session_that_only_its_time_of_issue_puts_later() {
+    let mut feeder = Feeder::after(1);
+    feeder.give_issued(5, ForecastKind::Real, forecast(2), wall_clock(feeder.now, 8.0)).unwrap();
+    feeder.offer(3, 0..5);
+    feeder.watch(5.0, |feeder| {
+        let heard = feeder.buses[4].controller.heard(1);
+        assert!(heard.is_none_or(|(session, _)| session != Session(2)));
+    });
 }
 
 #[test]

@@ -17,6 +17,9 @@ pub(crate) enum NotTaken {
     Bad(#[from] BadForecast),
     #[error("bus {bus}: {refusal} ({refused} of {buses} buses refused)")]
     Refused { bus: BusId, refusal: ForecastError, refused: usize, buses: usize },
+    /// No refusal, since that bus may still take it.
+    #[error("bus {0}: {1}")]
+    Undecided(BusId, ForecastError),
 }
 
 pub(crate) struct Intake {
@@ -58,6 +61,9 @@ impl Intake {
         let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;
         Ok(async move {
             saved.await;
+            if let Some((bus, why)) = refusals.iter().find(|(_, why)| why.awaits_clocks()) {
+                return Err(NotTaken::Undecided(*bus, why.clone()));
+            }
             let refused = refusals.len();
             let first = refusals.into_iter().next();
             first.map_or(Ok(buses), |(bus, refusal)| Err(NotTaken::Refused { bus, refusal, refused, buses }))

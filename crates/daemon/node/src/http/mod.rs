@@ -217,8 +217,12 @@ impl Problem {
 impl From<NotTaken> for Problem {
     fn from(error: NotTaken) -> Self {
         use ForecastError::{Conflicting, Stale};
-        let is_conflict = matches!(error, NotTaken::Refused { refusal: Stale { .. } | Conflicting(_), .. });
-        Self::new(if is_conflict { StatusCode::CONFLICT } else { StatusCode::UNPROCESSABLE_ENTITY }, error)
+        let status = match error {
+            NotTaken::Refused { refusal: Stale { .. } | Conflicting(_), .. } => StatusCode::CONFLICT,
+            NotTaken::Undecided(..) => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::UNPROCESSABLE_ENTITY,
+        };
+        Self::new(status, error)
     }
 }
 

@@ -4,7 +4,7 @@
 //! every new subscription, and the time of issue is inside the message, so its age is always the true one.
 
 use super::{Broker, MessageId, Receipt, Topic, password_of, random};
-use crate::forecast::{BadForecast, Intake, Submission};
+use crate::forecast::{BadForecast, Intake, NotTaken, Submission};
 use rumqttc::{
     AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
@@ -140,7 +140,11 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                     (intake.engine.clone(), subscription.confirmer(), Arc::clone(&bad_messages));
                 // Only the receipt waits for the disk. The connection and later forecasts must not.
                 let receipt = async move {
-                    let error = async { given?.await }.await.err().map(|why| why.to_string());
+                    let error = match async { given?.await }.await {
+                        // Without a receipt, the publisher asks again.
+                        Err(NotTaken::Undecided(..)) => return,
+                        taken => taken.err().map(|why| why.to_string()),
+                    };
                     match &error {
                         None => bad_messages.store(0, Relaxed),
                         Some(error) if is_worth_logging(&bad_messages) => {

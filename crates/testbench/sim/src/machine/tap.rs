@@ -84,7 +84,8 @@ impl Tap for Probe {
         refusal: Option<&ForecastError>,
     ) {
         // One that is refused as being from the future waits, as a provisional one does.
-        let is_early = matches!(refusal, Some(ForecastError::FromTheFuture(_) | ForecastError::Undated));
+        let is_early =
+            refusal.is_some_and(|why| matches!(why, ForecastError::FromTheFuture(_)) || why.awaits_clocks());
         // So does one whose number the bus has had with another time of issue.
         let is_namesake = matches!(refusal, Some(ForecastError::Conflicting(_)));
         let (must_take, session) = (kind == ForecastKind::Real && !is_early && !is_namesake, meant(session));

@@ -130,6 +130,14 @@ fn known_issue_of_two_hosts_one_clock_that_is_ahead_fails_every_session() {
     assert!(verdicts(&summary.sessions) == [Applied; 2], "the clock has cost a session");
 }
 
+/// The two hosts see just what they do in the test above.
+#[test]
+fn of_two_hosts_one_clock_that_is_behind_gets_no_late_forecast_committed() {
+    let behind = at_bus(0, "session = 1; after_s = 100; for_s = 1000", "'wall_clock', ahead_s = -100");
+    let late = script("session = 2; for_s = 100; who = 'all'", "'forecast', delivery = 'late'");
+    assert_eq!(endings(&sunny(2, 1, 3), &with_script(&(behind + &late))), [Applied, Failed, Applied]);
+}
+
 #[test]
 fn a_forecast_that_is_confirmed_while_no_controller_runs_is_reported_although_the_next_overtakes_it() {
     let split: String = (0..5)

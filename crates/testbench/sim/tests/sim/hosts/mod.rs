@@ -246,8 +246,7 @@ fn known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints() {
 }
 
 #[test]
-#[should_panic(expected = "a refused forecast changes nothing")]
-fn known_issue_a_forecast_that_slow_clocks_refused_is_taken_once_they_are_set() {
+fn a_forecast_that_slow_clocks_refused_is_not_taken_once_they_are_set() {
     let mut fleet = with_standbys();
     fleet.machines.iter_mut().for_each(|machine| machine.wall_lag_s = 15.0);
     fleet.run_for(60);

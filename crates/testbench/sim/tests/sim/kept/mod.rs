@@ -128,16 +128,15 @@ recovers! {
     a_tree_that_was_saved_before_the_first_commit_costs_no_later_session: "stale-first-tree", 2 s, Field, 8067866;
     a_woken_holder_writes_nothing_although_the_marks_have_come_round: "marks-come-round", 300 s, Field, 8212949, 3 machines;
     buses_that_restart_after_an_infeasible_session_drop_its_iterate_too: "restart-after-infeasible", 70 s, Uniform, 9327128, 4 machines;
+    a_pause_that_leaves_two_clocks_lets_in_no_session_from_the_future: "false-time-after-takeover", 150 s, Field, 61100597, 3 machines;
+    an_old_bundle_that_leaves_two_clocks_lets_in_no_session_from_the_future: "false-time-next-door", 150 s, Uniform, 61002374;
+    a_host_that_runs_a_whole_tree_heeds_the_one_clock_that_is_behind_its_own: "false-time-on-one-host", 20 s, Lan, 61108805, 3 machines;
     a_clock_that_stops_during_a_pause_explains_a_refusal: "stopped-while-paused", 70 s, Bursty, 20031622;
     a_wrong_clock_counts_for_a_session_that_is_taken_up_late: "doubt-among-two-clocks", 150 s, Lan, 9306293, 3 machines;
     best_effort_recovers_from_a_session_without_devices: "left-out-iterate", 300 s, Radio, 30150 => BestEffort;
 }
 
 recovers! {
-    #[should_panic(expected = "bus 1 sent an iterate of session 2")]
-    known_issue_a_session_from_the_future_outranks_a_late_forecast: "false-time-after-takeover", 150 s, Field, 61100597, 3 machines;
-    #[should_panic(expected = "bus 0 took in an iterate of session 2")]
-    known_issue_a_bus_takes_in_an_iterate_of_a_session_from_the_future: "false-time-next-door", 150 s, Uniform, 61002374;
     a_successor_does_not_release_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
     an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
     #[should_panic(expected = "bus 0 had not applied it a minute after the last fault")]
