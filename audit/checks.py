@@ -244,7 +244,7 @@ def cost_is_near_optimal(record):
 @check
 def bad_posts_are_refused(record):
     for post in record.notes["post"]:
-        is_from_the_future = post["status"] == 422 and any(record.wall_error_s(post["node"], post[when]) for when in ("sent", "time"))
+        is_from_the_future = post["status"] in (422, 503) and any(record.wall_error_s(post["node"], post[when]) for when in ("sent", "time"))
         if post["status"] is not None and post["status"] not in ANSWERS[post["kind"]] and not is_from_the_future:
             yield f"node {post['node']} answered {post['status']} to a post of the kind `{post['kind']}`"
         is_newest = post["session"] + 1 not in record.issues or post["time"] < record.issues[post["session"] + 1]["time"]

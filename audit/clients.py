@@ -75,7 +75,7 @@ class Forecaster:
         while not self.bench.broker:
             wanted = self.session, node.life
             if self.session and wanted != answered and (node.number, self.session) not in self.withheld:
-                answered = wanted if await self.post(node, self.session) else None
+                answered = wanted if await self.post(node, self.session) not in (None, 503) else None
             await asyncio.sleep(0.02 if answered else 0.2)
 
     async def post_conflicting(self, node):

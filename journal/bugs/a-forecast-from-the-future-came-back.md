@@ -5,22 +5,53 @@ A1, H1 and P2. Running nodes refused a forecast that was dated ahead, but a star
 **Cause.** A controller checked nothing until it knew the tree's time, and a standby checked nothing at all. A refused forecast was taken once it was no longer ahead.
 
 **Fix.**
-- A forecast is judged as of the moment when it came, so waiting never makes it right. One that was refused is taken only if better clocks show that it was current then, or the neighbours have taken it.
-- Until the tree's time is known, a host's own clock refuses what is ahead of it, and vouches only for what is current. The rest waits. A standby goes by its corrected clock.
+- A forecast is judged as of the moment when it came, so waiting never makes it right.
+- Until the tree's time is known, a host's own clock vouches only for what is current. The rest waits. A standby goes by its corrected clock.
 - A neighbour's vote or iterate waits while its session is more than 20 s ahead, so one misled host takes no other along.
 - A controller whose own session is that far ahead, by the tree's time *and* by a current forecast, is restarted with its records erased. The agreement already survives that.
   The tree's time alone would not do, since all clocks can be behind after a power cut.
 
-**Cost.** A host whose clock is over 10 s behind answers 422 for a right forecast until it has heard other clocks, and then takes it. After all clocks were ahead, the buses start cold once.
+**Cost.** A host whose clock is over 10 s behind answers 503 for a right forecast until it has heard other clocks. After all clocks were ahead, the buses start cold once.
 A starting host whose clock is far ahead answers 200 for a forecast that it may then find to be from the future, and drops that.
 
 **What failed.** Letting the own clock vouch for everything behind it, with or without the tree's last known time, let a clock that jumped ahead revive a refused forecast in the sweeps.
 Holding back only the agreement's messages let a restarted bus take in a misled neighbour's iterate.
 
-**Not mended: K45.** Of two hosts, one clock that is ahead still fails every session. One clock finds the forecast current and the other old, which is also what a replayed forecast and a clock that is behind look like.
-A commit in that second case would break promise 3, so the later clock counts.
-
-**Not mended: the way back from clocks that were all ahead.** Only its own forecast tells a bus that it has been misled, so one that misses it holds up the tree until the next.
-A neighbour's word could do, but an old disk and clocks that are behind would then make a whole tree erase its records. A false time within 20 s of a right one cannot be told from a right one, and nor can a disk from those hours once its time has come: disks and clocks are then just those of a short restart in a lull. Each of the three has a `known_issue_` test.
-
 **Tests.** `wall_clocks` in the controller. In the simulator's `client_mistakes`: `a_forecast_from_the_future_comes_back_with_no_restart_or_takeover` and `a_tree_loses_no_session_when_all_clocks_have_been_ahead_for_a_while`.
+
+## Where only two clocks were in touch
+
+Sweep seed 61002374, and 61100597 and 61108805 with `--failover`. A forecast was dated an hour or so ahead, and one host's clock was further ahead still. A pause, a cut or an old bundle left it in touch with one other host.
+Of two clocks the later counted, so the forecast was taken as an old one. The right forecast was refused as stale, and a bus that had taken it gave the false session's iterates to its solver.
+
+**Fix.** The later of two clocks vouches only for a forecast that it finds current, since the client's clock then agrees with it. Any other must have been issued by the earlier.
+A host with standbys now also knows how far its only other clock is *behind*. And a solver gets only iterates of its own session: one of a later session waits for that forecast.
+
+**Cost.** Of two hosts with one clock behind, a forecast that comes over 60 s late is refused, unless a neighbour has had it or the clock is wrong by less than that delay. It could never be committed, but was reported as failed before.
+
+**What failed.** An iterate that had waited in vain at first still counted as the neighbour's answer, and a bus without a disk then sent reset values, in 23 of 800 seeds.
+
+**Tests.** `the_later_of_two_clocks_...` and `no_solver_gets_an_iterate_...` in the controller, and the three `false-time` cases in `kept`.
+
+## The way back from clocks that were all ahead
+
+| what went wrong | fix |
+| --- | --- |
+| a bus that missed the first right forecast kept its tree from reporting | a bus that has erased its records tells its neighbours which session is void. They follow if all their clocks put it in the future |
+| a right forecast up to 20 s before a false time got 409 | if its number is higher, the false session is judged as of when it came. The successor follows no neighbour back into it |
+| one host that came back with a false commit, once its time had come, took the tree along | the survivors have never voted in it. They do not listen, and their answers make that bus erase its records |
+| a whole tree that was restored in the false commit's lull applied it again | a bus saves that the lull has ended |
+
+**Cost.** One more write for each bus, 20 s after a commit that began a lull. One more byte in an announcement.
+
+**Tests.** The last three in `client_mistakes`, and `a_tree_that_is_restored_...` and `survivors_refute_...` in the controller.
+
+## What cannot be mended
+
+**K45: of two hosts, one clock that is ahead fails every session.** Take two runs. In one, host A is right, B is 100 s ahead, and the forecast comes at once. In the other, B is right, A is 100 s behind, and the forecast comes 100 s late,
+as it does to a machine that has been paused. Both hosts read the same clocks and the same time of issue in both, so the client's clock is no third opinion. The first run should commit. The second must not, by promise 3.
+A clock that is seen to step tells no more, since it may have been put right. `known_issue_of_two_hosts_...` is the first run, and the test after it the second.
+
+**A whole tree that is restored from backups made in a false session or its lull.** In one run the clocks were right, and every host restarts just after the commit. In the other they were ahead, a newer session has been applied since, and
+the backups are started when the same time comes again. Disks and clocks are the same in both. The first must apply that commit, or [the changeover is stranded](a-restart-of-the-whole-tree-stranded-a-changeover.md), and the second must not.
+`known_issue_backups_from_the_lull_...` shows it.

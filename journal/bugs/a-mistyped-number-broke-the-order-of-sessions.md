@@ -24,6 +24,7 @@ A number that was typed one too high is free again once it is committed, since t
 - Wire and store 5. Each session that a message names takes six bytes more, by arithmetic: once in an iterate, and usually three to five times in a vote's message.
 - A number that jumps is no longer refused, so it shows in the logs.
 - A client that skips exactly one number, and posts that session again with a fresh time after its commit, has it solved and committed again.
+  After 5 and a committed 7, a bus whose rows have not changed cannot tell that repeat from the right session 7, which must be taken. Only a skip by one makes a number the next session's too, so no narrower rule will do.
 - A bus that restarts while the tree has two namesakes reports `in_doubt`, although it has not voted.
 - A restarted bus skips the wait for a device that was left out only if it has confirmed its saved session, since the next number no longer proves that no session lay between.
 

@@ -45,12 +45,21 @@ pub struct CommitRecord<S, V, O> {
     pub chosen: Option<Vote<S, V>>,
     /// The newest session that this bus and its neighbours have made way for. It is saved before the devices get it.
     pub applied: SessionId,
+    /// The newest that it has applied, and whose lull it has seen the end of.
+    pub past_lull: SessionId,
     /// The newest failure that this bus has reported.
     pub failure: Option<Failure<O>>,
 }
 
 impl<S, V, O> Default for CommitRecord<S, V, O> {
     fn default() -> Self {
-        Self { commit: None, tree: None, chosen: None, applied: SessionId(0), failure: None }
+        Self {
+            commit: None,
+            tree: None,
+            chosen: None,
+            applied: SessionId(0),
+            past_lull: SessionId(0),
+            failure: None,
+        }
     }
 }

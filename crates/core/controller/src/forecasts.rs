@@ -12,6 +12,9 @@ use std::time::Duration;
 /// A provisional forecast stands in only for a session that is issued within three periods of it.
 const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(15 * 60);
 
+/// How far ahead a session can be: as far as a client may, and as much again for a bus whose idea of the time differs.
+pub(crate) const HORIZON: Duration = LONGEST_LEAD.saturating_mul(2);
+
 const UNRECORDED_MAX: usize = 4;
 
 /// What a forecast is for.
@@ -87,6 +90,16 @@ impl ForecastRecord {
         !self.is_early_at(time) && time - self.issued < DEADLINE
     }
 
+    /// Whether it shows at this `time` that `session`, which came this long `since`, was from the future.
+    ///
+    /// One whose time has nearly come could also be right, and seem to have come early through a jump of the monotonic clock.
+    /// So the client's numbers must then gainsay its times as well.
+    pub fn disproves(&self, session: SessionId, since: Duration, time: UnixTime) -> bool {
+        let is_out_of_order = self.session() < session && self.forecast.session > session.number();
+        let judged_at = if is_out_of_order { time - since } else { time };
+        session.issued() - judged_at > HORIZON && self.is_current_at(time)
+    }
+
     /// The same with a range for each device that `site` has now, in their order, if it is valid there.
     pub(crate) fn fitted_to(mut self, site: &Site) -> Result<Self, ForecastError> {
         let devices: Vec<_> = site.devices.iter().map(|device| device.id).collect();
@@ -160,6 +173,16 @@ impl Forecasts {
         *self != before
     }
 
+    /// Drops the real one of a `void` session, which has turned out to be from the future, and all that the client sent
+    /// before it. The one that came `last` may have a lower number only because the void one's was wrong too.
+    pub fn drop_void(&mut self, void: SessionId, last: SessionId) {
+        let stays = |session: SessionId| {
+            session != void && (session == last || session.number() > void.number() || session > void)
+        };
+        self.records.retain(|kept| kept.kind != ForecastKind::Real || stays(kept.session()));
+        self.unrecorded.retain(|&session| stays(session));
+    }
+
     fn newest_real(&self) -> Option<&ForecastRecord> {
         self.iter().find(|kept| kept.kind == ForecastKind::Real)
     }
@@ -228,8 +251,8 @@ impl Forecasts {
     }
 
     /// The session of the newest one of this kind, or 0.
-    pub fn newest(&self, kind: ForecastKind) -> Session {
-        self.iter().find(|kept| kept.kind == kind).map_or(Session(0), |kept| kept.forecast.session)
+    pub fn newest(&self, kind: ForecastKind) -> SessionId {
+        self.iter().find(|kept| kept.kind == kind).map_or(SessionId(0), ForecastRecord::session)
     }
 
     /// What to save for `bus` in [`SLOT`](Self::SLOT).

@@ -282,10 +282,10 @@ impl Iteration {
         self.peers[port].early.is_some()
     }
 
-    /// Acts on a neighbour's last message, unless that is for a session beyond the `horizon` and its own.
-    pub fn pass_on(&mut self, port: Port, horizon: SessionId) {
+    /// Acts on a neighbour's last message, unless that is for a later session which is not `credible`.
+    pub fn pass_on(&mut self, port: Port, credible: impl Fn(SessionId) -> bool) {
         let is_due = |message: &IterateMessage| {
-            message.iterate().is_none_or(|(theirs, _)| theirs <= horizon.max(self.session))
+            message.iterate().is_none_or(|(theirs, _)| theirs <= self.session || credible(theirs))
         };
         let Some((iterate_message, age, now)) =
             self.peers[port].early.take_if(|(message, ..)| is_due(message))

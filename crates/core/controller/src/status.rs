@@ -3,7 +3,7 @@
 use crate::{MeterState, Phase};
 use feederwide_link::LinkStatus;
 use feederwide_model::{
-    BusId, DeviceId, Fingerprint, KW_PER_MW, Limit, Measurement, Position, Session, Setpoint, Site,
+    BusId, DeviceId, Fingerprint, KW_PER_MW, Limit, Measurement, Position, Session, SessionId, Setpoint, Site,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,10 +16,16 @@ pub struct Status {
     pub bus: BusId,
     /// The newest session that it has heard of, by a forecast or from a neighbour.
     pub session: Session,
+    /// When that was issued. This tells which of two sessions is newer, and their numbers do not.
+    #[serde(default)]
+    pub issued_unix_ms: u64,
     /// The session of its newest real forecast.
     pub forecast: Session,
     /// The session of its newest provisional forecast.
     pub provisional_forecast: Session,
+    /// The last two with their times of issue.
+    #[serde(skip)]
+    pub forecast_ids: (SessionId, SessionId),
     /// Whether it is solving on a provisional forecast, because the real one has not come.
     pub is_provisional: bool,
     /// How far that session has come.
@@ -60,7 +66,7 @@ pub struct Status {
 
 impl Status {
     /// Of a bus whose controller is not known to run anywhere, when `session` is due to be reported.
-    pub fn without_controller(site: &Site, session: Session) -> Self {
+    pub fn without_controller(site: &Site, session: SessionId) -> Self {
         let down = |&neighbour| LinkStatus {
             neighbour,
             up: false,
@@ -72,8 +78,10 @@ impl Status {
         };
         Self {
             bus: site.bus,
-            session,
-            forecast: session,
+            session: session.number(),
+            issued_unix_ms: session.issued_ms(),
+            forecast: session.number(),
+            forecast_ids: (session, SessionId(0)),
             provisional_forecast: Session(0),
             is_provisional: false,
             phase: Phase::InDoubt,
@@ -145,6 +153,9 @@ pub enum HoldUp {
 pub struct Applied {
     /// The session that committed them.
     pub session: Session,
+    /// When that was issued.
+    #[serde(default)]
+    pub issued_unix_ms: u64,
     /// The time since it began to apply them, or since its boot if a former incarnation did.
     pub age_s: f64,
     /// Whether they were solved and proved for a provisional forecast.

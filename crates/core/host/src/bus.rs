@@ -8,7 +8,7 @@ use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
 };
-use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant};
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +26,10 @@ pub(crate) struct Bus {
     pub held: Forecasts,
     /// The last few that await the clocks, each with when it came.
     early: Vec<(ForecastRecord, Instant)>,
+    /// The last real one that this process has added to those held, and when.
+    last_kept: (SessionId, Instant),
+    /// The session from the future that its records were last erased for.
+    void: Option<SessionId>,
     pub followed: Followed,
     pub unreported: Option<Unreported>,
     /// Since when it has been this host's to run. After a reload, its predecessor acted until then under the same lease.
@@ -65,6 +69,8 @@ impl Bus {
             records: Records::new(records),
             held: held.unwrap_or_default(),
             early: Vec::new(),
+            last_kept: Default::default(),
+            void: None,
             unreported: None,
             shard: 0,
             piece: 0,
@@ -132,6 +138,7 @@ impl Bus {
         let mut controller =
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
         controller.refuse_below(&self.followed);
+        self.void.into_iter().for_each(|session| controller.set_void(session));
         for (id, cap_mw) in std::mem::take(&mut self.former_caps) {
             if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
                 controller.on_device_cap(now.instant, position, Some(cap_mw));
@@ -192,6 +199,11 @@ impl Bus {
     ) -> Result<(), ForecastError> {
         let came = self.first_came(record).unwrap_or(now.instant);
         let time = now.wall - (now.instant - came);
+        let newest = self.held.newest(ForecastKind::Real);
+        let since = if self.last_kept.0 == newest { came - self.last_kept.1 } else { Duration::ZERO };
+        if is_compared && record.kind == ForecastKind::Real && record.disproves(newest, since, time) {
+            self.held.drop_void(newest, record.session());
+        }
         let checked = self.held.check(record, time - other_behind, time);
         let checked = checked.map_err(|why| if is_compared { why } else { why.by_lone_clock() });
         checked.inspect_err(|why| self.note_answer(record, came, why))
@@ -239,10 +251,18 @@ impl Bus {
         }
     }
 
+    /// Its records are being erased for this `session` from the future.
+    pub fn note_void(&mut self, session: SessionId) {
+        self.void = Some(session);
+        self.held.drop_void(session, self.last_kept.0);
+    }
+
     /// Saves a forecast that has been taken.
     pub fn keep(&mut self, record: ForecastRecord, now: Now, disk: &mut Disk, out: &mut Vec<Output>) {
         let time = self.running.as_ref().map_or(now.wall, |running| running.controller.time(now.instant));
+        let session = (record.kind == ForecastKind::Real).then(|| record.session());
         if self.held.keep(record, time) {
+            self.last_kept = session.map_or(self.last_kept, |session| (session, now.instant));
             self.write_held(disk, now.instant, out);
         }
     }

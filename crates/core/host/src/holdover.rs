@@ -83,7 +83,7 @@ impl<T: Tap> Host<T> {
         let is_ours =
             shard.guard == Guard::Standbys && (shard.home == self.number || shard.holdover.is_some());
         let is_due = due.is_some_and(|due| due <= now) && self.failover.holder(shard.home, now).is_none();
-        (is_ours && is_due).then(|| Status::without_controller(&bus.config.site, session.number()))
+        (is_ours && is_due).then(|| Status::without_controller(&bus.config.site, session))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::shard::Guard;
 use crate::{Asker, Host, Now, Output, Record, Tap};
 use feederwide_controller::{Action, Address, ERASED_RECORD, Hindrance, Slot, Ticket};
 use feederwide_failover::Forward;
-use feederwide_model::{Instant, Train};
+use feederwide_model::{Instant, SessionId, Train};
 use feederwide_supervisor::{Output as Supervised, Supervisor};
 
 impl<T: Tap> Host<T> {
@@ -29,8 +29,8 @@ impl<T: Tap> Host<T> {
         );
         bus.give_early(&self.settings, now, &mut self.tap, &mut self.disk, out);
         let Running { controller, is_caught_up, doubts, .. } = bus.running.as_mut()?;
-        if let Some(since) = controller.misled_since() {
-            self.start_afresh(place, since, now.instant, out);
+        if let Some((session, since)) = controller.misled_since() {
+            self.start_afresh(place, session, since, now.instant, out);
             return None;
         }
         if let Some(rival) = controller.rival() {
@@ -65,8 +65,18 @@ impl<T: Tap> Host<T> {
         timer
     }
 
-    /// Erases the records of a controller that has been in a session from the future `since` this time, and replaces it.
-    fn start_afresh(&mut self, place: usize, since: Instant, now: Instant, out: &mut Vec<Output>) {
+    /// Erases the records of a controller that has been in a `session` from the future `since` this time, and replaces it.
+    fn start_afresh(
+        &mut self,
+        place: usize,
+        session: SessionId,
+        since: Instant,
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let bus = &mut self.buses[place];
+        bus.note_void(session);
+        bus.write_held(&mut self.disk, now, out);
         // A boot waits for the agreement's records only, so one of those goes last.
         let mut slots = self.buses[place].records.slots();
         slots.insert(Slot(0));

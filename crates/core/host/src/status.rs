@@ -5,7 +5,7 @@ use crate::shard::{Guard, Shard};
 use crate::{Host, Tap};
 use feederwide_controller::{ForecastKind, Phase};
 use feederwide_failover::Role;
-use feederwide_model::{BusId, Epoch, Instant, Session, Site};
+use feederwide_model::{BusId, Epoch, Instant, SessionId, Site};
 use feederwide_supervisor::DeviceStatus;
 
 /// A snapshot of a host, apart from its buses.
@@ -21,7 +21,7 @@ pub struct Status {
     /// Whether its writes become durable in good time.
     pub has_working_disk: bool,
     /// For each bus whose controller is not running, the sessions of its newest real and provisional forecasts.
-    pub held_sessions: Vec<(Session, Session)>,
+    pub held_sessions: Vec<(SessionId, SessionId)>,
     /// With standbys, who runs the shards of its groups.
     pub failover: Option<feederwide_failover::Status>,
 }

@@ -68,6 +68,11 @@ impl SessionId {
         UnixTime::from_micros((self.0 >> 32).saturating_mul(1000).try_into().unwrap_or(i64::MAX))
     }
 
+    /// The same in milliseconds since the start of 1970.
+    pub fn issued_ms(self) -> u64 {
+        (self.0 >> 32) as u64
+    }
+
     /// Whether the two have one number, and times of issue that differ by less than the deadline. The client then
     /// means one session by both.
     pub fn is_namesake_of(self, other: Self) -> bool {
@@ -86,7 +91,7 @@ impl From<(u64, Session)> for SessionId {
 
 impl From<SessionId> for (u64, Session) {
     fn from(session: SessionId) -> Self {
-        ((session.0 >> 32) as u64, session.number())
+        (session.issued_ms(), session.number())
     }
 }
 

@@ -6,7 +6,7 @@ use feederwide_client::Snapshot;
 use feederwide_controller::{Cause, Phase};
 use feederwide_failover::ShardStatus;
 use feederwide_grid::{Network, Tree};
-use feederwide_model::{HostId, Session};
+use feederwide_model::{HostId, Session, SessionId};
 use feederwide_node::{BusStatus, Powers};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -45,6 +45,8 @@ pub struct View {
 #[derive(Serialize)]
 pub struct TreeView {
     pub session: Session,
+    #[serde(skip)]
+    newest: SessionId,
     /// What most buses give as the reason that it failed, or as what it is waiting for.
     pub reason: Option<String>,
     /// The oldest and the newest session whose setpoints some bus applies.
@@ -87,7 +89,7 @@ impl View {
             (0..readings.len()).map(|host| answers.host_view(host, &buses_of[host])).collect();
         let (mut states, mut host_of, mut figures) = (Vec::new(), Vec::new(), Vec::new());
         for (bus, report) in answers.buses.iter().enumerate() {
-            let newest = trees[fleet.network.tree_of(bus)].session;
+            let newest = trees[fleet.network.tree_of(bus)].newest;
             states.push(report.map_or("unknown", |(_, status)| state_of(status, newest)));
             host_of.push(report.map_or(fleet.home_of[bus], |(host, _)| host));
             figures.push(report.map(|(_, status)| figures_of(status)).unwrap_or_default());
@@ -119,10 +121,14 @@ fn figures_of(status: &BusStatus) -> String {
     Vec::from_iter(figures.into_iter().flatten()).join(", ")
 }
 
+fn session_of(status: &BusStatus) -> SessionId {
+    (status.issued_unix_ms, status.session).into()
+}
+
 /// A bus that is still `applied` in an older session must not look as if it had applied the newest one.
-fn state_of(status: &BusStatus, newest: Session) -> &'static str {
+fn state_of(status: &BusStatus, newest: SessionId) -> &'static str {
     let is_taking_part = !matches!(status.phase, Phase::Joining | Phase::Displaced);
-    if is_taking_part && status.session < newest { "behind" } else { status.phase.into() }
+    if is_taking_part && session_of(status) < newest { "behind" } else { status.phase.into() }
 }
 
 impl<'a> Answers<'a> {
@@ -157,18 +163,22 @@ impl<'a> Answers<'a> {
 
     fn tree_view(&self, tree: &Tree) -> TreeView {
         let statuses = || self.buses[tree.buses.clone()].iter().flatten().map(|&(_, status)| status);
-        let session = statuses().map(|status| status.session).max().unwrap_or_default();
+        let newest = statuses().map(session_of).max().unwrap_or_default();
         let mut reasons = BTreeMap::<&str, usize>::new();
-        for status in statuses().filter(|status| status.session == session && status.cause.is_some()) {
+        for status in statuses().filter(|status| session_of(status) == newest && status.cause.is_some()) {
             if let Some(reason) = &status.reason {
                 *reasons.entry(reason).or_default() += 1;
             }
         }
-        let applied = || statuses().filter_map(|status| Some(status.applied.as_ref()?.session));
+        let applied = || {
+            let applied = statuses().filter_map(|status| status.applied.as_ref());
+            applied.map(|applied| SessionId::from((applied.issued_unix_ms, applied.session)))
+        };
         TreeView {
-            session,
+            session: newest.number(),
+            newest,
             reason: reasons.into_iter().max_by_key(|&(_, buses)| buses).map(|(reason, _)| reason.to_owned()),
-            in_force: applied().min().zip(applied().max()).map(Into::into),
+            in_force: applied().min().zip(applied().max()).map(|(old, new)| [old.number(), new.number()]),
         }
     }
 
@@ -201,5 +211,26 @@ impl<'a> Answers<'a> {
             holder,
             failures_tolerated: own_count.or(counts().map(|(_, count)| count).min()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_controller::Status;
+    use feederwide_grid::generate::{Recipe, generate};
+
+    #[test]
+    fn a_mistyped_number_does_not_stay_the_newest_session() {
+        let case = generate(&Recipe { buses: 2, depth: 1, sessions: 1, ..Recipe::default() }).unwrap();
+        let sessions = [(1000, Session(7000)), (301_000, Session(8))].map(SessionId::from);
+        let status =
+            |(site, session)| BusStatus::new(site, Status::without_controller(site, session), Vec::new());
+        let buses = case.sites().iter().zip(sessions).map(status).collect();
+        let (snapshot, asked) = (Box::new(Snapshot { node: Default::default(), buses }), Instant::now());
+        let fleet =
+            Fleet { network: case.network().clone(), hosts: vec![String::new()], home_of: vec![0; 2] };
+        let view = View::of(&fleet, &[Arc::new(Reading::Answer { snapshot, asked })], asked, 0);
+        assert_eq!((view.trees[0].session, view.states), (Session(8), vec!["behind", "in_doubt"]));
     }
 }

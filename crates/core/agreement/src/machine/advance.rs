@@ -32,6 +32,7 @@ impl<P: Payload> Agreement<P> {
         self.close_sessions(now);
         self.report(now, out);
         self.change_over(out);
+        self.note_end_of_lull(now);
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
             self.save(Record::Commit(self.commit_record.clone()), out);
         }
@@ -53,13 +54,16 @@ impl<P: Payload> Agreement<P> {
             self.give_up_at(),
             self.open_sessions.next_deadline(now),
             self.report_blocker_at(),
+            self.lull_to_note_at(now),
         ];
         timers.into_iter().flatten().filter(|&at| at > now).min()
     }
 
     fn catch_up(&mut self, out: &mut Vec<Output<P>>) {
         let is_answered = self.peers.iter().all(|peer| peer.recovery_reply.is_some());
-        let Some(booted) = self.calendar.booted.filter(|_| is_answered && !self.is_caught_up()) else {
+        let Some(booted) =
+            self.calendar.booted.filter(|_| is_answered && !self.is_caught_up() && !self.is_refuted)
+        else {
             return;
         };
         // To have caught up is to be able to answer for the forecasts at hand. With no survivor, that takes every boot.
@@ -73,6 +77,10 @@ impl<P: Payload> Agreement<P> {
         let border = self.peers.iter().map(Peer::border_watermark).max().unwrap_or_default();
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
         let watermark = Watermark::new(self.votes.session(), &replies, border, booted);
+        self.is_refuted = self.refutes_own_commit(watermark);
+        if self.is_refuted {
+            return;
+        }
         self.watermark = Some(watermark);
         let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
         self.switch.doubt(foreign.fold(self.outcomes.committed(), SessionId::max));

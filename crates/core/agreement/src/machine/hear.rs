@@ -101,6 +101,9 @@ impl<P: Payload> Agreement<P> {
         timing: MessageTiming,
         sent_at: Instant,
     ) {
+        if self.refutes(&message) {
+            return self.on_peer_restarted(port);
+        }
         self.dirty = true;
         let outcomes = if self.is_in_namesake(&message) {
             message.outcomes.only_commit()

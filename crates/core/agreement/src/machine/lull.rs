@@ -43,12 +43,28 @@ impl<P: Payload> Agreement<P> {
         (end <= now + LULL + LONGEST_LEAD + CLOCK_ERROR).then_some(end)
     }
 
+    /// When to save that the lull has ended. With that on its disk, no later incarnation can have booted in it, whatever the
+    /// clocks say: they may have been ahead at the time, so that the same time of day comes again.
+    pub(super) fn lull_to_note_at(&self, now: Instant) -> Option<Instant> {
+        let committed = self.outcomes.committed();
+        self.lull_ends_at(now)
+            .filter(|_| self.switch.ordered() == committed && self.commit_record.past_lull < committed)
+    }
+
+    pub(super) fn note_end_of_lull(&mut self, now: Instant) {
+        if self.lull_to_note_at(now).is_some_and(|end| end <= now) {
+            (self.commit_record.past_lull, self.commit_record_unsaved) = (self.outcomes.committed(), true);
+        }
+    }
+
     /// Whether some voter of the newest commit has booted in its lull.
     ///
     /// A stamp from before the session proves nothing here. It is either that of a survivor, whose answer will do, or comes
     /// from clocks that are behind, as they often are on a machine that has just been restored.
     pub(super) fn has_boot_in_lull(&self) -> bool {
-        let oldest_boot = self.boots(None).flatten().min().filter(|_| self.sees_tree_of_commit());
+        let oldest_boot = self.boots(None).flatten().min().filter(|_| {
+            self.sees_tree_of_commit() && self.commit_record.past_lull < self.outcomes.committed()
+        });
         oldest_boot.zip(self.lull()).is_some_and(|(boot, (issued, lull))| {
             issued - boot <= LONGEST_LEAD + CLOCK_ERROR && (boot - issued) + CLOCK_ERROR <= lull
         })

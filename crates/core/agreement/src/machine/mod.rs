@@ -6,6 +6,7 @@ mod hear;
 mod invariants;
 mod lull;
 mod namesakes;
+mod refuted;
 mod status;
 mod tell;
 mod timekeeper;
@@ -50,6 +51,8 @@ pub struct Agreement<P: Payload> {
     was_blank: bool,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
+    /// See [`is_refuted`](Self::is_refuted).
+    is_refuted: bool,
     /// See [`set_sole`](Self::set_sole).
     sole: Option<Instant>,
 
@@ -136,6 +139,7 @@ impl<P: Payload> Agreement<P> {
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
             watermark: None,
+            is_refuted: false,
             sole: None,
             session: SessionId(0),
             version: newer_vote.map(|vote| vote.tree).or(commit_record.commit.and(commit_record.tree)),

@@ -4,19 +4,18 @@
 //!
 //! 1. A forecast is refused if it was early *when it came*. That is final, so until the clocks have been compared it only waits.
 //! 2. A neighbour's word of a session waits for as long as that lies beyond the [`HORIZON`].
-//! 3. A controller whose own session lies beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
-//!    starts it anew without its records, which to the agreement is only a lost disk.
+//! 3. A controller whose own session lay beyond it has been [misled](Controller::misled_since) by wrong clocks. Its host
+//!    starts it anew without its records, which to the agreement is only a lost disk. The successor follows no neighbour
+//!    into that session, and tells them that it is void.
 
 use super::Controller;
+use crate::forecasts::HORIZON;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
-use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, LONGEST_LEAD};
+use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord};
 use feederwide_agreement::{Arrival, Clocks, Intake};
 use feederwide_model::{Epoch, Forecast, Instant, Port, Session, SessionId, UnixTime};
 use std::time::Duration;
-
-/// How far ahead a session can be: as far as a client may, and as much again for a bus whose idea of the time differs.
-const HORIZON: Duration = LONGEST_LEAD.saturating_mul(2);
 
 /// A running controller is polled for every heartbeat, so a wall clock that is set back cannot feign a longer leap of
 /// the monotonic one. A shorter leap brings a report of failure forward only to when the centre has stopped deciding.
@@ -53,11 +52,29 @@ impl Controller {
         if record.kind == ForecastKind::Real && is_misdated {
             return Err(ForecastError::Stale { given: given.number(), current: newest.number() });
         }
-        self.on_held_forecast(now, now, record)
+        self.take_forecast(now, now, record)
     }
 
     /// Takes a forecast that `arrived` at the host earlier. One that [awaits the clocks](ForecastError::awaits_clocks) is to be given again.
     pub fn on_held_forecast(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        record: ForecastRecord,
+    ) -> Result<(), ForecastError> {
+        let (given, newest) = (record.session(), self.session());
+        // It may be left from when all clocks were ahead. By the time that those are compared, the neighbours have told of that.
+        if record.kind == ForecastKind::Real && given > newest && given.number() < newest.number() {
+            if self.tree_wide.clock().read(now).agreed.is_none() {
+                return Err(ForecastError::Undated);
+            } else if self.tree_wide.voids().any(|void| given <= void && given.number() <= void.number()) {
+                return Err(ForecastError::Stale { given: given.number(), current: newest.number() });
+            }
+        }
+        self.take_forecast(now, arrived, record)
+    }
+
+    fn take_forecast(
         &mut self,
         now: Instant,
         arrived: Instant,
@@ -70,7 +87,7 @@ impl Controller {
         }
         self.check_not_early(&record, arrived)?;
         if self.is_disproved_by(&record, now) && self.tree_wide.clock().read(now).agreed.is_some() {
-            self.is_misled = true;
+            self.misled_by = Some(self.session());
             return Ok(());
         }
         self.take_up(record, now)
@@ -103,24 +120,49 @@ impl Controller {
     pub(super) fn pass_on(&mut self, port: Port, now: Instant) {
         if self.voting.has_early_message(port) || self.iteration.has_early_message(port) {
             let horizon = SessionId::new(self.time(now + HORIZON), Session(0));
-            self.voting.pass_on(port, horizon);
-            self.iteration.pass_on(port, horizon);
+            let credible = |session| session <= horizon && self.tree_wide.voids().all(|void| void != session);
+            self.voting.pass_on(port, credible);
+            self.iteration.pass_on(port, credible);
         }
     }
 
-    /// Whether the client's clock agrees with the tree's, or else the host's, that the bus's session lies in the future.
+    /// Whether the client's clock agrees with the tree's, or else the host's, that the bus's session is from the future.
     /// The tree's alone would not do: all of them can be behind after a power cut.
     fn is_disproved_by(&self, record: &ForecastRecord, arrived: Instant) -> bool {
         let Clocks { own, agreed, .. } = self.tree_wide.clock().read(arrived);
-        let time = agreed.unwrap_or(own);
-        self.session().issued() - time > HORIZON && record.is_current_at(time)
+        let since = arrived - self.voting.agreement.heard_at();
+        record.disproves(self.session(), since, agreed.unwrap_or(own))
     }
 
-    /// If a forecast has shown that its session lies in the future: since when it has voted in no other.
+    /// Just after the boot: names the session that has [misled](Self::misled_since) the former incarnation.
+    pub fn set_void(&mut self, session: SessionId) {
+        self.tree_wide.set_void(session);
+    }
+
+    /// A bus that has missed the forecast which disproves its session goes by a neighbour's word, if all clocks bear that out.
+    /// One that has just started from its disk cannot tell when it heard of the session, and needs no clock.
+    pub(super) fn heed_voids(&mut self) {
+        let (session, agreement) = (self.session(), &self.voting.agreement);
+        let is_from_the_future = || {
+            let Clocks { own, agreed, .. } = self.tree_wide.clock().read(agreement.heard_at());
+            agreed.is_some_and(|time| session.issued() - time.max(own) > HORIZON)
+        };
+        self.misled_by = self.tree_wide.voids().find_map(|void| {
+            if !agreement.is_caught_up() && [session, agreement.committed()].contains(&void) {
+                Some(void)
+            } else {
+                (session <= void && is_from_the_future()).then_some(session)
+            }
+        });
+    }
+
+    /// A session of its own that has turned out to be from the future, and since when it has voted in only one.
     ///
     /// It then does nothing more. Its host must erase its records, and boot a successor as of that time.
-    pub fn misled_since(&self) -> Option<Instant> {
-        self.is_misled.then(|| self.voting.agreement.heard_at())
+    pub fn misled_since(&self) -> Option<(SessionId, Instant)> {
+        let agreement = &self.voting.agreement;
+        let refuted = agreement.is_refuted().then(|| agreement.committed());
+        Some((self.misled_by.or(refuted)?, agreement.heard_at()))
     }
 
     fn take_up(&mut self, record: ForecastRecord, now: Instant) -> Result<(), ForecastError> {

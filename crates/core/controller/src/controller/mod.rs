@@ -76,7 +76,7 @@ pub struct Controller {
     /// The last session for which it has refused a forecast with another time of issue.
     contested: SessionId,
     /// See [`misled_since`](Self::misled_since).
-    is_misled: bool,
+    misled_by: Option<SessionId>,
     pending_io: PendingIo,
     records: Records,
     /// When the iterate is next to be saved, if it has moved since the last time.
@@ -153,7 +153,7 @@ impl Controller {
             forecasts: Forecasts::default(),
             waiting_since: None,
             contested: SessionId(0),
-            is_misled: false,
+            misled_by: None,
             pending_io: PendingIo::default(),
             records,
             checkpoint_due: None,
@@ -318,9 +318,10 @@ impl Controller {
 
     /// Appends what is to be done now, and returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
-        if self.rival().is_some() || self.is_misled {
+        if self.rival().is_some() || self.misled_since().is_some() {
             return None;
         }
+        self.heed_voids();
         (0..self.links.len()).for_each(|port| self.pass_on(port, now));
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
@@ -340,7 +341,7 @@ impl Controller {
             self.iteration.session() <= self.voting.agreement.session(),
             "the agreement sees every forecast"
         );
-        wakes.into_iter().flatten().min()
+        self.misled_since().map(|_| now).or(wakes.into_iter().flatten().min())
     }
 
     fn iterate_if_due(&mut self, now: Instant) -> Option<Instant> {
@@ -431,8 +432,10 @@ impl Controller {
         Status {
             bus: self.site.bus,
             session: agreed.session.number(),
+            issued_unix_ms: agreed.session.issued_ms(),
             forecast: self.newest_real.number(),
-            provisional_forecast: self.forecasts.newest(ForecastKind::Provisional),
+            provisional_forecast: self.forecasts.newest(ForecastKind::Provisional).number(),
+            forecast_ids: (self.newest_real, self.forecasts.newest(ForecastKind::Provisional)),
             is_provisional: self.is_provisional(),
             phase,
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),

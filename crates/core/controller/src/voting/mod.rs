@@ -162,10 +162,12 @@ impl Voting {
         true
     }
 
-    /// Gives the agreement a neighbour's last message, unless that would take it into a session beyond the `horizon`.
-    pub fn pass_on(&mut self, port: Port, horizon: SessionId) {
-        let newest = horizon.max(self.agreement.session());
-        if let Some(heard) = self.peers[port].early.take_if(|heard| heard.0.session <= newest) {
+    /// Gives the agreement a neighbour's last message, unless that would take it into a session which is not `credible`.
+    pub fn pass_on(&mut self, port: Port, credible: impl Fn(SessionId) -> bool) {
+        let own = self.agreement.session();
+        if let Some(heard) =
+            self.peers[port].early.take_if(|heard| heard.0.session <= own || credible(heard.0.session))
+        {
             let (message, timing, at) = *heard;
             self.agreement.hear(port, message, timing, at);
         }

@@ -97,6 +97,7 @@ impl Voting {
         Some(Applied {
             unsure_caps: unsure.map(|device| device.id).collect(),
             session: session.number(),
+            issued_unix_ms: session.issued_ms(),
             age_s: (now - self.applied_at).as_secs_f64(),
             is_provisional: plan.is_provisional,
             exceeded: exceeded.collect(),

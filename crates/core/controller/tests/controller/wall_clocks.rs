@@ -3,6 +3,7 @@
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
 use feederwide_controller::{EventKind, ForecastError, ForecastKind};
 use feederwide_model::Session;
+use std::ops::Range;
 
 const ERRORS_S: [f64; 4] = [55.0, -55.0, 3e7, -3e7];
 
@@ -144,16 +145,15 @@ fn clocks_that_are_all_behind_make_no_bus_give_up_its_session() {
     assert!(feeder.buses.iter().all(|bus| bus.controller.misled_since().is_none()));
 }
 
-/// The backups hold session 2, which is dated an hour ahead. The restored tree starts in what it takes for that one's lull.
-#[test]
-#[should_panic(expected = "it has gone back")]
-fn known_issue_a_backup_from_when_all_clocks_were_ahead_comes_back_at_its_time() {
+/// The backups hold session 2, which is dated an hour ahead, and were made this long `after_s` its commit. These `buses` are
+/// restored from them in what they take for its lull.
+fn restore_from_the_future(after_s: f64, buses: Range<usize>) -> Feeder {
     let mut feeder = Feeder::after(1);
     feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 3600.0);
     feeder.run(100.0);
     let false_time = wall_clock(feeder.now, 3600.0);
     (0..BUSES).for_each(|bus| feeder.give_issued(bus, ForecastKind::Real, forecast(2), false_time).unwrap());
-    feeder.run(100.0);
+    feeder.run(after_s);
     assert!(feeder.is_applying(2));
     let backups = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
     // As their hosts would, once the clocks are right and a forecast has shown that.
@@ -162,11 +162,36 @@ fn known_issue_a_backup_from_when_all_clocks_were_ahead_comes_back_at_its_time()
     feeder.run(200.0);
     assert!(feeder.commits(3));
     feeder.run((false_time - wall_clock(feeder.now, 0.0)).as_secs_f64() + 5.0);
-    for (bus, disk) in backups.into_iter().enumerate() {
+    for (bus, disk) in backups.into_iter().enumerate().filter(|(bus, _)| buses.contains(bus)) {
         feeder.buses[bus].disk = disk;
         feeder.restart(bus);
     }
     feeder.run(5.0);
-    let applies = feeder.buses[0].events.iter().filter(|event| event.kind == EventKind::Apply);
-    assert!(applies.map(|event| event.session).is_sorted(), "it has gone back");
+    for bus in &feeder.buses {
+        let changes =
+            bus.events.iter().filter(|event| matches!(event.kind, EventKind::Release | EventKind::Apply));
+        assert!(changes.map(|event| event.session).is_sorted(), "it has gone back");
+    }
+    feeder
+}
+
+#[test]
+fn a_tree_that_is_restored_from_when_all_clocks_were_ahead_does_not_go_back_at_that_time() {
+    let mut feeder = restore_from_the_future(100.0, 0..BUSES);
+    feeder.run(60.0);
+    assert!(feeder.commits(4));
+}
+
+#[test]
+fn survivors_refute_a_backup_from_when_all_clocks_were_ahead() {
+    let feeder = restore_from_the_future(5.0, 3..BUSES);
+    assert!((0..3).all(|bus| feeder.status(bus).session == Session(3)));
+    assert!(feeder.buses[3..].iter().any(|bus| bus.controller.misled_since().is_some()));
+}
+
+/// Disks and clocks are then those of a short restart in a lull.
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn known_issue_backups_from_the_lull_of_a_session_from_the_future_come_back_at_its_time() {
+    restore_from_the_future(5.0, 0..BUSES);
 }

@@ -15,7 +15,7 @@ impl Engine {
 
     pub fn status(&self) -> NodeStatus {
         let (buses, host) = (self.bus_statuses(None), self.host.status(clock::now()));
-        let running = buses.iter().map(|bus| (bus.forecast, bus.provisional_forecast));
+        let running = buses.iter().map(|bus| bus.forecast_ids);
         let (real, provisional): (Vec<_>, Vec<_>) = running.chain(host.held_sessions).unzip();
         let mut phases = BTreeMap::new();
         for bus in &buses {
@@ -37,9 +37,9 @@ impl Engine {
             ready: host.is_ready && !phases.contains_key(&Phase::Joining),
             epoch: host.epoch,
             has_seen_second_copy: host.has_seen_second_copy,
-            session: real.iter().copied().max().unwrap_or_default(),
-            oldest_session: real.into_iter().min().unwrap_or_default(),
-            provisional_session: provisional.into_iter().min().unwrap_or_default(),
+            session: real.iter().copied().max().unwrap_or_default().number(),
+            oldest_session: real.into_iter().min().unwrap_or_default().number(),
+            provisional_session: provisional.into_iter().min().unwrap_or_default().number(),
             provisional_buses: applied().filter(|applied| applied.is_provisional).count(),
             phases,
             devices,

@@ -61,6 +61,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
     let applied = bus.applied.as_ref().map(|applied| {
         serde_json::json!({
             "session": applied.session,
+            "issued_unix_ms": applied.issued_unix_ms,
             "age_s": applied.age_s,
             "is_provisional": applied.is_provisional,
             "is_unproved": applied.is_unproved,
@@ -82,6 +83,7 @@ pub(super) fn health_of(bus: &BusStatus) -> Value {
         "is_withheld": true,
         "bus": bus.bus,
         "session": bus.session,
+        "issued_unix_ms": bus.issued_unix_ms,
         "forecast": bus.forecast,
         "provisional_forecast": bus.provisional_forecast,
         "is_provisional": bus.is_provisional,

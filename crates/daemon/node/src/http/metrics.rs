@@ -83,7 +83,9 @@ impl Page {
 
     fn setpoints(&mut self, node: &NodeStatus, buses: &[BusStatus]) {
         let applied = || buses.iter().filter_map(|bus| bus.applied.as_ref());
-        let oldest = applied().map(|applied| applied.session.0).min().map(f64::from);
+        let oldest = applied()
+            .min_by_key(|applied| applied.issued_unix_ms)
+            .map(|applied| f64::from(applied.session.0));
         self.gauge("applied_session", "The oldest session whose setpoints are in force", oldest);
         let ages = applied().map(|applied| applied.age_s);
         self.gauge("applied_age_seconds", "The age of the oldest setpoints in force", ages);

@@ -240,6 +240,7 @@ components:
         is_withheld: { const: true, description: "For want of a token, its links, residual, setpoints, positions, limits and measurements are left out, and its reasons and problems say only that there is one." }
         bus: { type: integer }
         session: { type: integer, description: The newest session that it has heard of. }
+        issued_unix_ms: { type: integer, description: "When that was issued. This tells which of two sessions is newer, and their numbers do not." }
         forecast: { type: integer, description: The session of its newest real forecast. }
         provisional_forecast: { type: integer, description: The newest session for which it holds a provisional forecast. }
         is_provisional: { type: boolean, description: "It is solving on a provisional forecast, because the real one has not come." }
@@ -252,6 +253,7 @@ components:
           type: [object, "null"]
           properties:
             session: { type: integer }
+            issued_unix_ms: { type: integer }
             age_s: { type: number }
             is_provisional: { type: boolean, description: They were solved and proved for a provisional forecast. }
             is_unproved: { type: boolean, description: "They were committed as a last resort: proved safe, but not proved to be within 1% of the optimum." }

@@ -164,19 +164,53 @@ fn all_ahead_once(ahead_s: i32) -> String {
 }
 
 #[test]
-#[should_panic(expected = "no bus reports")]
-fn known_issue_a_bus_that_misses_the_first_right_forecast_keeps_its_tree_from_reporting() {
-    let faults = all_ahead_once(3600) + &at_bus(3, "session = 3", "'forecast', delivery = 'never'");
-    let (record, summary) = unchecked(&sunny(12, 4, 4), &with_script(&faults));
-    assert_eq!(verdicts(&summary.sessions)[3], Applied);
-    let mut reports = [Kind::Failed, Kind::InDoubt].into_iter().flat_map(|kind| events(&record, kind));
-    assert!(reports.any(|row| row.session == Some(Session(3)) && row.time_s < 700.0), "no bus reports it");
+fn buses_that_miss_the_first_right_forecast_do_not_keep_their_tree_from_reporting() {
+    for buses in ["3", "1, 2, 3, 4, 5, 6, 7, 8"] {
+        let missed = format!("session = 3; who = {{ buses = [{buses}] }}");
+        let faults = all_ahead_once(3600) + &script(&missed, "'forecast', delivery = 'never'");
+        let (record, summary) = unchecked(&sunny(12, 4, 4), &with_script(&faults));
+        assert_eq!(verdicts(&summary.sessions)[3], Applied);
+        let reports =
+            events(&record, Kind::Failed).filter(|row| row.session == Some(Session(3)) && row.time_s < 661.0);
+        assert_eq!(reports.count(), 12, "every bus reports it");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the right forecast is refused")]
-fn known_issue_a_false_time_of_issue_just_after_a_right_one_costs_that_session() {
-    let (_, summary) = unchecked(&sunny(12, 4, 4), &with_script(&all_ahead_once(310)));
-    assert_eq!(verdicts(&summary.sessions)[3], Applied);
-    assert!(verdicts(&summary.sessions)[2] == Applied, "the right forecast is refused");
+fn a_false_time_of_issue_just_after_a_right_one_costs_no_session() {
+    let late = at_bus(3, "session = 3; for_s = 15", "'forecast', delivery = 'late'");
+    for faults in [301, 310, 319].map(all_ahead_once).into_iter().chain([all_ahead_once(310) + &late]) {
+        for options in [with_script(&faults), on_machines(5, &faults)] {
+            assert_eq!(endings(&sunny(12, 4, 4), &options), [Applied; 4], "{faults}");
+        }
+    }
+}
+
+/// It has missed the forecast that showed the mistake, and is back when the false time has just come.
+#[test]
+fn a_host_that_comes_back_with_a_session_from_the_future_takes_no_survivor_along() {
+    for back_s in [700, 790, 850] {
+        let keys = format!("session = 2; after_s = 150; for_s = {}; who = {{ machine = 1 }}", back_s - 450);
+        let options = on_machines(5, &(all_ahead_once(500) + &script(&keys, "'kill'")));
+        assert_eq!(endings(&sunny(12, 4, 4), &options), [Applied; 4], "{back_s}");
+    }
+}
+
+#[test]
+fn the_earlier_of_two_sessions_from_the_future_is_not_taken_again_and_reported_as_failed() {
+    for (ahead_s, outage) in [
+        (319, "after_s = 288; for_s = 5; who = { machine = 1 }"),
+        (597, "after_s = 290; for_s = 270; who = { machine = 3 }"),
+        (606, "after_s = 4; for_s = 589; who = { machine = 4 }"),
+        (640, "after_s = 4; for_s = 630; who = { machine = 4 }"),
+    ] {
+        let clocks = format!("'wall_clock', ahead_s = {ahead_s}");
+        let faults = script("session = 1; after_s = 100; for_s = 680; who = 'all'", &clocks)
+            + &misdated("session = 2; who = 'all'", ahead_s)
+            + &misdated("session = 3; who = 'all'", ahead_s)
+            + &script(&format!("session = 2; {outage}"), "'kill', disk = 'power_loss'");
+        let (record, summary) = unchecked(&sunny(12, 4, 5), &on_machines(5, &faults));
+        assert_eq!(verdicts(&summary.sessions)[3..], [Applied; 2], "{ahead_s}");
+        assert_eq!(events(&record, Kind::Failed).count(), 0, "{ahead_s}");
+    }
 }

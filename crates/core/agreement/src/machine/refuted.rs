@@ -1,0 +1,31 @@
+//! A commit that a survivor knows cannot have been made.
+//!
+//! If all clocks were ahead for a while, the tree has committed sessions from the future, and has erased its records on
+//! finding that out. A disk from those hours still has such a commit, and once its time has come it looks like the newest.
+//! But a commit needs every vote, and by that time of issue the survivors were up, and have not voted. So they do not
+//! listen to a restarted neighbour that tells of it, and their answers show that neighbour that its records are void.
+
+use super::Agreement;
+use crate::recovery::Watermark;
+use crate::{Message, Payload};
+
+impl<P: Payload> Agreement<P> {
+    /// Whether the survivors have refuted this bus's newest commit. It then never catches up, and must start without its records.
+    pub fn is_refuted(&self) -> bool {
+        self.is_refuted
+    }
+
+    /// Whether the answers, which add up to this `watermark`, do so.
+    pub(super) fn refutes_own_commit(&self, watermark: Watermark) -> bool {
+        self.commit_record.tree == Some(self.view) && watermark.recalls(self.outcomes.committed())
+    }
+
+    /// Whether this bus's answer will do so for the sender.
+    pub(super) fn refutes(&self, message: &Message<P::Summary, P::Obstacle>) -> bool {
+        let theirs = message.outcomes.committed();
+        !message.caught_up
+            && message.versions.commit == Some(self.view)
+            && theirs > self.votes.session().max(self.outcomes.committed())
+            && self.watermark.is_some_and(|watermark| watermark.recalls(theirs))
+    }
+}

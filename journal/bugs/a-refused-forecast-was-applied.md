@@ -1,0 +1,13 @@
+# A refused forecast was applied
+
+Finding 32 of the audit, against its row 23. With most clocks 11 to 16 s behind, every host answered 422 for a right forecast, and `publish` ended with 1. The forecast was applied 4.5 s later.
+
+**Cause.** A host kept what it had refused as being from the future, and took it once better clocks showed that it had been current. That was meant for a host that has just started with a wrong clock.
+
+**Fix.** A refusal is final, and the host forgets the forecast. A host that has yet to compare its clock does not refuse: it answers 503, or sends the broker no receipt, and `publish` asks again.
+A repeat is judged as of the first arrival, so asking again makes no forecast from the future right.
+
+**Cost.** A bus whose compared clocks are wrong, such as one that has just woken from a pause and does not know it yet, no longer takes its forecast afterwards.
+`publish` says of a host that cannot compare its clock for 40 s that it did not answer.
+
+**Tests.** `a_forecast_that_slow_clocks_refused_is_not_taken_once_they_are_set` in the simulator's `hosts`, and `a_forecast_from_the_future_is_refused_even_just_after_a_boot_...` in the controller.
