@@ -434,7 +434,12 @@ impl World {
         }
         match (scenario.bug, &mut message.recovery_reply) {
             (Some(Bug::HastyRelease), _) => message.released = message.outcomes.committed(),
-            (Some(Bug::TrustedDisk), Some(recovery_reply)) => recovery_reply.voted = SessionId(0),
+            // A bus that knows of a commit would take that for a refutation, and only stay out.
+            (Some(Bug::TrustedDisk), Some(recovery_reply))
+                if message.outcomes.committed().max(self.buses[to].agreement.committed()) == SessionId(0) =>
+            {
+                recovery_reply.voted = SessionId(0)
+            }
             (Some(Bug::TimekeeperInShard), _) => {
                 if let Some(Verdict::Proposed(proposal)) = &mut message.verdict {
                     proposal.is_for_relay = false;
