@@ -260,7 +260,7 @@ fn a_shard_that_has_waited_for_its_disk_since_before_a_forecast_knows_that_it_ha
         + &kill(1, "session = 1\nafter_s = 200")
         + &kill(2, "session = 2\nafter_s = 2");
     let case = sunny(30, 6, 3);
-    let doubts = (1..=8).filter_map(|seed| {
+    let doubts = (1..=16).filter_map(|seed| {
         let Trial { record, summary, .. } = passed(&case, &Options { seed, ..on_machines(3, &script) });
         assert_eq!(verdicts(&summary.sessions), [Applied, Failed, Applied]);
         let buses = |kind| {
