@@ -31,8 +31,8 @@ class Verdict:
 
     @property
     def ok(self) -> bool:
-        """Whether every promise was kept. A session that fails safely breaks none."""
-        return self.breaches.empty
+        """Whether every promise was judged, and kept. A session that fails safely breaks none."""
+        return self.breaches.empty and not any(self.sessions.get("unjudged", []))
 
     def __bool__(self) -> bool:
         return self.ok

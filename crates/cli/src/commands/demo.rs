@@ -106,11 +106,11 @@ pub fn run(args: &Args) -> Result<Exit> {
     output::print(&Vec::from_iter(rows), Format::Table)?;
     say!("\nThe gap is to the optimum with margins. The last column also counts what those cost.")?;
     report.verdict.sessions.iter().filter_map(SessionRow::skipped).try_for_each(|line| say!("{line}"))?;
-    let breaches = report.verdict.breaches;
+    let (breaches, sessions) = (report.verdict.breaches, report.verdict.sessions);
     breaches.iter().try_for_each(|breach| say!("BROKEN: {breach}"))?;
     say!("\n{} promises broken. The case and the record are in {}.", breaches.len(), args.out.display())?;
     say!("To see the report, open {} in a browser.", report.path.display())?;
-    Ok(if breaches.is_empty() { Exit::Success } else { Exit::CheckFailed })
+    Ok(crate::commands::verify::exit(breaches.is_empty(), &sessions))
 }
 
 fn in_simulator(case: &Case, options: &Options, host_of: &[usize], record: &Path) -> Result<()> {

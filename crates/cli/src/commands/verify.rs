@@ -95,7 +95,16 @@ pub fn run(args: &Args) -> Result<Exit> {
         args.summarise(&verdict, out)?;
     }
     let has_passed = verdict.breaches.is_empty() && args.are_met_by(figures);
-    Ok(if has_passed { Exit::Success } else { Exit::CheckFailed })
+    Ok(exit(has_passed, &verdict.sessions))
+}
+
+/// What has passed all the checks that could be made has not yet passed them all.
+pub fn exit(has_passed: bool, sessions: &[SessionRow]) -> Exit {
+    match has_passed {
+        false => Exit::CheckFailed,
+        true if sessions.iter().any(|row| row.unjudged) => Exit::Fault,
+        true => Exit::Success,
+    }
 }
 
 impl Args {

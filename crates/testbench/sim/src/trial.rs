@@ -25,7 +25,7 @@ pub struct Trial {
     pub record: Record,
     /// All that was wrong.
     pub findings: Vec<Finding>,
-    /// What could not be judged, in words.
+    /// The commits whose problems have no optimum to compare their costs with, in words.
     pub skipped: Vec<String>,
 }
 
@@ -34,6 +34,8 @@ pub struct Trial {
 pub enum Finding {
     /// A promise was broken.
     Broken(Breach),
+    /// A promise could not be judged, for the reason in this line.
+    Unjudged(String),
     /// The last session was not applied in the tree of this source, though it is in the same run without faults.
     NoRecovery(BusId, Option<String>),
 }
@@ -42,6 +44,7 @@ impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Broken(breach) => breach.fmt(f),
+            Self::Unjudged(line) => line.fmt(f),
             Self::NoRecovery(source, reason) => {
                 let reason = reason.as_deref().unwrap_or("it was applied late or in part");
                 write!(f, "no recovery, source {source}: the last session needs no more than calm, ")?;
@@ -56,9 +59,11 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let (record, summary) = record_in_memory(case, options)?;
     let allowances = summary.allowances(options);
     let verdict = verify(case, &record, &allowances)?;
-    let skipped = verdict.sessions.iter().filter_map(SessionRow::skipped).collect();
+    let (unjudged, skipped) = verdict.sessions.iter().partition::<Vec<_>, _>(|row| row.unjudged);
+    let skipped = skipped.into_iter().filter_map(SessionRow::skipped).collect();
     let breaches = summary.breaches.iter().cloned().chain(verdict.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
+    findings.extend(unjudged.into_iter().filter_map(SessionRow::skipped).map(Finding::Unjudged));
     let faults = options.draw_faults(case)?.1;
     findings.extend(needless_provisional(case, &faults, &record, &allowances).map(Finding::Broken));
     let excuses = Excuses { network: case.network(), options, summary: &summary, record: &record };

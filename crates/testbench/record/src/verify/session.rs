@@ -55,9 +55,11 @@ pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (S
     };
     check.run(optimum.as_ref(), as_given, &mut row);
     if row.decided_s.is_some() && optimum.is_none() {
+        let missed = "the central solver finds no setpoints that keep the limits, although the commit does";
+        let failure = stalled.map(|why| why.to_string()).or(check.keeps_limits().then(|| missed.into()));
         let infeasible =
-            || "the central solver finds no setpoints that keep the limits without their tolerances".into();
-        row.cost_skipped = Some(stalled.map_or_else(infeasible, |why| why.to_string()));
+            "the central solver finds no setpoints that keep the limits without their tolerances";
+        (row.unjudged, row.cost_skipped) = (failure.is_some(), failure.or(Some(infeasible.into())));
     }
     if !own.provisional.is_empty() {
         check.check_provisional(whole, &mut row);
@@ -236,6 +238,12 @@ impl SessionCheck<'_> {
         if idle.is_feasible() && idle.worst_excess <= 0.0 && gap > tolerance::COST_SHARE {
             self.breach(Promise::Cost, format!("the cost is {:.2}% over that of the fallbacks", 100.0 * gap));
         }
+    }
+
+    /// Whether the commit needs none of the limits' tolerances, and so shows that the problem has an optimum.
+    fn keeps_limits(&self) -> bool {
+        let committed = self.committed_setpoints().map(|setpoints| self.problem.assess(&powers(&setpoints)));
+        committed.is_ok_and(|commit| commit.worst_excess <= 0.0 && commit.device.amount <= 0.0)
     }
 
     fn money(&self) -> Option<f64> {

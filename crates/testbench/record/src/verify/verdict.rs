@@ -66,6 +66,10 @@ pub struct SessionRow {
     pub gap_percent: Option<f64>,
     /// Why the cost of a commit was not judged, if there is no optimum to compare it with.
     pub cost_skipped: Option<String>,
+    /// Whether that is for want of an answer from the central solver, so that the promise may be broken unseen.
+    /// Otherwise the problem has no optimum, and nothing is promised of the cost.
+    #[serde(default)]
+    pub unjudged: bool,
     /// The bound on that which the controllers proved.
     pub certified_gap_percent: Option<f64>,
     /// Whether it was committed as safe, although that bound is not within the tolerance. Its cost is then held only to
