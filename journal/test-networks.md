@@ -99,7 +99,7 @@ losses cost nothing, is solved twice and the lower answer stands. For such sessi
 Member 80363 has a tree of one line without any load, whose losses earn money in session 6. Its current is then limited by the
 voltage alone, and both scalings stalled. On 3,000 random lines of that kind, whose optimum has a closed form, 1,084 stalled and 178
 were called exact with a cost more than 1% off. A tree of under 1 MVA that stalls, or that seems exact although its losses earn
-money, is now also scaled as if it handled 1 MVA. Then none stalls and none is called exact; 60 are still more than 1% off.
+money, is now also scaled as if it handled 1 MVA. Then none stalls and none is called exact; 60 were still more than 1% off, until [the scaling followed the currents](bugs/the-central-optimum-was-too-high-or-missing.md).
 
 ### A cost without slopes
 

@@ -19,10 +19,9 @@ mod unbalanced;
 
 pub use sessions::{OptimalSetpoint, OptimumRow, SolveError, solve_sessions};
 
-use conic::Solution;
 use feederwide_grid::{Assessment, Problem};
 use feederwide_model::{Limit, Power, Violation, tolerance};
-use relaxation::{natural_sizes, relaxation, roomy_sizes};
+use relaxation::{greatest_sizes, natural_sizes, relaxation, roomy_sizes};
 
 /// The best that the relaxation allows.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,9 +42,10 @@ pub struct Optimum {
 #[error("the central solver stopped without an answer: {0}")]
 pub struct Stalled(String);
 
-type Answer = Result<Option<Optimum>, Stalled>;
+/// An optimum, and the sizes that suit its flows.
+type Answer = Result<Option<(Optimum, Vec<f64>)>, Stalled>;
 
-/// Losses that earn money are limited by the voltages, however light the load. So a lighter tree is also scaled like this one.
+/// Invented losses are limited by the voltages, however light the load. So a lighter tree that stalls is scaled like this one.
 const LIGHT_TREE_MVA: f64 = 1.0;
 
 /// The optimum of the relaxation, or nothing if it is infeasible. An unbalanced problem is not relaxed, so its
@@ -57,23 +57,28 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     let sizes = natural_sizes(problem);
     let price_of_losses = problem.energy_price() + problem.loss_price();
     // Badly scaled, the solver stalls or stops short of the optimum. The lower answer is the stricter yardstick.
-    let again = |before: Answer, handled_mva: f64| match before {
-        Err(_) => solve(problem, &roomy_sizes(problem, handled_mva)),
+    let again = |before: Answer, sizes: &[f64]| match before {
+        Err(_) => solve(problem, sizes),
         Ok(None) => Ok(None),
         Ok(Some(before)) => {
-            let other = solve(problem, &roomy_sizes(problem, handled_mva)).ok().flatten();
-            Ok(other.filter(|other| problem.cost_gap(before.cost, other.cost) > 1e-5).or(Some(before)))
+            let other = solve(problem, sizes).ok().flatten();
+            Ok(other.filter(|other| problem.cost_gap(before.0.cost, other.0.cost) > 1e-5).or(Some(before)))
         }
     };
-    let seems_exact = |answer: &Answer| matches!(answer, Ok(Some(Optimum { is_exact: true, .. })));
+    let seems_exact = |answer: &Answer| matches!(answer, Ok(Some((Optimum { is_exact: true, .. }, _))));
     let mut answer = solve(problem, &sizes);
     if !seems_exact(&answer) || price_of_losses <= 0.0 {
-        answer = again(answer, sizes[0]);
+        answer = again(answer, &roomy_sizes(problem, sizes[0]));
     }
-    if sizes[0] < LIGHT_TREE_MVA && (answer.is_err() || seems_exact(&answer) && price_of_losses < 0.0) {
-        answer = again(answer, LIGHT_TREE_MVA);
+    if sizes[0] < LIGHT_TREE_MVA && answer.is_err() {
+        answer = again(answer, &roomy_sizes(problem, LIGHT_TREE_MVA));
     }
-    answer
+    if price_of_losses < 0.0 {
+        answer = again(answer, &greatest_sizes(problem));
+    }
+    // Invented currents may be far from any of those sizes, and the cost is then only an estimate.
+    let polished = |sizes: &[f64]| solve(problem, sizes).ok().flatten().map(|(optimum, _)| optimum);
+    Ok(answer?.map(|(found, sizes)| if found.is_exact { found } else { polished(&sizes).unwrap_or(found) }))
 }
 
 /// For a problem without an optimum: the limit that is most to blame, where the setpoints that come nearest to keeping
@@ -84,15 +89,21 @@ pub fn violation(problem: &Problem) -> Result<Option<Violation>, Stalled> {
         return Ok(Limit::ALL.into_iter().filter_map(|limit| nearest?.violation(limit)).min());
     }
     // Fictitious losses are free here, so the power flow may also break limits that are not to blame. The multipliers tell.
-    let program = relaxation(problem, &natural_sizes(problem));
+    let (program, _) = relaxation(problem, &natural_sizes(problem));
     let Some(nearest) = program.least_violation().solve()? else { return Ok(None) };
     let physical = problem.assess(&nearest.setpoints);
     Ok(nearest.dearest_limit.and_then(|limit| physical.violation(limit)))
 }
 
 fn solve(problem: &Problem, sizes: &[f64]) -> Answer {
-    let Some(Solution { cost, setpoints, .. }) = relaxation(problem, sizes).solve()? else { return Ok(None) };
+    let (program, currents) = relaxation(problem, sizes);
+    let Some(solution) = program.solve()? else { return Ok(None) };
+    let mut found_sizes = natural_sizes(problem);
+    for (bus, l) in currents {
+        found_sizes[bus] = found_sizes[bus].max(solution.value(l).max(0.0).sqrt());
+    }
+    let (cost, setpoints) = (solution.cost, solution.setpoints);
     let physical = problem.assess(&setpoints);
     let is_exact = problem.cost_gap(physical.cost, cost) <= tolerance::COST_SHARE && physical.is_feasible();
-    Ok(Some(Optimum { cost, setpoints, physical, is_exact }))
+    Ok(Some((Optimum { cost, setpoints, physical, is_exact }, found_sizes)))
 }

@@ -26,8 +26,9 @@ struct Bus {
     shortfall: [Affine; 2],
 }
 
-pub fn relaxation(problem: &Problem, sizes: &[f64]) -> Program {
-    let mut program = Program::default();
+/// The program, and the squared current in the line of each bus but the source.
+pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Variable)>) {
+    let (mut program, mut currents) = (Program::default(), Vec::new());
     let source_v = problem.sites()[0].v_max_pu.powi(2);
     let start = |(&size, load): (&f64, &Power)| Bus {
         size,
@@ -44,13 +45,14 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> Program {
         let [bus, parent] = buses.get_disjoint_mut([at, parent]).expect("no bus is its own parent");
         let l = add_line(&mut program, line, &problem.sites()[at], bus, parent);
         program.add_cost(l * (problem.loss_price() * line.r_pu));
+        currents.push((at, l));
     }
     let drawn = buses[0].shortfall[0].clone();
     program.add_cost((drawn + problem.solar_available_mw()) * problem.energy_price());
     for Bus { size, shortfall, .. } in buses.into_iter().skip(1) {
         shortfall.into_iter().for_each(|shortfall| program.require_zero(shortfall * size.recip()));
     }
-    program
+    (program, currents)
 }
 
 /// The size of each line's flow in the physics.
@@ -68,6 +70,17 @@ pub fn roomy_sizes(problem: &Problem, handled_mva: f64) -> Vec<f64> {
     for (bus, _, line) in problem.lines() {
         let wasteful = (0.1 * handled_mva / line.r_pu.hypot(line.x_pu)).sqrt().min(1e3 * handled_mva);
         sizes[bus] = sizes[bus].max(line.i_max_pu.map_or(wasteful, |i_max| i_max.min(wasteful)));
+    }
+    sizes
+}
+
+/// Sizes for losses that earn money: up to a line's limit, or until its current alone takes up the band of voltage.
+pub fn greatest_sizes(problem: &Problem) -> Vec<f64> {
+    let mut sizes = natural_sizes(problem);
+    for (bus, _, line) in problem.lines() {
+        let Site { v_min_pu, v_max_pu, .. } = problem.sites()[bus];
+        let most = (v_max_pu.powi(2) - v_min_pu.powi(2)).sqrt() / line.r_pu.hypot(line.x_pu).max(1e-9);
+        sizes[bus] = sizes[bus].max(line.i_max_pu.map_or(most, |i_max| i_max.min(most)));
     }
     sizes
 }

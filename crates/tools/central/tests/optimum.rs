@@ -103,6 +103,27 @@ fn losses_that_earn_money_are_invented_in_a_tree_without_any_load() {
 }
 
 #[test]
+fn losses_that_earn_money_are_found_whatever_the_impedance() {
+    let mut wrong = Vec::new();
+    for (r_pu, x_share) in (0..16).flat_map(|n| [0.0, 0.3, 1.0, 8.0].map(|x| (0.4f64.powi(n), x))) {
+        let line = Line { r_pu, x_pu: x_share * r_pu, i_max_pu: None };
+        let far = BusSpec::new(BusId(1), Some((BusId(0), line)), 0.9, 1.1);
+        let network = Network::new(vec![BusSpec::new(BusId(0), None, 1.0, 1.0), far]).unwrap();
+        for earned in [0.005, 0.1, 2.0, 40.0] {
+            let (energy_price, loads) = (-1.0 - earned, vec![Power::default(); 2]);
+            let conditions = Conditions { energy_price, loss_price: 1.0, loads, ..Conditions::default() };
+            let found = optimum(&Problem::new(&network, &network.trees()[0], &conditions));
+            let expected = -earned * 0.19 / (r_pu * (1.0 + x_share * x_share));
+            let share = found.ok().flatten().map(|found| found.cost / expected);
+            wrong.extend(
+                share.is_none_or(|share| (share - 1.0).abs() > 1e-3).then_some((line, earned, share)),
+            );
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
 fn an_unbalanced_feeder_is_solved_when_only_its_losses_cost_anything() {
     let ieee13 = concat!(env!("CARGO_MANIFEST_DIR"), "/../grid/tests/data/ieee13");
     let (network, mut conditions) = Case::read(ieee13.as_ref()).unwrap().into_parts();
