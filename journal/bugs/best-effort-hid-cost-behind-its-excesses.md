@@ -9,11 +9,14 @@ The first tolerance of each excess was also free for the commit, but not for the
 **Fix.** A limit that is exceeded by more than its tolerance is paid for in full, in the votes, in `verify` and in the audit. For up to 15 s, the centre also waits
 until the gap is within 1% of the money alone. That commit is now within 0.1% of the optimum's money, and 0.2 s later. A tree that is too deep to decide by 15 s gains nothing from the wait.
 
-**Cost.** Of 2,625 sessions on strained networks, 338 are committed as unproved, against 294. One is the sagging unbalanced feeder of the tests, where 1.2% is proved and the
-truth is 0.1%. A sharper parabola did not help.
+**Cost.** Of 2,625 sessions on strained networks, 338 were committed as unproved, against 294.
+
+**A new bug** was among them: the sagging unbalanced feeder of the tests, where 1.2% was proved. Its bound was within 0.1% of the optimum, and so were its setpoints. The rest was the error that the proof allows
+each leg's tangent, times the price of every excess, and a sharper parabola did not help. That error grows with the square of the region in which the voltages are proved to lie. So from 10 s to 15 s, and from 41 s to 45 s,
+an unbalanced bus whose limits have prices narrows its region. A quarter of the radius proved 0.44%, a half 0.63%, and a tenth lost the cold session.
 
 **No ceiling on an unproved gap.** A commit at 5,353% over an inexact relaxation suggested one. But of 1,200 unproved commits on strained networks, none cost more than the devices'
 fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. The votes cannot compare the two without a second power flow, so `verify` does,
 and every sweep with it. 2,000 strained seeds with faults found none.
 
-**Tests.** `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.
+**Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.

@@ -18,6 +18,8 @@ pub const SOURCE_REGION_SIZES: f64 = 4.0;
 pub const SHORTFALL_PU: f64 = 0.1;
 /// How far an unbalanced child's true current may lie from the estimate, as a share of the size of its parent's subtree.
 pub const CURRENT_RADIUS: f64 = 0.25;
+/// An unbalanced bus that narrows its region of voltages keeps this share of the radius. It must not be above 1.
+pub const NARROW_REGION_SHARE: f64 = 0.3;
 /// How strongly the centre of an unbalanced parent's region is drawn to the estimate, where the ratio leaves it free.
 pub const PULL_TO_ESTIMATE: f64 = 1e-6;
 

@@ -1,7 +1,7 @@
 //! An unbalanced tree whose solvers have settled, and whose votes can flow to any bus.
 
 use feederwide_certificate::unbalanced::{Frozen, bound_cost, summarise};
-use feederwide_certificate::{Certificate, Obstacle, Summary};
+use feederwide_certificate::{Certificate, Obstacle, Summary, Tactics};
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_grid::{Assessment, Case, Problem};
 use feederwide_model::{Instant, PhaseEstimate, Port, Power, Session, Site};
@@ -118,7 +118,7 @@ impl FrozenTree {
         let own = Frozen {
             site: &self.sites[bus],
             age: Default::default(),
-            tactics: feederwide_certificate::Tactics { edge_doubts: 1.0, pairs_legs: true },
+            tactics: Tactics { pairs_legs: true, narrows_regions: bus.is_multiple_of(3), ..Tactics::USUAL },
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],
             shortfalls: self.shortfalls.get(bus).map_or(&[], Vec::as_slice),

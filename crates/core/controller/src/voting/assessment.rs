@@ -20,15 +20,15 @@ const MOST_INFLATION: f64 = 10.0;
 /// No bus can tell which tactics its tree needs, so a session that is still open tries each in turn. The multipliers'
 /// further tries and the last resort begin with the usual ones.
 pub(super) const STAGES: [(Duration, Tactics); 11] = [
-    (Duration::from_secs(10), PAIRING),
+    (Duration::from_secs(10), narrowing(PAIRING)),
     (LATE, Tactics::USUAL),
     (Duration::from_secs(19), doubting(3.0)),
     (Duration::from_secs(22), doubting(8.0)),
     (Duration::from_secs(25), Tactics::USUAL),
     (Duration::from_secs(31), PAIRING),
     (Duration::from_secs(35), Tactics::USUAL),
-    (Duration::from_secs(41), doubting(3.0)),
-    (Duration::from_secs(43), doubting(8.0)),
+    (Duration::from_secs(41), narrowing(doubting(3.0))),
+    (Duration::from_secs(43), narrowing(doubting(8.0))),
     (Duration::from_secs(45), Tactics::USUAL),
     (GIVING_UP_COST, doubting(50.0)),
 ];
@@ -42,6 +42,10 @@ const OTHER_ROUNDINGS: Range<Duration> = Duration::from_secs(19)..Duration::from
 
 const fn doubting(edge_doubts: f64) -> Tactics {
     Tactics { edge_doubts, ..Tactics::USUAL }
+}
+
+const fn narrowing(tactics: Tactics) -> Tactics {
+    Tactics { narrows_regions: true, ..tactics }
 }
 
 /// What a bus's next vote rests on.
@@ -85,11 +89,14 @@ impl Basis<'_> {
         let is_allowed =
             |from| !self.iteration.is_deep() && (from < GIVING_UP_COST || self.policy > Policy::Strict);
         let stage = STAGES.iter().rfind(|&&(from, _)| from <= age && is_allowed(from));
-        let Tactics { edge_doubts, pairs_legs } = stage.map_or(Tactics::USUAL, |&(_, tactics)| tactics);
-        let Softness { voltage, current, .. } = self.site.softness;
+        let staged = stage.map_or(Tactics::USUAL, |&(_, tactics)| tactics);
+        let Softness { voltage, current, is_best_effort } = self.site.softness;
+        let (has_margin, is_unbalanced) =
+            (voltage.margin.max(current.margin) > 0.0, self.site.wiring.is_some());
         Tactics {
-            edge_doubts: if voltage.margin.max(current.margin) > 0.0 { edge_doubts } else { 1.0 },
-            pairs_legs: pairs_legs && self.site.wiring.is_some() && !self.site.devices.is_empty(),
+            edge_doubts: if has_margin { staged.edge_doubts } else { 1.0 },
+            pairs_legs: staged.pairs_legs && is_unbalanced && !self.site.devices.is_empty(),
+            narrows_regions: staged.narrows_regions && is_unbalanced && (has_margin || is_best_effort),
         }
     }
 

@@ -111,8 +111,7 @@ fn best_effort_proves_the_cost_of_a_sagging_feeder() {
 }
 
 #[test]
-#[should_panic(expected = "its cost is unproved")]
-fn known_issue_best_effort_cannot_prove_the_cost_of_a_sagging_unbalanced_feeder() {
+fn best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder() {
     let session = sagging(|case| case.unbalanced(7), 1.4);
     assert!(session.gap_percent.is_some_and(|gap| gap < 1.5), "{session:?}");
     assert!(is_proved(&session), "its cost is unproved");
