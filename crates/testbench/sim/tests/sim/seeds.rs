@@ -89,8 +89,8 @@ fn assert_no_session_ends_by_chance((case, options): (Case, Options)) {
 }
 
 #[test]
-#[should_panic(expected = "a session ends by chance")]
-fn known_issue_a_tree_that_only_just_keeps_its_limits_can_fail_a_session() {
+fn a_tree_that_only_just_keeps_its_limits_fails_no_session_by_chance() {
+    clean_sweep(7101136..7101137, strained_with_curves);
     assert_no_session_ends_by_chance(strained_with_curves(7101136));
 }
 
