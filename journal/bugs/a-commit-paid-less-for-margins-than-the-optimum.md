@@ -33,4 +33,8 @@ the edge cost 2.2% on SimBench's rural MV grid, which then failed. With 1.3 that
 
 The balanced rows with curves also have the dead band's wider margins in their last column.
 
-**Tests.** `cost::a_margin_is_paid_for_from_its_edge` and `cost::a_margin_that_holds_comes_to_rest_close_to_its_edge`, in the simulator's tests.
+**The last row was a new bug.** Its bound was 0.2% below the optimum, but the setpoints were truly 1.4% above it. A deep tree's corners on ratings are three times as wide for good, and come to rest up to
+one such width beyond themselves, while their inset was in ordinary widths. So twelve lines rested about 0.1% of their ratings past the edge, and paid its whole price there, where their multipliers were under 5% of it.
+The inset now counts in the width at which the corner rests. That case commits 3 of 3 sessions, which are applied after 31.7, 17.7 and 19.3 s.
+
+**Tests.** `cost::a_deep_tree_proves_its_cost_with_a_margin_that_takes_in_its_source`, `cost::a_margin_is_paid_for_from_its_edge` and `cost::a_margin_that_holds_comes_to_rest_close_to_its_edge`, in the simulator's tests.

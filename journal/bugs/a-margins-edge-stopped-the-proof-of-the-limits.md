@@ -13,6 +13,6 @@ Those sessions now commit in 20 to 27 s. A deep tree keeps the one doubt, since 
 **What failed.** A doubt of 0.4 tolerances throughout cost more than the 1%, and so did a parabola at every bus: 116 sessions of 52 cases failed.
 
 **Cheap margins.** On 2,000 buses, 200 deep, with margins at a price of 1, 5 of 6 sessions committed where 6 had, and some 10 s later. So the doubt also grows as a margin gets cheaper than energy.
-Now 6 commit, in 28 s at most. Taking the set-back from the walls of buses in their margins had failed all six. A deep tree with a dear margin that many buses cannot keep is still a known issue.
+Now 6 commit, in 28 s at most. Taking the set-back from the walls of buses in their margins had failed all six.
 
 **Tests.** `cost::an_estimate_that_rests_beside_the_truth_stops_no_session` and `a_cheap_margin_does_not_hold_up_a_deep_tree`, in the simulator's tests.

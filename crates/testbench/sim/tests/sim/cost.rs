@@ -3,7 +3,7 @@
 use crate::{changed, passed, problem_of};
 use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
-use feederwide_grid::generate::{Recipe, generate};
+use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::{Policy, Power};
 use feederwide_record::{Allowances, Promise, Record, verify};
 use feederwide_sim::{Options, Trial, Verdict};
@@ -60,6 +60,10 @@ fn breaking_even() -> Case {
             (spec.v_min_pu, spec.v_max_pu, line.i_max_pu) = (0.7, 1.3, None);
         }
     });
+    at_the_price_that_breaks_even(case)
+}
+
+fn at_the_price_that_breaks_even(case: Case) -> Case {
     let (mut low, mut high) = (-40.0, 60.0);
     for _ in 0..20 {
         let middle = f64::midpoint(low, high);
@@ -100,6 +104,16 @@ fn under_the_strict_policy_no_mark_excuses_more_than_the_floor() {
         let breaches = verify(&case, &record, &allowances).unwrap().breaches;
         assert_eq!(!breaches.iter().any(|one| one.detail.contains("over the optimum")), is_excused);
     }
+}
+
+/// Fixed generation cancels its loads, so it has next to no floor either.
+#[test]
+#[should_panic(expected = "the cost is not proved")]
+fn known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin() {
+    let case =
+        changed(noon(40, 1, 1), [1], |session| (0..20).for_each(|bus| session.scale_load(2 * bus, -1.0)));
+    let case = at_the_price_that_breaks_even(case.with_sized_margins());
+    assert_eq!(passed(&case, &Options::default()).summary.sessions[0].reason, None);
 }
 
 /// Five customers without devices draw twice what their lines are rated for.
@@ -160,9 +174,15 @@ fn known_issue_a_feasible_unbalanced_session_cannot_prove_its_cost() {
 }
 
 #[test]
-#[ignore = "it takes a minute"]
 #[should_panic(expected = "the cost is not proved")]
-fn known_issue_a_deep_tree_cannot_prove_its_cost_with_a_margin_that_takes_in_its_source() {
+fn known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_no_bound() {
+    let recipe =
+        Recipe { buses: 24, depth: 9, shape: Shape::Star, sessions: 1, seed: 8100, ..Recipe::default() };
+    assert_within_one_percent(&generate(&recipe).unwrap().unbalanced(8100), 1);
+}
+
+#[test]
+fn a_deep_tree_proves_its_cost_with_a_margin_that_takes_in_its_source() {
     let recipe =
         Recipe { buses: 2000, depth: 150, sessions: 2, start_hour: 12.0, seed: 2, ..Recipe::default() };
     assert_within_one_percent(&generate(&recipe).unwrap().with_margins(0.033, 0.1), 2);
