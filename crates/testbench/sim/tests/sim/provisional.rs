@@ -1,7 +1,8 @@
 //! Buses whose forecasts do not come, on a case that has provisional ones.
 
-use crate::{checked, on_machines, script, sunny, verdicts, with_script};
+use crate::{changed, checked, on_machines, passed, script, sunny, verdicts, with_script};
 use feederwide_grid::Case;
+use feederwide_record::verify;
 use feederwide_sim::Verdict::{Applied, Failed};
 use feederwide_sim::{Options, Outcome};
 
@@ -41,6 +42,18 @@ fn a_machine_without_forecasts_carries_on_also_when_a_standby_takes_it_over() {
     let sessions = checked(&case(), &on_machines(8, &script));
     assert_eq!(verdicts(&sessions), [Failed, Applied, Applied]);
     assert!(sessions[1].provisional > 1);
+}
+
+#[test]
+#[should_panic(expected = "a limit is passed")]
+fn known_issue_a_provisional_forecast_is_proved_in_place_of_the_real_one() {
+    let unloaded =
+        changed(sunny(40, 8, 2), [2], |session| (1..40).for_each(|bus| session.scale_load(bus, 0.0)));
+    let (case, fed) = (unloaded.with_persistence_forecasts(), Vec::from_iter(1..40));
+    let lost = script(&format!("session = 2; who = {{ buses = {fed:?} }}"), "'forecast', delivery = 'never'");
+    let (options, trial) = (with_script(&lost), passed(&case, &with_script(&lost)));
+    let verdict = verify(&case, &trial.record, &trial.summary.allowances(&options)).unwrap();
+    assert!(verdict.sessions[1].real_voltage_excess_pu.unwrap() <= 1e-3, "a limit is passed");
 }
 
 /// The trial checks each session's setpoints against whichever forecast the committed vote names.
