@@ -17,6 +17,7 @@ an unbalanced bus whose limits have prices narrows its region. A quarter of the 
 
 **No ceiling on an unproved gap.** A commit at 5,353% over an inexact relaxation suggested one. But of 1,200 unproved commits on strained networks, none cost more than the devices'
 fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. The votes cannot compare the two without a second power flow, so `verify` does,
-and every sweep with it. 2,000 strained seeds with faults found none.
+and every sweep with it. 2,000 strained seeds with faults found none. Nor did 19 cold, deep trees under the slow `plain` solver, of which only one committed unproved.
+The centre cannot tell: of two trees that differ only in a far inverter's `fallback_kw`, it gets the same summaries.
 
 **Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.

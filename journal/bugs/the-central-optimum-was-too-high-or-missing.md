@@ -14,6 +14,7 @@ again with more regularisation. Without an optimum, `verify`, `sweep` and the re
 
 At first such a run then passed. Now a commit is `unjudged` if the solver stalls, or finds nothing although the commit keeps every limit without its tolerance.
 `verify` then exits with 3, and the seed fails. The 12,000 unbalanced buses of `unbalanced-300-2` no longer stall in their first session, which is infeasible.
+The new rule at once failed `--strained --unbalanced` seed 72000073. Its first start has a power flow at 2.7 pu, from which every step collapses, so it was called infeasible. The other starts are now tried too.
 
 **Invented losses** (K35). Where losses earn money, the answer for one line was up to 2.6% too low, or missed them altogether, since the currents were far from the sizes that the program was scaled by.
 It is now also scaled by the greatest currents that the voltages allow, and an inexact answer is solved once more at its own currents. All of 256 such lines are then within 0.1% of the closed form.
@@ -24,5 +25,5 @@ The optimum of an unbalanced feeder is still a local one. The commit's own certi
 
 **Tests.** `an_unbalanced_optimum_settles_although_its_excesses_have_prices`,
 `an_unbalanced_descent_in_slowly_shrinking_steps_is_followed_to_its_end`, `the_central_solver_gets_past_a_first_factorisation_that_fails`,
-`losses_that_earn_money_are_found_whatever_the_impedance`, `a_cost_that_cannot_be_judged_passes_neither_verify_nor_a_sweep`
+`the_central_solver_leaves_a_start_from_which_no_step_leads_back`, `losses_that_earn_money_are_found_whatever_the_impedance`, `a_cost_that_cannot_be_judged_passes_neither_verify_nor_a_sweep`
 and `verify_says_when_it_has_no_optimum_for_a_commit`.

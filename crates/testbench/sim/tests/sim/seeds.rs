@@ -64,6 +64,14 @@ fn the_central_solver_gets_past_a_first_factorisation_that_fails() {
 }
 
 #[test]
+fn the_central_solver_leaves_a_start_from_which_no_step_leads_back() {
+    let (case, options) = small_scenario(72000073);
+    let (case, options) = strained(case.unbalanced(options.seed), options);
+    let case = case.under(options.policy);
+    assert!(feederwide_central::optimum(&crate::problem_of(&case, 2)).unwrap().is_some());
+}
+
+#[test]
 fn a_further_try_follows_the_retreat_from_an_aim_that_cannot_be_proved() {
     for seed in [20204710, 20204910, 20205544] {
         let (case, options) = small_scenario(seed);
