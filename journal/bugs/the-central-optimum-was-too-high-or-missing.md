@@ -17,7 +17,8 @@ At first such a run then passed. Now a commit is `unjudged` if the solver stalls
 The new rule at once failed `--strained --unbalanced` seed 72000073. Its first start has a power flow at 2.7 pu, from which every step collapses, so it was called infeasible. The other starts are now tried too.
 
 **Invented losses** (K35). Where losses earn money, the answer for one line was up to 2.6% too low, or missed them altogether, since the currents were far from the sizes that the program was scaled by.
-It is now also scaled by the greatest currents that the voltages allow, and an inexact answer is solved once more at its own currents. All of 256 such lines are then within 0.1% of the closed form.
+It is now also scaled by the greatest currents that the voltages allow, and an inexact answer is solved again until the scaling suits its own currents. A line without impedance must be left out of that: its current is arbitrary,
+and at such a scale its balance of power is lost in the solver's tolerance. All of 256 such lines are then within 0.1% of the closed form.
 
 The optimum of an unbalanced feeder is still a local one. The commit's own certificate is against the global one, so this only bears on the check.
 

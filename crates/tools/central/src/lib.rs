@@ -45,8 +45,9 @@ pub struct Stalled(String);
 /// An optimum, and the sizes that suit its flows.
 type Answer = Result<Option<(Optimum, Vec<f64>)>, Stalled>;
 
-/// Invented losses are limited by the voltages, however light the load. So a lighter tree that stalls is scaled like this one.
+/// Losses that earn money are limited by the voltages, however light the load. So a lighter tree is also scaled like this one.
 const LIGHT_TREE_MVA: f64 = 1.0;
+const MOST_SCALINGS: usize = 4;
 
 /// The optimum of the relaxation, or nothing if it is infeasible. An unbalanced problem is not relaxed, so its
 /// optimum is always exact.
@@ -70,15 +71,26 @@ pub fn optimum(problem: &Problem) -> Result<Option<Optimum>, Stalled> {
     if !seems_exact(&answer) || price_of_losses <= 0.0 {
         answer = again(answer, &roomy_sizes(problem, sizes[0]));
     }
-    if sizes[0] < LIGHT_TREE_MVA && answer.is_err() {
+    if sizes[0] < LIGHT_TREE_MVA && (answer.is_err() || seems_exact(&answer) && price_of_losses < 0.0) {
         answer = again(answer, &roomy_sizes(problem, LIGHT_TREE_MVA));
     }
-    if price_of_losses < 0.0 {
-        answer = again(answer, &greatest_sizes(problem));
-    }
     // Invented currents may be far from any of those sizes, and the cost is then only an estimate.
-    let polished = |sizes: &[f64]| solve(problem, sizes).ok().flatten().map(|(optimum, _)| optimum);
-    Ok(answer?.map(|(found, sizes)| if found.is_exact { found } else { polished(&sizes).unwrap_or(found) }))
+    let Some((found, found_sizes)) = answer? else { return Ok(None) };
+    let found = if found.is_exact { found } else { well_scaled(problem, found_sizes).unwrap_or(found) };
+    let greatest = (price_of_losses < 0.0).then(|| well_scaled(problem, greatest_sizes(problem))).flatten();
+    Ok(greatest.filter(|other| problem.cost_gap(found.cost, other.cost) > 1e-5).or(Some(found)))
+}
+
+/// Solves again at the sizes of each answer's own flows, until it has found one whose flows are of the sizes that it was given.
+fn well_scaled(problem: &Problem, mut sizes: Vec<f64>) -> Option<Optimum> {
+    for _ in 0..MOST_SCALINGS {
+        let (optimum, found) = solve(problem, &sizes).ok()??;
+        if sizes.iter().zip(&found).all(|(given, found)| (given / found).log10().abs() <= 1.0) {
+            return Some(optimum);
+        }
+        sizes = found;
+    }
+    None
 }
 
 /// For a problem without an optimum: the limit that is most to blame, where the setpoints that come nearest to keeping

@@ -26,7 +26,7 @@ struct Bus {
     shortfall: [Affine; 2],
 }
 
-/// The program, and the squared current in the line of each bus but the source.
+/// The program, and the squared current of each line that has an impedance, by its bus.
 pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Variable)>) {
     let (mut program, mut currents) = (Program::default(), Vec::new());
     let source_v = problem.sites()[0].v_max_pu.powi(2);
@@ -45,7 +45,8 @@ pub fn relaxation(problem: &Problem, sizes: &[f64]) -> (Program, Vec<(usize, Var
         let [bus, parent] = buses.get_disjoint_mut([at, parent]).expect("no bus is its own parent");
         let l = add_line(&mut program, line, &problem.sites()[at], bus, parent);
         program.add_cost(l * (problem.loss_price() * line.r_pu));
-        currents.push((at, l));
+        // Without impedance it may be anything, and says nothing of the flow.
+        currents.extend((line.r_pu.hypot(line.x_pu) > 0.0).then_some((at, l)));
     }
     let drawn = buses[0].shortfall[0].clone();
     program.add_cost((drawn + problem.solar_available_mw()) * problem.energy_price());
@@ -77,9 +78,9 @@ pub fn roomy_sizes(problem: &Problem, handled_mva: f64) -> Vec<f64> {
 /// Sizes for losses that earn money: up to a line's limit, or until its current alone takes up the band of voltage.
 pub fn greatest_sizes(problem: &Problem) -> Vec<f64> {
     let mut sizes = natural_sizes(problem);
-    for (bus, _, line) in problem.lines() {
+    for (bus, _, line) in problem.lines().filter(|(.., line)| line.r_pu > 0.0) {
         let Site { v_min_pu, v_max_pu, .. } = problem.sites()[bus];
-        let most = (v_max_pu.powi(2) - v_min_pu.powi(2)).sqrt() / line.r_pu.hypot(line.x_pu).max(1e-9);
+        let most = (v_max_pu.powi(2) - v_min_pu.powi(2)).sqrt() / line.r_pu.hypot(line.x_pu);
         sizes[bus] = sizes[bus].max(line.i_max_pu.map_or(most, |i_max| i_max.min(most)));
     }
     sizes

@@ -118,7 +118,11 @@ impl FrozenTree {
         let own = Frozen {
             site: &self.sites[bus],
             age: Default::default(),
-            tactics: Tactics { pairs_legs: true, narrows_regions: bus.is_multiple_of(3), ..Tactics::USUAL },
+            tactics: Tactics {
+                pairs_legs: true,
+                narrows_regions: bus.is_multiple_of(3) && self.sites[bus].softness != Default::default(),
+                ..Tactics::USUAL
+            },
             forecast: &self.case.forecast_at(SESSION, bus),
             setpoints: &self.setpoints[network.devices_at(bus)],
             shortfalls: self.shortfalls.get(bus).map_or(&[], Vec::as_slice),
