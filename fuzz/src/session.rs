@@ -46,7 +46,7 @@ pub struct Arrival {
 pub fn config(bus: usize) -> Config {
     let site = bus.checked_sub(UNBALANCED).map_or_else(|| balanced_site(bus), |index| UNBALANCED_CASE.sites()[index].clone());
     let keys = vec![KEY.into(); site.neighbours.len()];
-    Config { site, was_ever_rewired: false, method: Method::Curvature, policy: Default::default(), keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0), same_shard: Vec::new(), is_advisory: true }
+    Config { site, revision: 0, method: Method::Curvature, policy: Default::default(), keys, link_rate_bit_s: None, epoch: Epoch(1), host: HostId(0), same_shard: Vec::new(), is_advisory: true }
 }
 
 fn balanced_site(bus: usize) -> Site {

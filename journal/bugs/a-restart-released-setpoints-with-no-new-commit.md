@@ -25,19 +25,19 @@ An audit still counted 402 such releases. 399 followed a restart of every host: 
 
 **Fix.** A release is needed only before an apply, here or next door. So each bus says whether it can apply the newest commit, and one that may have heard of that commit in a former incarnation releases only if it or a neighbour can.
 - A bus that has applied a commit knows from its disk that its neighbours have released for it, and tells them so.
-- A changed tree is a reason to release only for a bus whose own site may have changed. Its vote in the commit's tree rules that out. So does its bundle, which lists the buses that were ever rewired.
+- A changed tree is a reason to release only for a bus whose own site may have changed. Each bundle now says which change last altered each site, and a commit carries the highest such number in its tree.
+  So a bus without a disk knows whether it was rewired before the commit or after, and a standby that has missed a change knows that its bundle is what is old.
 - What is said of a whole side now names its tree, so that it can count after a change.
 
-**Cost.** A byte in each message, and eight in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
+**Cost.** A byte in each message and in each commit, and a fingerprint in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
 The model check demanded that every bus had the newest commit or none. It now allows a restarted bus an older one, and demands instead that no bus which can apply is kept waiting. `Kept` also forbids a release for an older commit, and excuses only the rewired buses of a change.
 
 **Tests.** `restarts::a_tree_that_restarts_with_mixed_disks_releases_nothing`, `switching::after_a_change_only_the_rewired_buses_release_for_a_lost_disk` and `switching::a_neighbours_old_bundle_costs_a_bus_no_setpoints` in the controller;
-`a_bundle_remembers_which_buses_have_ever_changed`.
+there too, `a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk` and `old_bundles_release_nothing_unless_they_join_different_sessions`; `a_bundle_tells_which_change_last_altered_each_bus`.
 
 ## What is left
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
 In another, session 8 was committed on the new network before that restart, and promise 3 wants it kept. Disks, bundles and messages are the same, and a device does not say whose setpoint it holds. Promise 2 goes first.
-A bus that was rewired long before the commit could be told apart by a time in its bundle. That would make promise 2 rest on the clock of whoever runs `change`, and was not built.
 
 **A release that no neighbour has heard.** See `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`.

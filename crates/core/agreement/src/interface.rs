@@ -25,8 +25,8 @@ pub struct Boot<P: Payload> {
     pub site: Fingerprint,
     /// What its votes are proved for: the site, and whatever else must stay the same for them to be applied.
     pub footing: Fingerprint,
-    /// Whether its site has changed since the fleet was provisioned. A lost disk cannot tell.
-    pub was_ever_rewired: bool,
+    /// The last change of the network that altered its site, or 0. A fleet's changes are counted from 1.
+    pub revision: u32,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
     /// Those of them that are in this bus's shard.

@@ -19,7 +19,7 @@ pub(crate) struct Peer<P: Payload> {
     /// The newest session in which it was seen to be catching up.
     pub restarted_in: SessionId,
     pub subtree: Option<Subtree>,
-    /// Its `side` and `landmark` are those that came with the `subtree`.
+    /// Its `side`, `landmark` and `revision` are those that came with the `subtree`.
     pub versions: Versions,
     /// Its outcomes and the vote that they choose, as long as some belong to another tree than this bus's.
     pub foreign: Option<(Outcomes<P::Obstacle>, Option<VoteRef>)>,
@@ -34,8 +34,10 @@ pub(crate) struct Peer<P: Payload> {
     pub released: SessionId,
     /// The newest commit that every bus on its side is known to have released for, and the tree that made it.
     pub side_released: (SessionId, Fingerprint),
-    /// The commit that it will apply once this bus and its other neighbours have released, or 0.
-    pub can_apply: SessionId,
+    /// The newest commit that it has, of whatever tree.
+    pub committed: SessionId,
+    /// Whether it will apply that once it and its neighbours have released.
+    pub can_apply: bool,
     pub blocker: Option<Reason<P::Obstacle>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<P::Summary>>,
@@ -67,7 +69,8 @@ impl<P: Payload> Peer<P> {
             voted: SessionId(0),
             released: SessionId(0),
             side_released: Default::default(),
-            can_apply: SessionId(0),
+            committed: SessionId(0),
+            can_apply: false,
             blocker: None,
             offered_vote: None,
             verdict: None,

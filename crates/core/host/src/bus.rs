@@ -123,7 +123,7 @@ impl Bus {
         let Incarnation { host, epoch, entropy, same_shard } = incarnation;
         let config = feederwide_controller::Config {
             site: self.config.site.clone(),
-            was_ever_rewired: self.config.was_ever_rewired,
+            revision: self.config.revision,
             method: settings.method,
             policy: settings.policy,
             keys: self.config.keys.clone(),

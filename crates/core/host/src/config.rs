@@ -42,8 +42,8 @@ pub struct Settings {
 pub struct BusConfig {
     /// The bus.
     pub site: Site,
-    /// Whether that has changed since the fleet was provisioned.
-    pub was_ever_rewired: bool,
+    /// The last change of the network that altered that, or 0.
+    pub revision: u32,
     /// One for each port.
     pub keys: Vec<LinkKeys>,
     /// The host that it was provisioned on, which names its shard.

@@ -140,7 +140,7 @@ impl<'a> Placement<'a> {
             let keys = links.map(|&(peer, _)| key(Stream::LinkKey, bus.max(peer))).collect();
             BusConfig {
                 site: self.case.sites()[bus].clone(),
-                was_ever_rewired: false,
+                revision: 0,
                 keys,
                 home: self.home_of(bus),
                 shrunk_at: None,

@@ -9,7 +9,7 @@ use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, HostId, Site, UnixTime};
 use feederwide_node::{Bundle, Keys, NodeConfig, Part};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
@@ -54,11 +54,11 @@ impl Division<'_> {
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at))).collect();
+        let site_revisions = site_revisions(old, self.case.sites());
         let mut fleet_keys = FleetKeys::kept_from(old);
         let share = |(host, mut part): (HostId, Part)| {
-            if !old.is_empty() {
-                part.rewired = rewired(old.get(&host), &part.sites);
-            }
+            let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
+            part.revisions = part.sites.iter().filter_map(altered).collect();
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
             if let Some(plan) = part.failover.as_mut().filter(|_| self.has_standbys()) {
@@ -85,7 +85,7 @@ impl Division<'_> {
         Part {
             fleet,
             sites: own.collect(),
-            rewired: BTreeSet::new(),
+            revisions: BTreeMap::new(),
             peers: peers.collect(),
             failover: self.failover_plan(host),
             shrunk_at,
@@ -122,13 +122,15 @@ impl Division<'_> {
     }
 }
 
-/// The buses among `sites` that a host has not had just so ever since the fleet was provisioned.
-fn rewired(old: Option<&Share>, sites: &[Site]) -> BTreeSet<BusId> {
-    let first = old.into_iter().flat_map(|Share { part, .. }| {
-        part.sites.iter().filter(|site| !part.rewired.contains(&site.bus)).map(|site| (site.bus, site))
-    });
-    let first = BTreeMap::from_iter(first);
-    sites.iter().filter(|site| first.get(&site.bus) != Some(site)).map(|site| site.bus).collect()
+/// The number of the last change of each of the `sites` that has had one. This change comes after all in the `old` shares.
+fn site_revisions(old: &Shares, sites: &[Site]) -> BTreeMap<BusId, u32> {
+    let parts = || old.values().map(|share| &share.part);
+    let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
+    let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
+    let this = revisions.values().max().map_or(1, |last| last + 1);
+    let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
+    revisions.extend(altered.map(|site| (site.bus, this)));
+    revisions
 }
 
 /// The keys of a whole fleet. One that it lacks is made when it is first asked for.

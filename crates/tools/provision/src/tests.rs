@@ -107,20 +107,21 @@ fn with_standbys_no_host_holds_the_whole_network_and_every_shard_outlives_its_ho
 }
 
 #[test]
-fn a_bundle_remembers_which_buses_have_ever_changed() {
+fn a_bundle_tells_which_change_last_altered_each_bus() {
     let (dir, case) = (tempfile::tempdir().unwrap(), case());
     let bundles = provision(dir.path());
-    let rewired = || Vec::from_iter(bundles.iter().flat_map(|one| Part::read(&one.dir).unwrap().rewired));
-    assert_eq!(rewired(), []);
-    let mut former = bundles[0].part.clone();
-    former.sites[1].v_max_pu += 0.01;
-    former.write(&bundles[0].dir).unwrap();
-    for is_change in [true, false] {
+    let revisions = || Vec::from_iter(bundles.iter().flat_map(|one| Part::read(&one.dir).unwrap().revisions));
+    let mut expected = Vec::new();
+    for (host, revision) in bundles.iter().zip(1..) {
+        assert_eq!(revisions(), expected);
+        let mut former = host.part.clone();
+        former.sites[1].v_max_pu += 0.01;
+        former.write(&host.dir).unwrap();
+        expected.push((former.sites[1].bus, revision));
         let update = Update::plan(&case, dir.path(), &BTreeMap::new(), false).unwrap();
-        assert_eq!(update.effects().count(), usize::from(is_change));
+        assert_eq!(update.effects().count(), 1);
         let mut transaction = Transaction::begin("change", "", &[dir.path()], &|_| Ok(())).unwrap().unwrap();
         update.write(&mut transaction).unwrap();
         transaction.commit("", &|_| Ok(())).unwrap();
-        assert_eq!(rewired(), [former.sites[1].bus]);
     }
 }

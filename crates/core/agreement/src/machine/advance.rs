@@ -236,6 +236,7 @@ impl<P: Payload> Agreement<P> {
             candidate: vote.id,
             unproved: self.unproved,
             lull_s: self.lull_s(now),
+            revision: self.highest_revision(None),
         };
         self.votes.add(vote.clone());
         self.put_on_record(vote, out);

@@ -7,23 +7,23 @@
 
 use super::Agreement;
 use crate::{Commit, Output, Payload};
+use feederwide_model::{Fingerprint, SessionId};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn change_over(&mut self, out: &mut Vec<Output<P>>) {
         let is_news = |&saved: &Commit| self.is_caught_up() && Some(saved) == self.outcomes.commit;
         let Some(commit) = self.saved_commit.filter(is_news) else { return };
-        if self.sees_tree_of_commit() && !self.trees_with_site.contains(&self.view) {
-            self.trees_with_site.push(self.view);
-        }
-        // Setpoints that were proved for another site must go, whatever was released before.
-        let has_other_footing = self.commit_record.chosen.is_some() && self.applicable_vote().is_none();
-        let tree = self.commit_record.tree.filter(|tree| self.trees_with_site.contains(tree));
-        let may_be_rewired = has_other_footing || (self.was_ever_rewired && tree.is_none());
+        let may_be_rewired = self.may_be_rewired_since(commit);
+        let has_voted_in = |&tree: &Fingerprint| {
+            self.commit_record.chosen.iter().chain(self.votes.latest()).any(|vote| vote.tree == tree)
+        };
+        let tree = self.commit_record.tree.filter(|tree| *tree == self.view || has_voted_in(tree));
         if !may_be_rewired && self.switch.inherit(commit, tree) {
             self.open_sessions.close(commit.session);
         }
         let can_apply = self.can_apply();
-        let is_awaited = can_apply || self.peers.iter().any(|peer| peer.can_apply == commit.session);
+        let is_awaited =
+            can_apply || self.peers.iter().any(|peer| peer.can_apply && peer.committed == commit.session);
         if may_be_rewired || is_awaited || !self.may_have_acted_on(commit) {
             self.switch.release(commit, out);
         }
@@ -35,6 +35,17 @@ impl<P: Payload> Agreement<P> {
         } else if self.commit_record.applied < commit.session {
             (self.commit_record.applied, self.commit_record_unsaved) = (commit.session, true);
         }
+    }
+
+    /// Setpoints that were proved for another site must go, whatever was released before.
+    fn may_be_rewired_since(&self, commit: Commit) -> bool {
+        let Some(vote) = &self.commit_record.chosen else {
+            return self.revision > commit.revision && !self.sees_tree_of_commit();
+        };
+        // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
+        let is_outdated = self.revision < commit.revision
+            && self.peers.iter().all(|peer| [SessionId(0), commit.session].contains(&peer.committed));
+        vote.footing != self.votes.footing() && !is_outdated
     }
 
     /// Whether a former incarnation may have applied this commit, or a later one.

@@ -148,7 +148,7 @@ impl<P: Payload> Agreement<P> {
     fn hear_releases(&mut self, port: Port, message: &Message<P::Summary, P::Obstacle>) {
         let peer = &mut self.peers[port];
         peer.released = peer.released.max(message.released);
-        peer.can_apply = if message.can_apply { message.outcomes.committed() } else { SessionId(0) };
+        (peer.committed, peer.can_apply) = (message.outcomes.committed(), message.can_apply);
         if let Some(tree) = message.versions.commit.filter(|_| message.is_side_released) {
             peer.side_released = peer.side_released.max((message.outcomes.committed(), tree));
         }
@@ -244,8 +244,8 @@ impl<P: Payload> Agreement<P> {
 
     fn hear_shape(&mut self, port: Port, subtree: Option<Subtree>, versions: Versions) {
         let before = self.peers[port].versions;
-        let Versions { side, landmark, .. } = if subtree.is_some() { versions } else { before };
-        self.peers[port].versions = Versions { side, landmark, ..versions };
+        let Versions { side, landmark, revision, .. } = if subtree.is_some() { versions } else { before };
+        self.peers[port].versions = Versions { side, landmark, revision, ..versions };
         let told = self.peers[port].oldest_boot.filter(|_| side == before.side);
         self.peers[port].oldest_boot = told.into_iter().chain(versions.oldest_boot).min();
         if side != before.side {

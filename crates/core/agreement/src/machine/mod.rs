@@ -40,9 +40,7 @@ pub struct Agreement<P: Payload> {
     topology: Topology,
     /// Of this bus's site, and of every side that has been heard.
     view: Fingerprint,
-    was_ever_rewired: bool,
-    /// Trees in which this bus is known to have had the site that it has now.
-    trees_with_site: Vec<Fingerprint>,
+    revision: u32,
     machine: Option<MachineId>,
     calendar: Calendar,
     /// The newest session that the bus heard of before it first knew the tree's time.
@@ -118,9 +116,6 @@ impl<P: Payload> Agreement<P> {
             commit_record.applied = SessionId(0);
         }
         let votes = Votes::restore(votes, boot.footing, boot.entropy, boot.rate);
-        let saved_votes = commit_record.chosen.iter().chain(votes.latest());
-        let trees_with_site =
-            saved_votes.filter(|vote| vote.footing == boot.footing).map(|vote| vote.tree).collect();
         // A bus applies only what all its neighbours have made way for.
         let released = commit_record.chosen.as_ref().map_or(SessionId(0), |_| commit_record.applied);
         let peer = |bus: &BusId| Peer { released, ..Peer::new(*bus, boot.same_shard.contains(bus)) };
@@ -132,8 +127,7 @@ impl<P: Payload> Agreement<P> {
             peers: boot.neighbours.iter().map(peer).collect(),
             topology: Topology::default(),
             view: boot.site,
-            was_ever_rewired: boot.was_ever_rewired,
-            trees_with_site,
+            revision: boot.revision,
             machine: None,
             calendar: Calendar::new(Clocks::default(), now),
             heard_undated: SessionId(0),

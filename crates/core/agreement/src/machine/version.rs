@@ -45,7 +45,15 @@ impl<P: Payload> Agreement<P> {
         let side = self.view.minus(self.peers[port].versions.side);
         // `None` is the least, so one side that has not told leaves it open.
         let oldest_boot = self.boots(Some(port)).min().flatten();
-        (height, Versions { side, landmark, oldest_boot, ..sideless })
+        (
+            height,
+            Versions { side, landmark, revision: self.highest_revision(Some(port)), oldest_boot, ..sideless },
+        )
+    }
+
+    /// Of this bus, and of those beyond each port but the `excluded` one.
+    pub(super) fn highest_revision(&self, excluded: Option<Port>) -> u32 {
+        self.peers_except(excluded).map(|peer| peer.versions.revision).fold(self.revision, u32::max)
     }
 
     /// Whether the tree is still the version that the current session belongs to.

@@ -164,7 +164,7 @@ impl Tree {
             forecast: forecast.map(|(session, issued)| (session, Arrival::Real(issued))),
             site: Fingerprint(1),
             footing: Fingerprint(1),
-            was_ever_rewired: false,
+            revision: 0,
             trees: vec![Fingerprint(self.buses.len() as u64)],
             entropy: 1000 * self.incarnations,
             rate: VoteRate::default(),

@@ -33,8 +33,8 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Config {
     /// Its bus.
     pub site: Site,
-    /// Whether its site has changed since the fleet was provisioned. A lost disk cannot tell.
-    pub was_ever_rewired: bool,
+    /// The last change of the network that altered its site, or 0. A fleet's changes are counted from 1.
+    pub revision: u32,
     /// The solver, which must be the same throughout a tree.
     pub method: Method,
     /// What to commit if not everything can be kept or proved. It must be the same throughout a tree.
@@ -91,7 +91,7 @@ impl Controller {
     pub fn boot(config: Config, saved: Vec<(Slot, Vec<u8>)>, entropy: [u8; 16], now: Instant) -> Self {
         let Config {
             mut site,
-            was_ever_rewired,
+            revision,
             method,
             policy,
             keys,
@@ -132,7 +132,7 @@ impl Controller {
             bus: site.bus,
             site: Fingerprint::of_hosted(&site, |other| same_shard.contains(&other)),
             footing: Fingerprint::of(&site).plus(Fingerprint(is_advice.into())),
-            was_ever_rewired,
+            revision,
             neighbours: site.neighbours.clone(),
             same_shard,
             saved: votes,

@@ -81,7 +81,7 @@ fn config(bus: usize) -> Config {
     let keys = site.neighbours.iter().map(|other| Key([other.0.max(site.bus.0) as u8; 32]).into()).collect();
     Config {
         site,
-        was_ever_rewired: false,
+        revision: 0,
         method: Method::Curvature,
         policy: Default::default(),
         keys,

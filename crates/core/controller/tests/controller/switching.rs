@@ -3,6 +3,7 @@
 use crate::feeder::{BUSES, Feeder};
 use feederwide_controller::{EventKind, Forecasts, Key, Phase, Slot};
 use feederwide_model::{BusId, Fingerprint, Session};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// The chain 0-1-2-3-4-5 has its centre at bus 2. Feeding bus 4 from bus 0 moves that to bus 0: 3-2-1-0-4-5.
@@ -10,8 +11,9 @@ const REWIRED: [(usize, &[u64]); 3] = [(3, &[2]), (4, &[0, 5]), (0, &[1, 4])];
 
 /// Changes what a bus starts with the next time. A link's key is named after the bus that it feeds.
 fn rewire(feeder: &mut Feeder, (bus, neighbours): (usize, &[u64])) {
+    let last = feeder.buses.iter().map(|bus| bus.config.revision).max().unwrap();
     let config = &mut feeder.buses[bus].config;
-    config.was_ever_rewired = true;
+    config.revision = last + 1;
     config.site.neighbours = neighbours.iter().copied().map(BusId).collect();
     config.keys = neighbours.iter().map(|&other| Key([other.max(bus as u64) as u8; 32]).into()).collect();
 }
@@ -53,6 +55,41 @@ fn after_a_change_only_the_rewired_buses_release_for_a_lost_disk() {
         feeder.run(70.0);
         assert_eq!(feeder.reporters(EventKind::Release, 1), [0, 3, 4], "{lost:?}");
         assert!(feeder.commits(2));
+    }
+}
+
+#[test]
+fn a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk() {
+    let mut feeder = Feeder::after(1);
+    switch(&mut feeder, &REWIRED);
+    assert!(feeder.commits(2));
+    feeder.buses[4].events.clear();
+    feeder.buses[4].disk.clear();
+    feeder.buses[2].config.site.devices[0].s_max_mva *= 2.0;
+    switch(&mut feeder, &[(2, &[1, 3])]);
+    feeder.restart(4);
+    feeder.run(70.0);
+    assert!(feeder.reported(4, EventKind::Release, 2).is_none());
+}
+
+/// Bus 2 is moved to the other tree. Then come the bundles from before that, as on a standby that has missed the change.
+#[test]
+fn old_bundles_release_nothing_unless_they_join_different_sessions() {
+    for (newest, releasers) in [(2, &[][..]), (3, &[1, 2])] {
+        let mut feeder = two_trees();
+        let old = [1, 2, 5].map(|bus| (bus, feeder.buses[bus].config.clone()));
+        switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+        assert!(feeder.commits(2));
+        feeder.offer(newest, 0..2);
+        feeder.run(5.0);
+        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        for (bus, config) in old {
+            feeder.buses[bus].config = config;
+            feeder.restart(bus);
+        }
+        feeder.run(70.0);
+        let released = [newest, 2].map(|session| feeder.reporters(EventKind::Release, session));
+        assert_eq!(Vec::from_iter(BTreeSet::from_iter(released.concat())), releasers);
     }
 }
 

@@ -66,9 +66,9 @@ pub struct Part {
     pub fleet: u32,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
-    /// Those of them that have changed, or come to this node, since the fleet was provisioned.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub rewired: BTreeSet<BusId>,
+    /// For those of them that have been altered since the fleet was provisioned, the number of the last such change.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub revisions: BTreeMap<BusId, u32>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
     /// Its groups and shards. A host has none if it has no standbys, and no other host has a bus next to one of its own.
@@ -228,7 +228,7 @@ impl Bundle {
         let bus = |site: &Site| {
             Ok(BusConfig {
                 site: site.clone(),
-                was_ever_rewired: self.part.rewired.contains(&site.bus),
+                revision: self.part.revisions.get(&site.bus).copied().unwrap_or(0),
                 keys: self.keys.of_site(site)?,
                 home: shard_of[&site.bus],
                 shrunk_at: self.part.shrunk_at.get(&site.bus).copied(),

@@ -135,7 +135,7 @@ impl Fleet {
             |&bus: &usize| groups.iter().any(|it| it.home == home(bus) && it.rank_of(host).is_some());
         let buses = (0..sites.len()).filter(can_run).map(|bus| BusConfig {
             site: sites[bus].clone(),
-            was_ever_rewired: false,
+            revision: 0,
             keys: vec![key; sites[bus].neighbours.len()],
             home: home(bus),
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
