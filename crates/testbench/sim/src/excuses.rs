@@ -70,6 +70,7 @@ impl Excuses<'_> {
     }
 
     /// Once its tree is calm, a bus applies the newest commit unless that, or a vote on its way to the centre, may be lost.
+    /// Nor may a bus that has restarted in a newer session, if no survivor can rule out that it has applied that one.
     fn stranded_bus(&self) -> Option<Breach> {
         let trees = self.network.trees().iter().cycle();
         let mut late =
@@ -96,9 +97,31 @@ impl Excuses<'_> {
             {
                 return None;
             }
+            let may_have_gone_on = |bus| {
+                let has_restarted_in =
+                    |bus, newer| has(bus, &|row| is_start(row) && row.time_s >= self.issued_s(newer));
+                let has_voted_in =
+                    |bus, newer| has(bus, &|row| row.kind == Kind::Converged && row.session == Some(newer));
+                let doubted =
+                    rows().filter(|(_, row)| row.kind == Kind::InDoubt).filter_map(|(_, row)| row.session);
+                doubted.filter(|&newer| newer > session).any(|newer| {
+                    has_restarted_in(bus, newer)
+                        && has_restarted_in(tree.centre, newer)
+                        && self
+                            .network
+                            .links(tree.centre)
+                            .iter()
+                            .any(|&(next, _)| has_restarted_in(next, newer))
+                        && tree
+                            .buses
+                            .clone()
+                            .all(|bus| has_restarted_in(bus, newer) || has_voted_in(bus, newer))
+                })
+            };
             let stranded = tree.buses.clone().find(|&bus| {
                 !has(bus, &|row| row.kind == Kind::Apply && row.session == Some(session))
                     && !self.way_to_centre(tree, bus).any(|bus| self.may_have_lost_vote(bus, &span_s))
+                    && !may_have_gone_on(bus)
             })?;
             Some(self.breach(self.id(stranded), session, "had not applied it a minute after the last fault"))
         })

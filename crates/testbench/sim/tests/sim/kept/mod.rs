@@ -139,6 +139,5 @@ recovers! {
 recovers! {
     a_successor_does_not_release_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
     an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
-    #[should_panic(expected = "bus 0 had not applied it a minute after the last fault")]
-    known_issue_a_changeover_stays_unfinished_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
+    a_restarted_bus_applies_nothing_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
 }
