@@ -27,13 +27,14 @@ An audit still counted 402 such releases. 399 followed a restart of every host: 
 - A bus that has applied a commit knows from its disk that its neighbours have released for it, and tells them so.
 - A changed tree is a reason to release only for a bus whose own site may have changed. Each bundle now says which change last altered each site, and a commit carries the highest such number in its tree.
   So a bus without a disk knows whether it was rewired before the commit or after, and a standby that has missed a change knows that its bundle is what is old.
+- Recovery replies name the newest commit on any disk, and its tree. A rewired bus with an old disk used to release just before that commit reached it.
 - What is said of a whole side now names its tree, so that it can count after a change.
 
-**Cost.** A byte in each message and in each commit, and a fingerprint in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
+**Cost.** A byte in each message and in each commit, and a session and two fingerprints in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
 The model check demanded that every bus had the newest commit or none. It now allows a restarted bus an older one, and demands instead that no bus which can apply is kept waiting. `Kept` also forbids a release for an older commit, and excuses only the rewired buses of a change.
 
 **Tests.** `restarts::a_tree_that_restarts_with_mixed_disks_releases_nothing`, `switching::after_a_change_only_the_rewired_buses_release_for_a_lost_disk` and `switching::a_neighbours_old_bundle_costs_a_bus_no_setpoints` in the controller;
-there too, `a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk` and `old_bundles_release_nothing_unless_they_join_different_sessions`; `a_bundle_tells_which_change_last_altered_each_bus`.
+there too, `a_tree_that_is_restored_to_before_a_change_...`, `a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk` and `old_bundles_release_nothing_unless_they_join_different_sessions`; `a_bundle_tells_which_change_last_altered_each_bus`.
 
 ## What is left
 

@@ -107,8 +107,16 @@ impl<S, O: Copy + Ord> Message<S, O> {
     /// Whether it speaks of no session much later than the sender's own, which is all that is held against the clocks.
     /// An honest sender gets no further ahead than a namesake that it has not followed, or its neighbour's.
     pub fn is_coherent(&self) -> bool {
-        let RecoveryReply { voted, seen_vote, unknown_up_to, watermark, released, side_released, .. } =
-            self.recovery_reply.unwrap_or_default();
+        let RecoveryReply {
+            voted,
+            seen_vote,
+            unknown_up_to,
+            watermark,
+            released,
+            side_released,
+            newest_commit,
+            ..
+        } = self.recovery_reply.unwrap_or_default();
         let decided = self.verdict.map(|verdict| match verdict {
             Verdict::Proposed(Proposal { commit, .. }) | Verdict::Refused(Refusal { commit, .. }) => {
                 commit.session
@@ -122,6 +130,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             seen_vote,
             released,
             side_released.0,
+            newest_commit.0,
         ]
         .into_iter()
         .chain([unknown_up_to, watermark, decided].into_iter().flatten())

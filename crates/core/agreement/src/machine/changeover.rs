@@ -39,6 +39,10 @@ impl<P: Payload> Agreement<P> {
 
     /// Setpoints that were proved for another site must go, whatever was released before.
     fn may_be_rewired_since(&self, commit: Commit) -> bool {
+        if self.foretold.0 > commit.session && self.foretold.1 == self.view {
+            // It has voted since, with the site that it has now.
+            return false;
+        }
         let Some(vote) = &self.commit_record.chosen else {
             return self.revision > commit.revision && !self.sees_tree_of_commit();
         };

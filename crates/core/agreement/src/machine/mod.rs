@@ -82,6 +82,8 @@ pub struct Agreement<P: Payload> {
     onward: Option<VoteId>,
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
+    /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
+    foretold: (SessionId, Fingerprint),
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,
@@ -151,6 +153,7 @@ impl<P: Payload> Agreement<P> {
             onward: None,
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
+            foretold: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,
             commit_record,

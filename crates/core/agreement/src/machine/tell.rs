@@ -146,7 +146,9 @@ impl<P: Payload> Agreement<P> {
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
         let Peer { released, side_released, .. } = self.peers[port];
-        RecoveryReply { released, side_released, ..self.reply_on_votes(port) }
+        let own = self.outcomes.commit.map(|commit| commit.session).zip(self.commit_record.tree);
+        let newest_commit = self.foretold.max(own.unwrap_or_default());
+        RecoveryReply { released, side_released, newest_commit, ..self.reply_on_votes(port) }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

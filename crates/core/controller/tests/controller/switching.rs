@@ -72,6 +72,23 @@ fn a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk() {
     assert!(feeder.reported(4, EventKind::Release, 2).is_none());
 }
 
+#[test]
+fn a_tree_that_is_restored_to_before_a_change_releases_nothing_if_one_disk_is_current() {
+    for current in 0..BUSES {
+        let mut feeder = Feeder::after(1);
+        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+        switch(&mut feeder, &REWIRED);
+        assert!(feeder.commits(2));
+        for (bus, disk) in disks.into_iter().enumerate().filter(|&(bus, _)| bus != current) {
+            feeder.buses[bus].disk = disk;
+        }
+        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        (0..BUSES).for_each(|bus| feeder.restart(bus));
+        feeder.run(5.0);
+        assert_eq!([1, 2].map(|session| feeder.reporters(EventKind::Release, session)), [[]; 2], "{current}");
+    }
+}
+
 /// Bus 2 is moved to the other tree. Then come the bundles from before that, as on a standby that has missed the change.
 #[test]
 fn old_bundles_release_nothing_unless_they_join_different_sessions() {
