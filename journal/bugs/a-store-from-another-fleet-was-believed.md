@@ -16,5 +16,5 @@ names only the old tree, and the new one can neither commit nor close that sessi
 
 **Cost.** A table in the store. Provisioning anew needs a restart of each node, which starts with an empty store.
 
-**Tests.** `the_store_of_another_fleet_is_set_aside` and `a_bundle_of_another_fleet_is_not_reloaded` in the node, and `each_fleet_has_a_number_of_its_own`.
+**Tests.** `the_store_of_another_fleet_is_set_aside`, `a_node_opens_its_store_for_the_fleet_of_its_bundle` and `a_bundle_of_another_fleet_is_not_reloaded` in the node, and `each_fleet_has_a_number_of_its_own`.
 `switching::a_bus_that_comes_back_on_the_centres_host_does_not_let_it_decide_again` in the controller, and `hosts::a_tree_commits_after_a_bus_has_come_back_on_its_neighbours_host` in the simulator.

@@ -261,6 +261,17 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_node_opens_its_store_for_the_fleet_of_its_bundle() {
+        let dir = tempfile::tempdir().unwrap();
+        let part = Part { fleet: 2, ..Part::default() };
+        let bundle = Bundle { dir: dir.path().into(), ..Bundle::for_test(part) };
+        let data_dir = bundle.resolve(&bundle.config.data_dir);
+        let _node = Engine::boot(bundle, Extensions::default(), "").unwrap();
+        let is_readable_by = |fleet| crate::check_store(&data_dir, fleet).is_ok();
+        assert_eq!([0, 2].map(is_readable_by), [false, true]);
+    }
+
+    #[tokio::test]
     async fn a_reload_that_removes_the_broker_removes_its_problem() {
         let dir = tempfile::tempdir().unwrap();
         let without = Bundle { dir: dir.path().into(), ..Bundle::for_test(Part::default()) };
