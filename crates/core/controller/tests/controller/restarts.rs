@@ -28,7 +28,7 @@ fn a_bus_that_begins_to_drive_its_devices_does_not_apply_what_it_had_advised() {
     }
 }
 
-/// The odd buses come back with empty disks or with those of session 1, and the even ones with those of session 2.
+/// Bus 2 comes back with its disk of session 2, and the others with empty ones or with those of session 1.
 #[test]
 fn a_tree_that_restarts_with_mixed_disks_releases_nothing() {
     for (newest, is_empty) in [(2, true), (2, false), (3, true), (3, false)] {
@@ -39,8 +39,8 @@ fn a_tree_that_restarts_with_mixed_disks_releases_nothing() {
             disks.push(Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone())));
         }
         for (index, bus) in feeder.buses.iter_mut().enumerate() {
-            bus.disk = disks[1 - index % 2][index].clone();
-            bus.disk.retain(|_, _| index % 2 == 0 || !is_empty);
+            bus.disk = disks[usize::from(index == 2)][index].clone();
+            bus.disk.retain(|_, _| index == 2 || !is_empty);
             bus.events.clear();
         }
         (0..BUSES).for_each(|bus| feeder.restart(bus));

@@ -67,6 +67,7 @@ fn a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk() {
     feeder.buses[4].disk.clear();
     feeder.buses[2].config.site.devices[0].s_max_mva *= 2.0;
     switch(&mut feeder, &[(2, &[1, 3])]);
+    feeder.run(1.0);
     feeder.restart(4);
     feeder.run(70.0);
     assert!(feeder.reported(4, EventKind::Release, 2).is_none());
