@@ -19,7 +19,7 @@ had not yet paused the tree, and cost the aim.
 
 `--strained --curves` seed 7101136 (K5) had another cause. An upper and a lower voltage limit, five buses apart, only just leave room. In the session before, their multipliers had risen to tens of thousands, and there is no bound
 at such prices. A multiplier came down only as fast as its limit had slack, and these two can have next to none: they were still at 1,200 after 47 s. Now one whose complementarity gap is over its allowance
-comes down at least as fast as the logarithm of that ratio. The session commits after 33 s.
+comes down at least as fast as the logarithm of that ratio. The session commits after 33 s. A limit with a price is left as it was, since that lost the last session of `--strained` seed 20206759.
 
 **Tests.** `unproved_sessions_lead_back_from_the_positions_that_cause_them`, `a_further_try_follows_the_retreat_from_an_aim_that_cannot_be_proved`,
 `a_balanced_tree_has_a_second_try_too` and `a_tree_that_only_just_keeps_its_limits_fails_no_session_by_chance`.

@@ -202,7 +202,8 @@ impl Corner {
             Some((STATE_PER_S * error, self.top_state))
         } else if state > 0.0 {
             // Two limits that leave next to no room between them have little slack, however far too high their gains are.
-            let folds = if state > MOST_SHIFT && gap > allowance { (gap / allowance).ln() } else { 0.0 };
+            let is_too_high = self.price.is_infinite() && state > MOST_SHIFT && gap > allowance;
+            let folds = if is_too_high { (gap / allowance).ln() } else { 0.0 };
             Some((STATE_PER_S * error.min(-folds.min(MOST_ERROR)), 0.0))
         } else if gap > allowance {
             Some((-RELAXATION_PER_S, -MOST_RELAXATION))
