@@ -91,7 +91,13 @@ impl<'a> Replay<'a> {
             let since_apply_s = state.newest_since_s - self.clock_error_s..=time_s + self.clock_error_s;
             let is_unapplied = || {
                 session == state.newest
-                    && was_never_in_force(history, bus, session, state.newest_since_s, self.clock_error_s)
+                    && was_never_in_force(
+                        history,
+                        bus,
+                        session,
+                        [state.newest_since_s, time_s],
+                        self.clock_error_s,
+                    )
             };
             if session <= state.newest && !may_have_forgotten(history, bus, since_apply_s) && !is_unapplied()
             {
@@ -132,12 +138,12 @@ fn may_have_forgotten(history: &History, bus: usize, span_s: RangeInclusive<f64>
 }
 
 /// Whether `bus` was logged as applying `session` by a holder that had just woken and had a successor already, and none
-/// of its devices was told. The successor then has nothing to keep.
+/// of its devices was told before the release. The successor then has nothing to keep.
 fn was_never_in_force(
     history: &History,
     bus: usize,
     session: Session,
-    applied_s: f64,
+    [applied_s, released_s]: [f64; 2],
     clock_error_s: f64,
 ) -> bool {
     let before = history
@@ -151,7 +157,10 @@ fn was_never_in_force(
     alive.any(|&(time_s, _, change)| {
         change == Change::Resumed && applied_s <= time_s + LEASE_S + clock_error_s
     }) && since_pause.any(|(.., change)| matches!(change, Change::StartedOn(_)))
-        && !orders.any(|order| order.time_s.is_some() && history.device(order.device).1 == bus)
+        && !orders.any(|order| {
+            order.time_s.is_some_and(|told_s| told_s <= released_s + clock_error_s)
+                && history.device(order.device).1 == bus
+        })
 }
 
 /// A device is only ever told setpoints of the session that its bus is applying at that moment.
