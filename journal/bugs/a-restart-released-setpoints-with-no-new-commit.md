@@ -40,5 +40,6 @@ there too, `a_tree_that_is_restored_to_before_a_change_...`, `a_bus_that_was_rew
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
 In another, session 8 was committed on the new network before that restart, and promise 3 wants it kept. Disks, bundles and messages are the same, and a device does not say whose setpoint it holds. Promise 2 goes first.
+The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`. A later commit on another disk stops the release only if the tree is still the one that made it.
 
 **A release that no neighbour has heard.** See `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`.

@@ -90,6 +90,21 @@ fn a_tree_that_is_restored_to_before_a_change_releases_nothing_if_one_disk_is_cu
     }
 }
 
+#[test]
+#[should_panic(expected = "released for an older session")]
+fn known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change() {
+    let mut feeder = Feeder::after(1);
+    let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    switch(&mut feeder, &REWIRED);
+    assert!(feeder.commits(2));
+    for (bus, disk) in feeder.buses.iter_mut().zip(disks) {
+        (bus.disk, bus.events) = (disk, Vec::new());
+    }
+    (0..BUSES).for_each(|bus| feeder.restart(bus));
+    feeder.run(5.0);
+    assert_eq!(feeder.reporters(EventKind::Release, 1), [], "they have released for an older session");
+}
+
 /// Bus 2 is moved to the other tree. Then come the bundles from before that, as on a standby that has missed the change.
 #[test]
 fn old_bundles_release_nothing_unless_they_join_different_sessions() {
