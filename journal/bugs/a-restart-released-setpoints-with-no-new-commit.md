@@ -30,6 +30,9 @@ An audit still counted 402 such releases. 399 followed a restart of every host: 
 - Recovery replies name the newest commit on any disk, and its tree. A rewired bus with an old disk used to release just before that commit reached it.
 - What is said of a whole side now names its tree, so that it can count after a change.
 
+Seven scenarios of the audit had shown 361 of those releases, and showed none with the fix, each run once. Of six new seeds with random faults, one still had 5, of rewired buses in a tree that was restored to before their change.
+1,600 sweep seeds applied 5,118 sessions, against 5,116.
+
 **Cost.** A byte in each message and in each commit, and a session and two fingerprints in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
 The model check demanded that every bus had the newest commit or none. It now allows a restarted bus an older one, and demands instead that no bus which can apply is kept waiting. `Kept` also forbids a release for an older commit, and excuses only the rewired buses of a change.
 
@@ -42,4 +45,6 @@ there too, `a_tree_that_is_restored_to_before_a_change_...`, `a_bus_that_was_rew
 In another, session 8 was committed on the new network before that restart, and promise 3 wants it kept. Disks, bundles and messages are the same, and a device does not say whose setpoint it holds. Promise 2 goes first.
 The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`. A later commit on another disk stops the release only if the tree is still the one that made it.
 
-**A release that no neighbour has heard.** See `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`.
+**A release that no neighbour has heard.** A bus that has applied session 2 and lost its disk looks just like one that still has session 1, and its neighbour waits to apply.
+An attempt let a bus apply only once no neighbour still asked for its release. That mended `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`, and 400 seeds applied 1,149 sessions against 1,152.
+It is not in: every leaf would apply a round trip later in every session, which the lead time does not allow for yet, and it was not model checked. Nor can it help where the neighbour restarts too, as inside a shard.
