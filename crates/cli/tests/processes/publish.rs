@@ -86,6 +86,18 @@ fn a_node_that_comes_back_empty_gets_the_current_forecast_from_the_broker() {
 }
 
 #[test]
+fn a_forecast_that_is_refused_as_being_from_the_future_is_not_retained() {
+    let bench = Bench::new(1);
+    let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");
+    let _broker = broker.start();
+    start_all(&hosts);
+    let early = to_broker(&bench, 1, &format!("--wait-s 600 --issued-unix-s {}", unix_s() + 3600.0));
+    assert_eq!(bench.exits(&early, 1).matches("refused it").count(), 2);
+    let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 2", hosts[1].name());
+    assert!(broker.client(Some(&hosts[1]), &line).stdout.is_empty());
+}
+
+#[test]
 fn a_retained_forecast_keeps_its_age() {
     let bench = Bench::new(2);
     let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");

@@ -97,7 +97,7 @@ impl<'a> Delivery<'a> {
                 Ok(Event::Incoming(Packet::Publish(forecast))) if forecast.topic == watched => {
                     self.note_rival(&forecast)
                 }
-                Ok(Event::Incoming(Packet::Publish(receipt))) => _ = self.note(&receipt),
+                Ok(Event::Incoming(Packet::Publish(receipt))) => _ = self.note(&client, &receipt),
                 Ok(_) => {}
                 Err(error @ ConnectionError::ConnectionRefused(_)) => bail!("{error}"),
                 Err(error) => {
@@ -164,13 +164,19 @@ impl<'a> Delivery<'a> {
         self.rivals.extend(issued.filter(is_new));
     }
 
-    fn note(&mut self, message: &Publish) -> Option<()> {
+    fn note(&mut self, client: &AsyncClient, message: &Publish) -> Option<()> {
         let host = *self.places.get(Topic::host_in(&message.topic)?)?;
         let payload = Some(&message.payload).filter(|payload| payload.len() <= RECEIPT_BYTES_MAX)?;
-        let Receipt { id, error, stands_in_for } = serde_json::from_slice(payload).ok()?;
+        let Receipt { id, error, is_early, stands_in_for } = serde_json::from_slice(payload).ok()?;
         self.is_overtaken |=
             error.is_none() && id.issued_unix_s.is_some_and(|issued| self.rivals.contains(&issued));
         let (batch, elapsed) = (self.batches.iter().position(|batch| batch.id == id)?, self.began.elapsed());
+        if is_early && self.rivals.is_empty() {
+            let (topic, options) =
+                (id.topic.of(&self.fleet.hosts[host].name), PublishOptions::new(QoS::AtLeastOnce));
+            self.unconfirmed +=
+                usize::from(client.try_publish(topic, Vec::new(), options.retain(true)).is_ok());
+        }
         self.settle(batch, host, error.map_or(Outcome::Saved(elapsed), Outcome::Refused));
         let fleet = self.fleet;
         for home in stands_in_for.into_iter().filter_map(|home| fleet.place_of(home)) {

@@ -70,6 +70,9 @@ pub struct Receipt {
     pub id: MessageId,
     /// Why it was refused. Without this, it is on the node's disk.
     pub error: Option<String>,
+    /// Whether that was for being from the future. The publisher then withdraws it, or it would come again at its time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_early: bool,
     /// The hosts whose buses this one runs in their place.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stands_in_for: Vec<HostId>,

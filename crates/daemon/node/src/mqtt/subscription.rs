@@ -5,6 +5,7 @@
 
 use super::{Broker, MessageId, Receipt, Topic, password_of, random};
 use crate::forecast::{BadForecast, Intake, NotTaken, Submission};
+use feederwide_controller::ForecastError::FromTheFuture;
 use rumqttc::{
     AsyncClient, ConnectionError, Event, EventLoop, Packet, PublishOptions, QoS, StateError, SubscribeFilter,
     SubscribeReasonCode,
@@ -66,7 +67,8 @@ impl Subscription {
                     }
                     return Arrival::Subscribed;
                 }
-                Ok(Event::Incoming(Packet::Publish(message))) => {
+                // An empty one only withdraws what was retained.
+                Ok(Event::Incoming(Packet::Publish(message))) if !message.payload.is_empty() => {
                     return self.read(&message.topic, &message.payload).unwrap_or_else(Arrival::Unreadable);
                 }
                 Ok(_) => {}
@@ -143,8 +145,10 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                     let error = match async { given?.await }.await {
                         // Without a receipt, the publisher asks again.
                         Err(NotTaken::Undecided(..)) => return,
-                        taken => taken.err().map(|why| why.to_string()),
+                        taken => taken.err(),
                     };
+                    let is_early = matches!(error, Some(NotTaken::Refused { refusal: FromTheFuture(_), .. }));
+                    let error = error.map(|why| why.to_string());
                     match &error {
                         None => bad_messages.store(0, Relaxed),
                         Some(error) if is_worth_logging(&bad_messages) => {
@@ -153,7 +157,7 @@ pub(crate) async fn take_forecasts(mut subscription: Subscription, intake: Arc<I
                         Some(_) => {}
                     }
                     let stands_in_for = engine.ask(|engine| engine.status()).await.stands_in_for();
-                    confirm(&Receipt { id, error, stands_in_for });
+                    confirm(&Receipt { id, error, is_early, stands_in_for });
                 };
                 while receipts.try_join_next().is_some() {}
                 if receipts.len() < WAITING_RECEIPTS_MAX {
