@@ -39,12 +39,13 @@ A host with standbys now also knows how far its only other clock is *behind*. An
 | --- | --- |
 | a bus that missed the first right forecast kept its tree from reporting | a bus that has erased its records tells its neighbours which session is void. They follow if all their clocks put it in the future |
 | a right forecast up to 20 s before a false time got 409 | if its number is higher, the false session is judged as of when it came. The successor follows no neighbour back into it |
+| an earlier false forecast that a host still held was taken again, and reported as failed | it is dropped with the records, or when the neighbours tell of a void session |
 | one host that came back with a false commit, once its time had come, took the tree along | the survivors have never voted in it. They do not listen, and their answers make that bus erase its records |
 | a whole tree that was restored in the false commit's lull applied it again | a bus saves that the lull has ended |
 
 **Cost.** One more write for each bus, 20 s after a commit that began a lull. One more byte in an announcement.
 
-**Tests.** The last three in `client_mistakes`, and `a_tree_that_is_restored_...` and `survivors_refute_...` in the controller.
+**Tests.** The last four in `client_mistakes`, and `a_tree_that_is_restored_...` and `survivors_refute_...` in the controller.
 
 ## What cannot be mended
 

@@ -177,6 +177,9 @@ impl Bus {
                 _ => controller.on_forecast(now.instant, record.clone()),
             },
         };
+        // An iterate may have waited for this forecast.
+        (0..self.config.site.neighbours.len())
+            .for_each(|port| tap.given_datagram(&self.config.site, controller, port));
         tap.given_forecast(&self.config.site, record.kind, record.forecast.session, taken.as_ref().err());
         // A held one was never refused, so better clocks may still let it in.
         let taken = taken.map_err(|why| if arrived.is_some() { why.by_lone_clock() } else { why });

@@ -132,7 +132,7 @@ pub trait Tap {
     ) {
     }
 
-    /// A controller has been given a datagram.
+    /// A controller has been given a datagram, or may have acted on one that was waiting.
     fn given_datagram(&mut self, site: &Site, controller: &Controller, port: Port) {}
 
     /// A controller has been polled.
