@@ -13,3 +13,8 @@ In seed 43002368 no forecast was on record promptly, so `verify` dated the sessi
 (`kept::a_session_is_dated_rightly_although_...`).
 
 **Tests.** Those in `excuses.rs`, and `setpoints_are_kept_until_a_newer_commit` and `doubt_without_a_vote_needs_...` in the record's.
+
+**`verify` too.** It kept the one flag, and the sweep kept three loose excuses: any fault for a stepper that never arrived, any pause for a bus that never reported, and none needed for a commit that first showed minutes after its date.
+Now `allowances.json` has the faults by bus and time, and the sweep's checks of late applies, fallbacks and provisional forecasts have moved into `verify` (`verify/faults.rs`).
+A bus also owes a report each time that it takes a session up, and two times of issue excuse doubt only at a bus that has restarted.
+Forged records showed that an excursion was excused whole if a device fell back in its last second, or got its setpoint after its first. Tests: those with `with_fault` in the record's, `a_pause_puts_a_report_off_...` and `an_excursion_is_excused_only_...`.

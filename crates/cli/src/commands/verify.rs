@@ -64,6 +64,8 @@ impl Circumstances {
         let recorded = Allowances::read(record)?;
         Ok(Allowances {
             undatable: recorded.undatable,
+            namesakes: recorded.namesakes,
+            fault_times: recorded.fault_times.filter(|_| !self.faults),
             first_issue_s: recorded.first_issue_s,
             best_effort: self.best_effort || recorded.best_effort,
             strict: recorded.strict && !self.best_effort,

@@ -3,10 +3,14 @@
 use feederwide_grid::InputError;
 use feederwide_model::{BusId, Session};
 use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::{fs, io};
 
 pub(crate) const ALLOWANCES: &str = "allowances.json";
+
+/// A fault's effects are over this long after it has ended: timers have run out, and shards have been handed back.
+pub const AFTERMATH_S: f64 = 60.0;
 
 /// What the circumstances of a run allow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +18,9 @@ pub(crate) const ALLOWANCES: &str = "allowances.json";
 pub struct Allowances {
     /// Nodes or links failed, so an outcome may reach some buses late.
     pub faults: bool,
+    /// Where and when, if that is known. Each fault then excuses only what it can have caused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fault_times: Option<FaultTimes>,
     /// The controllers were allowed to exceed limits, at their prices.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub best_effort: bool,
@@ -35,11 +42,51 @@ pub struct Allowances {
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
     /// The sessions in which a wall clock was wrong, while takeovers had left too few hosts to outvote it, or in which a
-    /// bundle lacked a line. Their forecasts may look older than every bus of a tree. Also those that had two times of issue,
-    /// if a bus restarted.
+    /// bundle lacked a line. Their forecasts may look older than every bus of a tree.
     pub undatable: Vec<Session>,
+    /// The sessions that had two times of issue. A bus that restarts cannot rule out that it voted for the other.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub namesakes: Vec<Session>,
     /// When clocks stood still. [`due_s`](Self::due_s) and [`has_refused`](Self::has_refused) are all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,
+}
+
+/// The faults of a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FaultTimes {
+    /// Those at each bus.
+    pub by_bus: BTreeMap<BusId, Vec<Outage>>,
+    /// Those that count at every bus: with standbys, a lease rests on other machines.
+    pub everywhere: Vec<Outage>,
+    /// The real forecasts that came late, wrongly dated, or never.
+    pub held_up: BTreeSet<(Session, BusId)>,
+    /// Forecasts were posted to real nodes, so a fault of a host can hold one up too.
+    pub is_posted: bool,
+}
+
+/// One fault. Its times count from the issue of session 1.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outage {
+    /// What it hit.
+    pub hit: Hit,
+    /// When it began.
+    pub from_s: f64,
+    /// When it ended, if it did.
+    pub until_s: Option<f64>,
+}
+
+/// What a fault hit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hit {
+    /// What the client sent.
+    Forecast,
+    /// The way to a device.
+    Device,
+    /// A host, its disk, its clocks, its bundle or its links.
+    Host,
 }
 
 /// A spell in which the clock of a bus's controller stood still.
@@ -61,6 +108,7 @@ impl Default for Allowances {
     fn default() -> Self {
         Self {
             faults: false,
+            fault_times: None,
             best_effort: false,
             strict: false,
             disturbed: false,
@@ -70,6 +118,7 @@ impl Default for Allowances {
             first_issue_s: None,
             withheld: Vec::new(),
             undatable: Vec::new(),
+            namesakes: Vec::new(),
             stopped_clocks: Vec::new(),
         }
     }

@@ -1,11 +1,13 @@
 //! Which forecasts the faults kept from a bus. A session that they kept from a whole tree may have no rows.
 
 use crate::Spell;
+use crate::excuses::hit_of;
 use crate::log::{Entry, HostEvent};
 use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
+use feederwide_record::Hit;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
@@ -71,24 +73,12 @@ impl Deliveries {
         }
     }
 
-    /// Each fault that has begun or is sure to. A wrong forecast counts for the whole of its session.
+    /// Each fault that has begun or is sure to.
     pub fn spells(&self) -> Vec<Spell> {
-        let spell = |fault: &ScheduledFault| {
-            let issued_s = self.issued(fault.session).as_secs_f64();
-            let (from_s, lasts_s) = (
-                issued_s + fault.after.as_secs_f64(),
-                fault.lasts.map_or(f64::INFINITY, |lasts| lasts.as_secs_f64()),
-            );
-            let span_s = match fault.effect {
-                Effect::Forecast { .. } | Effect::MistypedNumber {} | Effect::WrongIssueTime { .. } => {
-                    issued_s..issued_s + lasts_s.max(DEADLINE.as_secs_f64())
-                }
-                _ if fault.on == Trigger::Start => from_s..from_s + lasts_s,
-                _ => return None,
-            };
-            Some(Spell { bus: fault.bus, span_s, effect: fault.effect })
-        };
-        self.scheduled_faults.iter().flatten().filter_map(spell).collect()
+        let faults = self.scheduled_faults.iter().flatten();
+        let has_begun =
+            |fault: &&ScheduledFault| fault.on == Trigger::Start || hit_of(fault.effect) == Hit::Forecast;
+        faults.filter(has_begun).map(|fault| Spell::of(fault, self.period)).collect()
     }
 
     /// Whether the faults kept the forecast from these `buses`, a whole tree.
@@ -122,9 +112,8 @@ impl Deliveries {
         })
     }
 
-    /// Whether the buses were given two times of issue for `session`, and one restarted between then and the last doubt.
-    /// That one cannot rule out a commit of the other version.
-    pub fn may_hide_namesake(&self, session: Session) -> bool {
+    /// Whether the buses were given two times of issue for `session`.
+    pub fn has_namesake(&self, session: Session) -> bool {
         let error_s = |faults: &Vec<ScheduledFault>| {
             let error_s = |fault: &ScheduledFault| match fault.effect {
                 Effect::WrongIssueTime { ahead_s } if fault.session == session => Some(ahead_s),
@@ -135,11 +124,7 @@ impl Deliveries {
         let errors_s = Vec::from_iter(self.scheduled_faults.iter().map(error_s));
         let are_namesakes =
             |one: f64, other: f64| one != other && (one - other).abs() < DEADLINE.as_secs_f64();
-        let is_between = |outage: &Range<Instant>| {
-            outage.end >= self.issued(session) && self.doubted.get(&session) >= Some(&outage.start)
-        };
         errors_s.iter().any(|&other| are_namesakes(errors_s[0], other))
-            && self.buses.iter().flat_map(|bus| &bus.outages).any(is_between)
     }
 
     fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {

@@ -1,21 +1,19 @@
 //! What only a fault can excuse, held against the faults that there were.
 //!
-//! A record does not say what failed, so `verify` lets any fault excuse a late apply or a fallback. Here each needs a
-//! fault at the right bus and time. `docs/study/simulation.md` lists what is excused then.
+//! `verify` is told where and when they were. Here is what it cannot judge by that: what a fault may have done to a vote.
+//! `docs/study/simulation.md` lists what is excused.
 
 use crate::{Options, Summary, Verdict};
-use feederwide_faults::{DiskDamage, Effect};
+use feederwide_faults::{DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_grid::{Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{BusId, Session};
-use feederwide_record::{Breach, EventRow, Kind, Promise, Record};
+use feederwide_model::{BusId, Session, Site};
+use feederwide_record::{AFTERMATH_S, Breach, EventRow, FaultTimes, Hit, Kind, Outage, Promise, Record};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 const DEADLINE_S: f64 = DEADLINE.as_secs_f64();
-
-/// A fault's effects are over this long after it has ended: timers have run out, and shards have been handed back.
-const AFTERMATH_S: f64 = 60.0;
 
 /// One fault at one bus, with the times that it really had.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,9 +21,25 @@ pub struct Spell {
     pub(crate) bus: usize,
     pub(crate) span_s: Range<f64>,
     pub(crate) effect: Effect,
+    /// The session whose real forecast it held up.
+    held_up: Option<Session>,
 }
 
 impl Spell {
+    /// A wrong forecast counts for the whole of its session, and a fault that waits for an event until the deadline.
+    pub fn of(fault: &ScheduledFault, period: Duration) -> Self {
+        let issued_s = (period * (fault.session.0 - 1)).as_secs_f64();
+        let from_s = issued_s + fault.after.as_secs_f64();
+        let lasts_s = fault.lasts.map_or(f64::INFINITY, |lasts| lasts.as_secs_f64());
+        let span_s = match (hit_of(fault.effect), fault.on) {
+            (Hit::Forecast, _) => issued_s..issued_s + lasts_s.max(DEADLINE_S),
+            (_, Trigger::Start) => from_s..from_s + lasts_s,
+            _ => from_s..from_s + DEADLINE_S + lasts_s,
+        };
+        let held_up = fault.holds_up_forecast().then_some(fault.session);
+        Self { bus: fault.bus, span_s, effect: fault.effect, held_up }
+    }
+
     fn bears_on(&self, span_s: &Range<f64>) -> bool {
         self.span_s.start <= span_s.end && span_s.start < self.span_s.end + AFTERMATH_S
     }
@@ -39,6 +53,34 @@ impl Spell {
     }
 }
 
+pub(crate) fn hit_of(effect: Effect) -> Hit {
+    match effect {
+        Effect::Forecast { .. } | Effect::MistypedNumber {} | Effect::WrongIssueTime { .. } => Hit::Forecast,
+        Effect::Unreachable {} => Hit::Device,
+        _ => Hit::Host,
+    }
+}
+
+/// What `verify` is told of the `spells` at these `sites`.
+pub fn fault_times(spells: &[Spell], sites: &[Site], has_standbys: bool) -> FaultTimes {
+    let mut times = FaultTimes::default();
+    for Spell { bus, span_s, effect, held_up } in spells {
+        let (bus, hit) = (sites[*bus].bus, hit_of(*effect));
+        let outage =
+            Outage { hit, from_s: span_s.start, until_s: Some(span_s.end).filter(|end| end.is_finite()) };
+        let outages = if has_standbys && hit == Hit::Host {
+            &mut times.everywhere
+        } else {
+            times.by_bus.entry(bus).or_default()
+        };
+        if outages.last() != Some(&outage) {
+            outages.push(outage);
+        }
+        times.held_up.extend(held_up.map(|session| (session, bus)));
+    }
+    times
+}
+
 pub(crate) struct Excuses<'a> {
     pub network: &'a Network,
     pub options: &'a Options,
@@ -49,24 +91,22 @@ pub(crate) struct Excuses<'a> {
 impl Excuses<'_> {
     /// The first thing of each kind that no fault excuses.
     pub fn breaches(&self) -> impl Iterator<Item = Breach> {
-        let found =
-            [self.troubled_session(), self.stranded_bus(), self.dropped_setpoint(), self.lost_device()];
+        let found = [self.needless_doubt(), self.stranded_bus(), self.dropped_setpoint()];
         found.into_iter().flatten()
     }
 
-    fn troubled_session(&self) -> Option<Breach> {
+    fn needless_doubt(&self) -> Option<Breach> {
         let is_excused = |bus, session, until_s: f64| {
             let (tree, issued_s) =
                 (&self.network.trees()[self.network.tree_of(self.index(bus))], self.issued_s(session));
             let span_s = issued_s..until_s.max(issued_s + DEADLINE_S);
             self.spells(tree.buses.clone()).any(|spell| spell.bears_on(&span_s))
         };
-        let late = self.summary.sessions.iter().filter(|one| one.outcome == Verdict::Late);
         let doubts = self.record.events.iter().filter(|row| row.kind == Kind::InDoubt);
-        let (bus, session, _) = (late.map(|one| (one.source, one.session, 0.0)))
-            .chain(doubts.filter_map(|row| Some((row.bus, row.session?, row.time_s))))
+        let (bus, session, _) = doubts
+            .filter_map(|row| Some((row.bus, row.session?, row.time_s)))
             .find(|&(bus, session, until_s)| !is_excused(bus, session, until_s))?;
-        Some(self.breach(bus, session, "was in doubt or applied late in a tree without a fault"))
+        Some(self.breach(bus, session, "was in doubt in a tree without a fault"))
     }
 
     /// Once its tree is calm, a bus applies the newest commit unless that, or a vote on its way to the centre, may be lost.
@@ -137,29 +177,6 @@ impl Excuses<'_> {
             let is_dropped = row.kind == Kind::Release && applied.remove(&bus) >= Some(session);
             (is_dropped && !self.may_have_lost_vote(bus, &(self.issued_s(session)..row.time_s)))
                 .then(|| self.breach(row.bus, session, "dropped its setpoints, although its disk was sound"))
-        })
-    }
-
-    /// A device falls back, or is left out, only through a fault at its bus.
-    fn lost_device(&self) -> Option<Breach> {
-        let is_excused = |bus: usize, span_s| self.spells(bus..bus + 1).any(|spell| spell.bears_on(&span_s));
-        let left_out = || self.record.assumed.iter().filter(|row| row.device.is_some());
-        let needless = left_out().find(|row| {
-            let issued_s = self.issued_s(row.session);
-            !is_excused(self.index(row.bus), issued_s..issued_s + DEADLINE_S)
-        });
-        if let Some(row) = needless {
-            return Some(self.breach(row.bus, row.session, "left a device out, although it had no fault"));
-        }
-        self.record.fallbacks.iter().find_map(|row| {
-            let (bus, _) = self.network.devices()[self.network.device_index(row.device)?];
-            let span_s = row.time_s - self.options.devices.timing.revert.as_secs_f64()..row.time_s;
-            let what = format!(
-                "let device {} fall back at {:.3} s, although it had no fault",
-                row.device, row.time_s
-            );
-            (!is_excused(bus, span_s) && left_out().all(|out| out.device != Some(row.device)))
-                .then(|| self.breach(self.id(bus), Session(0), &what))
         })
     }
 
@@ -243,9 +260,11 @@ mod tests {
         let mut trial = trial(&case, &options).unwrap();
         assert_eq!(trial.findings, []);
         change(&mut trial);
+        trial.summary.fault_times = fault_times(&trial.summary.spells, case.sites(), false);
         let Trial { summary, record, .. } = &trial;
+        let verdict = feederwide_record::verify(&case, record, &summary.allowances(&options)).unwrap();
         let excuses = Excuses { network: case.network(), options: &options, summary, record };
-        excuses.breaches().map(|breach| breach.detail).collect()
+        excuses.breaches().chain(verdict.breaches).map(|breach| breach.detail).collect()
     }
 
     const PAUSE: &str = "on = 'release'; for_s = 100; do = { kind = 'pause' }";
@@ -257,10 +276,10 @@ mod tests {
         let later =
             |trial: &mut Trial| trial.summary.spells.iter_mut().for_each(|spell| spell.span_s = 500.0..510.0);
         let elsewhere = |trial: &mut Trial| trial.summary.spells.iter_mut().for_each(|spell| spell.bus = 0);
-        assert!(found(PAUSE, later).contains("in a tree without a fault"));
-        assert!(found(LOSS, later).contains("left a device out"));
-        assert!(found(LOSS, elsewhere).contains("left a device out"));
-        assert!(found(KILL, elsewhere).contains("fall back"));
+        assert!(found(PAUSE, later).contains("not applied everywhere by the deadline"));
+        assert!(found(LOSS, later).contains("was left out"));
+        assert!(found(LOSS, elsewhere).contains("was left out"));
+        assert!(found(KILL, elsewhere).contains("fell back"));
     }
 
     #[test]

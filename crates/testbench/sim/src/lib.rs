@@ -33,7 +33,7 @@ mod view;
 mod watch;
 
 pub use costs::{Traffic, Work};
-pub use excuses::Spell;
+pub use excuses::{Spell, fault_times};
 pub use meters::Meters;
 pub use observer::run;
 pub use options::{Bug, DeviceOptions, Faults, Options};

@@ -7,7 +7,7 @@ use crate::outcome::OutcomeCounter;
 use crate::run::{LONGEST_STRETCH, Run};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
-use crate::{Error, Options, Outcome, Summary, Traffic, Verdict};
+use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
 use feederwide_controller::ForecastError;
 use feederwide_grid::Case;
 use feederwide_model::Session;
@@ -35,6 +35,7 @@ pub(crate) struct Observer<'a, S> {
     /// By bus.
     holders: Vec<Holders>,
     stopped_clocks: Vec<StoppedClock>,
+    has_standbys: bool,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
@@ -48,6 +49,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             deliveries: Deliveries::new(options.period, options.scheduled_faults(case)?),
             holders: vec![Holders::default(); case.sites().len()],
             stopped_clocks: Vec::new(),
+            has_standbys: options.failover,
         })
     }
 
@@ -86,13 +88,19 @@ impl<'a, S: Sink> Observer<'a, S> {
         let is_undatable = |&session: &Session| {
             let issued = self.deliveries.issued(session);
             self.deliveries.has_open_switch(issued)
-                || self.deliveries.may_hide_namesake(session)
                 || self.deliveries.beginnings(session).into_iter().any(|began| {
                     self.deliveries.has_wrong_wall_clock(began) && self.takeovers.leaves_few_hosts(began)
                 })
         };
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
+        let spells = self.deliveries.spells();
         let summary = Summary {
+            namesakes: run
+                .posed
+                .sessions()
+                .filter(|&session| self.deliveries.has_namesake(session))
+                .collect(),
+            fault_times: fault_times(&spells, self.case.sites(), self.has_standbys),
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,
             work_by_session,
@@ -104,7 +112,7 @@ impl<'a, S: Sink> Observer<'a, S> {
                 .chain(sessions.iter().filter_map(overdue_commit))
                 .collect(),
             sessions,
-            spells: self.deliveries.spells(),
+            spells,
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
             ..Summary::default()

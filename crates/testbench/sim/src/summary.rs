@@ -4,7 +4,7 @@ use crate::{Faults, Meters, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{Policy, Session};
 use feederwide_plant::{Score, Totals};
-use feederwide_record::{Allowances, Breach, StoppedClock};
+use feederwide_record::{Allowances, Breach, FaultTimes, StoppedClock};
 use serde::Serialize;
 
 /// What `summary.json` holds. Like the record, it depends on nothing but the case and the options.
@@ -24,11 +24,17 @@ pub struct Summary {
     pub takeovers: Vec<Takeover>,
     /// The sessions in which takeovers had left too few hosts to outvote a wrong wall clock, or a bundle lacked a line.
     pub undatable: Vec<Session>,
+    /// The sessions that had two times of issue.
+    #[serde(skip)]
+    pub namesakes: Vec<Session>,
     /// When faults had the clock of a running controller stand still.
     pub stopped_clocks: Vec<StoppedClock>,
     /// Each fault that came about.
     #[serde(skip)]
     pub spells: Vec<crate::Spell>,
+    /// The same, as `verify` needs it.
+    #[serde(skip)]
+    pub fault_times: FaultTimes,
     /// What the plant went through.
     #[serde(flatten)]
     pub plant: Totals,
@@ -46,6 +52,8 @@ impl Summary {
             strict: options.policy == Policy::Strict,
             disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
             faults: options.faults != Faults::None,
+            fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
+            namesakes: self.namesakes.clone(),
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),

@@ -5,11 +5,10 @@ use crate::recording::record_in_memory;
 use crate::{Error, Faults, Options, Outcome, Summary, Verdict, run};
 use feederwide_channel::Profile;
 use feederwide_failover::Group;
-use feederwide_faults::ScheduledFault;
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
 use feederwide_model::{BusId, Policy};
-use feederwide_record::{Allowances, AssumedRow, Breach, Promise, Record, SessionRow, verify};
+use feederwide_record::{Breach, Record, SessionRow, verify};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -64,8 +63,6 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
     let breaches = summary.breaches.iter().cloned().chain(verdict.breaches);
     let mut findings: Vec<_> = breaches.map(Finding::Broken).collect();
     findings.extend(unjudged.into_iter().filter_map(SessionRow::skipped).map(Finding::Unjudged));
-    let faults = options.draw_faults(case)?.1;
-    findings.extend(needless_provisional(case, &faults, &record, &allowances).map(Finding::Broken));
     let excuses = Excuses { network: case.network(), options, summary: &summary, record: &record };
     findings.extend(excuses.breaches().map(Finding::Broken));
     let last = summary.sessions.len() - case.network().trees().len()..;
@@ -80,28 +77,6 @@ pub fn trial(case: &Case, options: &Options) -> Result<Trial, Error> {
         findings.extend(lost.map(|(faulty, _)| Finding::NoRecovery(faulty.source, faulty.reason.clone())));
     }
     Ok(Trial { summary, record, findings, skipped })
-}
-
-/// The record does not say whose forecasts were held up, so `verify` lets any fault excuse a provisional one.
-fn needless_provisional(
-    case: &Case,
-    faults: &[ScheduledFault],
-    record: &Record,
-    allowances: &Allowances,
-) -> Option<Breach> {
-    let network = case.network();
-    for &AssumedRow { session, bus, .. } in record.assumed.iter().filter(|row| row.device.is_none()) {
-        let index = network.bus_index(bus).expect("the record is of this case");
-        let mut own = faults.iter().filter(|fault| (fault.bus, fault.session) == (index, session));
-        if !allowances.has_refused(bus, session) && !own.any(ScheduledFault::holds_up_forecast) {
-            let source = network.trees()[network.tree_of(index)].source;
-            let detail = format!(
-                "bus {bus} solved on its provisional forecast, although the real one was not held up"
-            );
-            return Some(Breach { promise: Promise::Converged, source, session, detail });
-        }
-    }
-    None
 }
 
 /// A small network with its links, period and faults, all drawn from one seed.

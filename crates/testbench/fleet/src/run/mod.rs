@@ -15,13 +15,13 @@ pub use usage::Usage;
 
 use crate::{Logbooks, gateway};
 use anyhow::{Context, Result, bail};
-use feederwide_faults::ScheduledFault;
+use feederwide_faults::{Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_model::Policy;
 use feederwide_plant::Totals;
 use feederwide_provision::{Division, Host};
-use feederwide_record::Allowances;
-use feederwide_sim::{Faults, Options};
+use feederwide_record::{Allowances, FaultTimes};
+use feederwide_sim::{Faults, Options, Spell, fault_times};
 use feederwide_testnode::logbook;
 use nodes::can_inject;
 use orchestrator::Orchestrator;
@@ -104,6 +104,7 @@ impl<'a> Run<'a> {
             best_effort: self.options.policy == Policy::BestEffort,
             strict: self.options.policy == Policy::Strict,
             faults: !self.scheduled_faults.is_empty(),
+            fault_times: (!self.scheduled_faults.is_empty()).then(|| self.fault_times()),
             min_delay_s: self.options.links.min_delay().as_secs_f64(),
             period_s: self.options.period.as_secs_f64(),
             ..Allowances::default()
@@ -111,6 +112,19 @@ impl<'a> Run<'a> {
         allowances.write(out)?;
         fs::remove_dir_all(&dir).with_context(|| format!("removing {}", dir.display()))?;
         Ok(summary)
+    }
+
+    /// A kill or a pause hits every bus of the process.
+    fn fault_times(&self) -> FaultTimes {
+        let (case, host_of, period) = (self.division.case(), self.division.host_of(), self.options.period);
+        let mut spells = Vec::new();
+        for &fault in &self.scheduled_faults {
+            let stops = matches!(fault.effect, Effect::Kill { .. } | Effect::Pause {});
+            let is_hit = |&bus: &usize| bus == fault.bus || (stops && host_of[bus] == host_of[fault.bus]);
+            let buses = (0..host_of.len()).filter(is_hit);
+            spells.extend(buses.map(|bus| Spell::of(&ScheduledFault { bus, ..fault }, period)));
+        }
+        FaultTimes { is_posted: true, ..fault_times(&spells, case.sites(), self.options.failover) }
     }
 
     async fn orchestrate(&self, dir: &Path, say: &dyn Fn(&str)) -> Result<Summary> {

@@ -4,8 +4,9 @@
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, History, Promise};
 use crate::{ExcursionRow, Kind};
+use std::ops::Range;
 
-/// Curves have settled this long after a stepper's move.
+/// Curves have settled this long after an order, or a stepper's move.
 const SETTLING_S: f64 = 60.0;
 
 /// The first excursion in each session that the proof should have ruled out.
@@ -13,10 +14,8 @@ pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
     let sessions =
         history.sessions.iter().filter(|(_, own)| !allowances.disturbed && is_proved_as_it_was(own));
     let breaches = sessions.filter_map(|(&session, own)| {
-        let ExcursionRow { duration_s, voltage_pu, current_share, .. } = own
-            .excursions
-            .iter()
-            .find(|row| devices_obey(history, own, row) && steppers_obey(history, own, row))?;
+        let ExcursionRow { duration_s, voltage_pu, current_share, .. } =
+            own.excursions.iter().find(|row| is_with_all_obeying(history, own, row))?;
         let detail = format!(
             "with every device at its setpoint, the plant was beyond its limits for {duration_s:.0} s, \
              by {voltage_pu:.4} pu and {:.1}% of a rating",
@@ -35,22 +34,33 @@ fn is_proved_as_it_was(own: &SessionHistory) -> bool {
         && own.exceeded.is_empty()
 }
 
-/// Whether each device that was not left out had its setpoint throughout.
-fn devices_obey(history: &History, own: &SessionHistory, row: &ExcursionRow) -> bool {
+/// Whether the excursion lasted into a time when all had obeyed. What fails only afterwards does not excuse it.
+fn is_with_all_obeying(history: &History, own: &SessionHistory, row: &ExcursionRow) -> bool {
+    let span_s = row.start_s..row.start_s + row.duration_s;
+    let fallbacks_s = history.fallbacks.iter().map(|&(time_s, _)| time_s);
+    let mut ends_s =
+        fallbacks_s.filter(|&time_s| span_s.start < time_s && time_s < span_s.end).chain([span_s.end]);
+    ends_s.any(|end_s| {
+        devices_obey(history, own, span_s.start.max(end_s - SETTLING_S)..end_s)
+            && steppers_obey(history, own, end_s)
+    })
+}
+
+/// Whether each device that was not left out had its setpoint throughout this time.
+fn devices_obey(history: &History, own: &SessionHistory, span_s: Range<f64>) -> bool {
     let mut told_s = vec![None; history.tree.devices.len()];
-    for order in own.orders.iter().filter(|order| order.time_s.is_some_and(|time_s| time_s <= row.start_s)) {
+    for order in own.orders.iter().filter(|order| order.time_s.is_some_and(|time_s| time_s <= span_s.start)) {
         told_s[order.device] = order.time_s;
     }
     let is_lost = |&(time_s, device): &(f64, usize)| {
-        told_s[device].is_some_and(|told_s| (told_s..row.start_s + row.duration_s).contains(&time_s))
+        told_s[device].is_some_and(|told_s| (told_s..span_s.end).contains(&time_s))
     };
     (0..told_s.len()).all(|device| told_s[device].is_some() || own.left_out.contains(&device))
         && !history.fallbacks.iter().any(is_lost)
 }
 
-/// Whether each stepper had long been in its committed position by the end.
-fn steppers_obey(history: &History, own: &SessionHistory, row: &ExcursionRow) -> bool {
-    let end_s = row.start_s + row.duration_s;
+/// Whether each stepper had long been in its committed position by `end_s`.
+fn steppers_obey(history: &History, own: &SessionHistory, end_s: f64) -> bool {
     history.case.network().steppers().all(|(_, stepper)| {
         let steps = history.steps.iter().filter(|step| step.device == stepper.id);
         let last =

@@ -1,26 +1,59 @@
 //! The devices that sessions left out. The proof took each to be at its fallback, so it really must have been.
 
-use super::{Allowances, Breach, History, Promise, ROUNDING_S};
+use super::timeline::SessionHistory;
+use super::{Allowances, Breach, Event, Faults, History, Promise, ROUNDING_S};
 use crate::Kind;
 use feederwide_model::Session;
+use feederwide_model::tolerance::DEADLINE;
 use std::collections::BTreeMap;
 
 /// For some devices, each time that they were told a setpoint (`true`) or fell back (`false`).
 type Changes = BTreeMap<usize, Vec<(f64, bool)>>;
 
 /// The first breach in each session, and the first fall-back that no fault explains.
-pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
+pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec<Breach> {
     let changes = changes_of_left_out(history);
     let in_sessions = history.sessions.keys().filter_map(|&session| {
-        let (promise, detail) = check_session(history, session, &changes, allowances).err()?;
+        let (promise, detail) = check_session(history, session, &changes, allowances, faults).err()?;
         Some(history.breach(promise, session, detail))
     });
-    let unexplained = history.fallbacks.first().filter(|_| !allowances.faults).map(|&(time_s, device)| {
+    let is_explained = |&&(time_s, device): &&(f64, usize)| {
+        faults.hit_devices(history.device(device).1, time_s..time_s)
+            || released_for(history, device, time_s)
+                .any(|session| may_leave_out(history, faults, session, device))
+    };
+    let unexplained = history.fallbacks.iter().find(|row| !is_explained(row)).map(|&(time_s, device)| {
         let (device, _) = history.device(device);
         let detail = format!("device {device} fell back at {time_s:.3} s, although nothing had failed");
         history.breach(Promise::SafeFailure, Session(0), detail)
     });
     in_sessions.chain(unexplained).collect()
+}
+
+fn may_leave_out(history: &History, faults: &Faults, session: Session, device: usize) -> bool {
+    faults.hit_devices(history.device(device).1, faults.since_issue(session, DEADLINE.as_secs_f64()))
+}
+
+/// If a fallback is the device's release, the session that has left it out since. A release is put on record once the
+/// devices have confirmed it, so it may be the bus's next move.
+fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<Item = Session> {
+    let bus = history.device(device).1;
+    let mut moves = history.moves.iter().filter(move |event| event.bus == bus);
+    let last = moves.clone().rfind(|event| event.time_s <= time_s);
+    let was_decided = |next: &&Event| {
+        history.sessions[&next.session]
+            .events
+            .iter()
+            .all(|event| event.kind != Kind::Decide || event.time_s <= time_s)
+    };
+    let around = last.into_iter().chain(moves.find(|event| event.time_s > time_s).filter(was_decided));
+    around.filter(|event| event.kind == Kind::Release).filter_map(move |release| {
+        let is_told = |own: &SessionHistory| {
+            own.orders.iter().any(|order| order.device == device && order.time_s.is_some())
+        };
+        let mut untold = history.sessions.range(release.session..).take_while(|(_, own)| !is_told(own));
+        untold.find(|(_, own)| own.left_out.contains(&device)).map(|(&session, _)| session)
+    })
 }
 
 fn changes_of_left_out(history: &History) -> Changes {
@@ -42,11 +75,14 @@ fn check_session(
     session: Session,
     changes: &Changes,
     allowances: &Allowances,
+    faults: &Faults,
 ) -> Result<(), (Promise, String)> {
     let own = &history.sessions[&session];
     let breach =
         |promise, device, what: &str| Err((promise, format!("device {} {what}", history.device(device).0)));
-    if let Some(&device) = own.left_out.first().filter(|_| !allowances.faults) {
+    if let Some(&device) =
+        own.left_out.iter().find(|&&device| !may_leave_out(history, faults, session, device))
+    {
         return breach(Promise::Cost, device, "was left out, although nothing had failed");
     }
     if let Some(order) = own.orders.iter().find(|order| own.left_out.contains(&order.device)) {

@@ -5,6 +5,7 @@
 //! simulator checks that part of the fourth promise itself, and leaves what it finds in the record's folder.
 
 mod applied;
+mod faults;
 mod left_out;
 mod session;
 mod steps;
@@ -16,6 +17,7 @@ pub(crate) use timeline::{Change, Event, History};
 pub use verdict::{Breach, Figures, Promise, SessionRow, Verdict};
 
 use crate::{Allowances, ChargeRow, Record, files};
+use faults::Faults;
 use feederwide_grid::progress::{Cancelled, JobCounter, Progress, UNWATCHED};
 use feederwide_grid::{Case, InputError};
 use feederwide_model::{Charge, Policy};
@@ -134,18 +136,18 @@ pub(crate) fn as_posed<'a>(
 
 fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> Result<Verdict, VerifyError> {
     let mut verdict = Verdict::default();
-    for history in histories {
+    let trees = Vec::from_iter(histories.iter().map(|history| (history, Faults::new(history, allowances))));
+    for (history, faults) in &trees {
         let (breaches, longest_changeover_s) = switching::check(history, allowances.clock_error_s);
-        verdict.breaches.extend(breaches.into_iter().chain(left_out::check(history, allowances)));
-        verdict.breaches.extend(steps::check(history, allowances));
+        verdict.breaches.extend(breaches.into_iter().chain(left_out::check(history, allowances, faults)));
+        verdict.breaches.extend(steps::check(history, allowances, faults));
         verdict.breaches.extend(applied::check(history, allowances));
         verdict.longest_changeover_s = verdict.longest_changeover_s.max(longest_changeover_s);
     }
-    let jobs: Vec<_> =
-        histories.iter().flat_map(|history| history.case.sessions().map(move |n| (history, n))).collect();
+    let jobs: Vec<_> = trees.iter().flat_map(|tree| tree.0.case.sessions().map(move |n| (tree, n))).collect();
     let counter = JobCounter::new(progress, jobs.len());
-    let judged = jobs.into_par_iter().map(|(history, number)| {
-        let judged = session::judge(history, number, allowances);
+    let judged = jobs.into_par_iter().map(|((history, faults), number)| {
+        let judged = session::judge(history, number, allowances, faults);
         counter.count()?;
         Ok(judged)
     });

@@ -1,7 +1,7 @@
 //! Judging one session of one tree: its votes, its deadline, its reports and its setpoints.
 
 use super::timeline::SessionHistory;
-use super::{Allowances, Breach, Change, Event, History, NEVER, Promise, ROUNDING_S, SessionRow};
+use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
 use crate::Kind;
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
@@ -16,7 +16,12 @@ const REPORT_GRACE_S: f64 = 1.0;
 /// Allows for the error of the central solver, as a share of the cost scale. Proved sessions leave as much unused.
 const CENTRAL_ACCURACY: f64 = 5e-4;
 
-pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (SessionRow, Vec<Breach>) {
+pub fn judge(
+    history: &History,
+    session: Session,
+    allowances: &Allowances,
+    faults: &Faults,
+) -> (SessionRow, Vec<Breach>) {
     let (source, own) = (history.bus_id(0), &history.sessions[&session]);
     // A session that was not committed is judged in the positions of the last that was.
     let positions = history.sessions.range(..=session).flat_map(|(_, earlier)| earlier.positions.clone());
@@ -36,7 +41,7 @@ pub fn judge(history: &History, session: Session, allowances: &Allowances) -> (S
     let has_assumptions = !(own.left_out.is_empty() && own.provisional.is_empty());
     let unassumed =
         if has_assumptions && !is_exact(&optimum) { central::optimum(&whole).ok().flatten() } else { None };
-    let mut check = SessionCheck { history, own, problem, session, allowances, breaches: Vec::new() };
+    let mut check = SessionCheck { history, own, problem, session, allowances, faults, breaches: Vec::new() };
     let mut row = SessionRow {
         source,
         session,
@@ -74,6 +79,7 @@ struct SessionCheck<'a> {
     problem: Problem<'a>,
     session: Session,
     allowances: &'a Allowances,
+    faults: &'a Faults<'a>,
     breaches: Vec<Breach>,
 }
 
@@ -101,7 +107,8 @@ impl SessionCheck<'_> {
             row.floors = row.seconds.filter(|_| floor_s > 0.0).map(|seconds| seconds / floor_s);
             row.late = !row.is_on_time();
             self.check_timely(decided_s - start_s, row.late);
-        } else if !self.allowances.faults {
+            self.check_first_showing(decided_s, start_s + DEADLINE_S + REPORT_GRACE_S);
+        } else if !self.faults.hit_tree(self.faults.since_issue(self.session, DEADLINE_S + REPORT_GRACE_S)) {
             let (forecast, failed) = (self.first(Kind::Forecast), self.first(Kind::Failed));
             let is_silent = |bus: usize| forecast[bus] < NEVER && failed[bus] == NEVER;
             self.forbid(Promise::SafeFailure, "never reported that the session failed", is_silent);
@@ -110,12 +117,13 @@ impl SessionCheck<'_> {
         self.check_reports(start_s);
     }
 
-    /// Only a fault excuses a provisional forecast. The promises are then about that forecast, so what the setpoints do
+    /// Only a real forecast that was held up excuses a provisional one. The promises are then about that forecast, so what the setpoints do
     /// under the `real` one is measured and not judged.
     fn check_provisional(&mut self, real: Problem, row: &mut SessionRow) {
-        let (own, is_excused) = (self.own, self.allowances.faults);
-        let offence = "solved on its provisional forecast, although nothing had failed";
-        self.forbid(Promise::Converged, offence, |bus| !is_excused && own.provisional.contains(&bus));
+        let (own, faults, session) = (self.own, self.faults, self.session);
+        let offence = "solved on its provisional forecast, although the real one was not held up";
+        let is_needless = |bus| own.provisional.contains(&bus) && !faults.held_up(session, bus);
+        self.forbid(Promise::Converged, offence, is_needless);
         let Ok(setpoints) = self.committed_setpoints() else { return };
         let mut injections = Vec::new();
         for (at, ((_, device, range), setpoint)) in real.devices().zip(setpoints).enumerate() {
@@ -179,8 +187,23 @@ impl SessionCheck<'_> {
         let failed = self.first(Kind::Failed);
         let offence = "reported a committed session as failed";
         self.forbid(Promise::SafeFailure, offence, |bus| failed[bus] < NEVER);
-        if is_late && !self.allowances.faults {
+        if is_late && !self.faults.hit_tree(self.faults.since_issue(self.session, DEADLINE_S)) {
             let detail = "it was committed, but not applied everywhere by the deadline";
+            self.breach(Promise::SafeFailure, detail);
+        }
+    }
+
+    /// A commit is dated at the centre's vote, and binds once a neighbour holds it. So it shows at one of them by `due_s`,
+    /// unless a fault there holds it up. Then it shows as soon as the tree is calm.
+    fn check_first_showing(&mut self, decided_s: f64, due_s: f64) {
+        let shown_s = earliest(&self.first_where(|event| matches!(event.kind, Kind::Release | Kind::Apply)));
+        if shown_s <= due_s + self.allowances.clock_error_s || shown_s == NEVER {
+            return;
+        }
+        let centre = self.history.tree.centre - self.history.tree.buses.start;
+        let keepers = self.history.neighbours(centre).chain([centre]);
+        if !(self.faults.hit_near(keepers, decided_s..due_s) && self.faults.hit_tree(shown_s..shown_s)) {
+            let detail = format!("it first showed {:.3} s after the centre's vote", shown_s - decided_s);
             self.breach(Promise::SafeFailure, detail);
         }
     }
@@ -320,7 +343,17 @@ impl SessionCheck<'_> {
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        let is_voteless = |bus: usize| voted[bus] > doubted[bus];
+        let has_namesake = self.allowances.namesakes.contains(&self.session);
+        let issued_s = self.faults.since_issue(self.session, 0.0).start;
+        let may_have_voted = |bus: usize| {
+            let has_started = |&(time_s, at, change): &(f64, usize, Change)| {
+                at == bus && change.is_start() && (issued_s..=doubted[bus]).contains(&time_s)
+            };
+            has_namesake && self.history.changes.iter().any(has_started)
+        };
+        let is_voteless =
+            Vec::from_iter((0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !may_have_voted(bus)));
+        let is_voteless = |bus: usize| is_voteless[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
         let looks_old =
@@ -352,22 +385,40 @@ impl SessionCheck<'_> {
             .all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
     }
 
-    /// Every bus that was up said by its deadline how the session stood.
+    /// Every bus said how the session stood within 60 s of each time that it took it up, unless it was stopped.
     fn check_reports(&mut self, start_s: f64) {
-        let mut began = self.first(Kind::Forecast);
-        self.own.provisional.iter().for_each(|&bus| began[bus] = start_s);
-        let due_s = |(bus, &began_s)| {
-            self.allowances.due_s(self.history.bus_id(bus), began_s, DEADLINE_S + REPORT_GRACE_S)
-        };
-        let due: Vec<f64> = began.iter().enumerate().map(due_s).collect();
-        let last_due_s = due.iter().copied().filter(|&time| time < NEVER).fold(start_s, f64::max);
-        let went_down = self.last_change(last_due_s, Change::is_crash);
-        let came_back = self.last_change(start_s, |change| !change.is_crash());
+        let forecasts = self.own.events.iter().filter(|event| event.kind == Kind::Forecast);
+        let provisional = self.own.provisional.iter().map(|&bus| (bus, start_s));
+        let beginnings = forecasts.map(|event| (event.bus, event.time_s)).chain(provisional);
         let spoke = self.first_where(|event| {
             matches!(event.kind, Kind::Release | Kind::Apply | Kind::Failed | Kind::InDoubt)
         });
-        let is_silent = |bus: usize| spoke[bus] > due[bus] && went_down[bus] <= came_back[bus];
-        self.forbid(Promise::SafeFailure, "was up and reported nothing by the deadline", is_silent);
+        let mut is_silent = vec![false; spoke.len()];
+        for (bus, began_s) in beginnings.filter(|&(bus, began_s)| spoke[bus] > began_s + DEADLINE_S) {
+            is_silent[bus] |= spoke[bus] > self.report_due_s(bus, began_s);
+        }
+        self.forbid(Promise::SafeFailure, "was up and reported nothing by the deadline", |bus| {
+            is_silent[bus]
+        });
+    }
+
+    /// A pause only puts the report off until the bus wakes. A controller that is stopped before then owes none.
+    fn report_due_s(&self, bus: usize, began_s: f64) -> f64 {
+        let mut due_s = self.allowances.due_s(self.history.bus_id(bus), began_s, DEADLINE_S + REPORT_GRACE_S);
+        let mut is_down = false;
+        for &(time_s, _, change) in self.history.changes.iter().filter(|&&(_, at, _)| at == bus) {
+            if time_s > due_s && !is_down {
+                break;
+            }
+            match change {
+                Change::Paused => {}
+                Change::Resumed => due_s = due_s.max(time_s + REPORT_GRACE_S),
+                _ if time_s > began_s || (time_s == began_s && change.is_crash()) => return NEVER,
+                _ => {}
+            }
+            is_down = change.is_crash();
+        }
+        if is_down { NEVER } else { due_s }
     }
 
     /// For each bus, when it first did something of a kind.

@@ -1,16 +1,16 @@
 //! The steps that regulators and capacitors took. Each must bring one nearer to a position that its bus is applying.
 
-use super::{Allowances, Breach, History, Promise, ROUNDING_S};
+use super::{Allowances, Breach, Event, Faults, History, Promise, ROUNDING_S};
 use crate::{Kind, PositionRow};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Session, Stepper};
 
 /// The first breach of each stepper.
-pub fn check(history: &History, allowances: &Allowances) -> Vec<Breach> {
+pub fn check(history: &History, allowances: &Allowances, faults: &Faults) -> Vec<Breach> {
     let steppers = history.case.network().steppers().filter(|(bus, _)| history.tree.buses.contains(bus));
     let breach = |(bus, stepper): (usize, Stepper)| {
         let (promise, session, what) =
-            follow(history, bus - history.tree.buses.start, stepper, allowances).err()?;
+            follow(history, bus - history.tree.buses.start, stepper, allowances, faults).err()?;
         Some(history.breach(promise, session, format!("device {} {what}", stepper.id)))
     };
     steppers.filter_map(breach).collect()
@@ -22,6 +22,7 @@ fn follow(
     bus: usize,
     stepper: Stepper,
     allowances: &Allowances,
+    faults: &Faults,
 ) -> Result<(), (Promise, Session, String)> {
     let slack_s = allowances.clock_error_s + ROUNDING_S;
     let applications = || history.moves.iter().filter(|event| event.kind == Kind::Apply);
@@ -55,7 +56,15 @@ fn follow(
             }
         }
         let had_time = allowances.period_s >= DEADLINE.as_secs_f64();
-        if let Some(goal) = committed.filter(|&goal| goal != at && had_time && !allowances.faults) {
+        let is_excused = || {
+            let span_s = faults.since_issue(session, DEADLINE.as_secs_f64());
+            let is_in_time =
+                |event: &Event| event.bus == bus && event.kind == Kind::Apply && event.time_s <= span_s.end;
+            let is_late = !own.events.iter().any(is_in_time);
+            (is_late && faults.hit_tree(span_s))
+                || faults.hit_devices(bus, faults.since_issue(session, allowances.period_s))
+        };
+        if let Some(goal) = committed.filter(|&goal| goal != at && had_time && !is_excused()) {
             return breach(Promise::Converged, &format!("stayed at {at}, although the proof is for {goal}"));
         }
     }

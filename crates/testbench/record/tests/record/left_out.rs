@@ -1,9 +1,9 @@
 //! Sessions that leave a device out: what the recorder writes, and what `verify` makes of it.
 
 use crate::script::Script;
-use crate::with_faults;
-use feederwide_model::Session;
-use feederwide_record::{Allowances, AssumedRow, FallbackRow, Record, SetpointRow, verify_folder};
+use crate::{with_fault, with_faults};
+use feederwide_model::{BusId, Session};
+use feederwide_record::{Allowances, AssumedRow, FallbackRow, Hit, Record, SetpointRow, verify_folder};
 
 /// Session 2 leaves out the device that prefers to inject most. Its cap is 0.
 fn script() -> Script {
@@ -62,4 +62,17 @@ fn the_record_must_say_that_it_was_left_out() {
 fn only_a_fault_excuses_it() {
     assert_found(Allowances::default(), "was left out, although nothing had failed", |_| {});
     assert_found(Allowances::default(), "fell back at 311.000 s, although nothing had failed", |_| {});
+}
+
+#[test]
+fn only_a_fault_at_its_bus_and_time_excuses_it() {
+    let script = script();
+    let bus = script.case.sites()[script.case.network().devices()[script.left_out.unwrap()].0].bus;
+    assert_eq!(script.verdict(with_fault(Hit::Device, bus, 300.0), |_| {}).breaches, []);
+    assert_found(with_fault(Hit::Device, BusId(bus.0 + 1), 300.0), "was left out", |_| {});
+    assert_found(with_fault(Hit::Device, bus, 200.0), "was left out", |_| {});
+    assert_found(with_fault(Hit::Forecast, bus, 300.0), "was left out", |_| {});
+    assert_found(with_fault(Hit::Device, bus, 300.0), "fell back at 100.000 s", |record| {
+        record.fallbacks.push(FallbackRow { time_s: 100.0, ..record.fallbacks[0] })
+    });
 }

@@ -1,12 +1,13 @@
 //! A faultless run passes, and each way of breaking a promise, planted in it, is found.
 
 use crate::script::{BUS, REASON, Script};
-use crate::with_faults;
+use crate::{with_fault, with_faults};
 use feederwide_model::{BusId, Session, Setpoint};
 use feederwide_record::Kind::{Apply, Decide, Failed, Release};
 use feederwide_record::Promise::{Adjacent, Converged, Cost, Recovery, SafeFailure};
 use feederwide_record::{
-    Allowances, AssumedRow, EventRow, Figures, Kind, Promise, Record, StoppedClock, Verdict, verify,
+    Allowances, AssumedRow, EventRow, ExcursionRow, FallbackRow, Figures, Hit, Kind, Promise, Record,
+    StoppedClock, Verdict, verify,
 };
 
 /// Sessions 1 and 2 commit and session 3 fails; then `plant` changes the record.
@@ -162,6 +163,103 @@ fn faults_excuse_a_late_arrival_but_not_a_late_decision() {
 }
 
 #[test]
+fn a_fault_excuses_a_late_apply_or_a_missing_failure_only_in_its_own_time() {
+    let late = |record: &mut Record| delay(record, 49.0, &[Apply], 2);
+    let doubts = |record: &mut Record| {
+        add(record, 601.0, Kind::Converged, 3);
+        last(record, Failed, 3).kind = Kind::InDoubt;
+    };
+    let count = |from_s, plant: &dyn Fn(&mut Record)| {
+        verdict_with(with_fault(Hit::Host, BUS, from_s), plant).breaches.len()
+    };
+    assert_eq!([count(310.0, &late), count(100.0, &late), count(400.0, &late)], [0, 1, 1]);
+    assert_eq!([count(610.0, &doubts), count(310.0, &doubts)], [0, 1]);
+}
+
+#[test]
+fn a_commit_shows_late_only_through_a_fault_beside_the_centre_and_then_until_that_ends() {
+    let case = Script::new().case;
+    let (network, centre) = (case.network(), case.network().trees()[0].centre);
+    let is_far = |&bus: &usize| bus != centre && network.links(centre).iter().all(|&(near, _)| near != bus);
+    let far = (0..case.sites().len()).find(is_far).unwrap();
+    let count = |bus: usize, by_s| {
+        let allowances = with_fault(Hit::Host, case.sites()[bus].bus, 330.0);
+        let verdict = verdict_with(allowances, |record| delay(record, by_s, &[Release, Apply], 2));
+        verdict.breaches.iter().filter(|breach| breach.detail.contains("first showed")).count()
+    };
+    assert_eq!([count(centre, 60.0), count(far, 60.0), count(centre, 200.0)], [0, 1, 1]);
+}
+
+#[test]
+fn a_pause_puts_a_report_off_only_until_the_bus_wakes() {
+    let count = |resumed_s: f64, reported_s: f64| {
+        let plant = |record: &mut Record| {
+            last(record, Failed, 3).time_s = reported_s;
+            for (time_s, kind) in [(610.0, Kind::Crash), (resumed_s, Kind::Restart)] {
+                record.events.push(EventRow {
+                    reason: Some("pause".into()),
+                    ..EventRow::new(time_s, BUS, kind, None)
+                });
+            }
+        };
+        verdict_with(with_faults(), plant).breaches.len()
+    };
+    assert_eq!([count(700.0, 700.5), count(700.0, 702.0), count(620.0, 662.0)], [0, 1, 1]);
+}
+
+#[test]
+fn a_bus_that_takes_a_session_up_again_after_a_restart_owes_a_report() {
+    let count = |again: Option<f64>| {
+        let plant = |record: &mut Record| {
+            remove(record, Failed, 3);
+            add(record, 605.0, Kind::Crash, 0);
+            add(record, 610.0, Kind::Restart, 0);
+            again.into_iter().for_each(|time_s| add(record, time_s, Kind::Forecast, 3));
+        };
+        verdict_with(with_faults(), plant).breaches.len()
+    };
+    assert_eq!([count(None), count(Some(611.0))], [0, 1]);
+}
+
+#[test]
+fn namesakes_excuse_doubt_without_a_vote_only_at_a_bus_that_has_restarted() {
+    let count = |restarted: BusId| {
+        let plant = |record: &mut Record| {
+            record.events.push(EventRow::new(605.0, restarted, Kind::Crash, None));
+            record.events.push(EventRow::new(610.0, restarted, Kind::Restart, None));
+            add(record, 640.0, Kind::InDoubt, 3);
+        };
+        verdict_with(Allowances { namesakes: vec![Session(3)], ..with_faults() }, plant).breaches.len()
+    };
+    assert_eq!([count(BUS), count(BusId(7))], [0, 1]);
+}
+
+#[test]
+fn an_excursion_is_excused_only_while_some_device_lacks_its_setpoint() {
+    let source = Script::new().case.network().trees()[0].source;
+    let count = |start_s: f64, duration_s: f64, fallback_s: Option<f64>| {
+        let plant = |record: &mut Record| {
+            let (session, device) = (Session(1), record.setpoints[0].device);
+            record.excursions.push(ExcursionRow {
+                start_s,
+                duration_s,
+                source,
+                session,
+                voltage_pu: 0.01,
+                current_share: 0.0,
+            });
+            record.fallbacks.extend(fallback_s.map(|time_s| FallbackRow { time_s, device }));
+        };
+        verdict_with(with_faults(), plant).breaches.len()
+    };
+    assert_eq!(
+        [count(50.0, 200.0, None), count(50.0, 200.0, Some(40.0)), count(50.0, 200.0, Some(240.0))],
+        [1, 0, 1]
+    );
+    assert_eq!([count(5.0, 20.0, None), count(5.0, 200.0, None)], [0, 1]);
+}
+
+#[test]
 fn a_failure_must_be_reported_and_in_time() {
     assert_found(SafeFailure, "never reported", |record| remove(record, Failed, 3));
     assert_found(SafeFailure, "reported nothing", |record| last(record, Failed, 3).time_s = 661.5);
@@ -293,7 +391,7 @@ fn wasting_the_sun_costs_too_much() {
 fn a_provisional_forecast_needs_a_fault_and_is_what_the_setpoints_are_judged_against() {
     let assume =
         |session, bus| AssumedRow { session: Session(session), bus, device: None, fallback_mw: None };
-    assert_found(Converged, "nothing had failed", |record| record.assumed.push(assume(2, BUS)));
+    assert_found(Converged, "was not held up", |record| record.assumed.push(assume(2, BUS)));
 
     // The script's setpoints answer the real forecast, and so are outside some provisional ranges.
     let script = Script::new();

@@ -3,7 +3,7 @@
 use crate::{at_bus, breaches, clean_sweep, record_of, script, sunny, unchecked, with_script};
 use feederwide_grid::{Case, Conditions, Problem};
 use feederwide_model::{Connection, DeviceId, Position, Session, Stepper, StepperKind};
-use feederwide_record::{PositionRow, Record, verify};
+use feederwide_record::{Allowances, FaultTimes, PositionRow, Record, verify};
 use feederwide_sim::Verdict::{self, Applied, Failed};
 use feederwide_sim::{Options, small_failover_scenario, small_scenario};
 
@@ -113,6 +113,15 @@ fn a_step_on_a_vote_or_one_too_many_is_caught() {
     let mut record = record_of(&case, &Options::default());
     let last = record.positions.pop().unwrap();
     caught(&record, "stayed at");
+    let elsewhere =
+        Allowances { faults: true, fault_times: Some(FaultTimes::default()), ..Allowances::default() };
+    assert!(
+        verify(&case, &record, &elsewhere)
+            .unwrap()
+            .breaches
+            .iter()
+            .any(|one| one.detail.contains("stayed at"))
+    );
     record.positions.extend([last, PositionRow { position: last.position + 1, ..last }]);
     caught(&record, "no step towards");
 }

@@ -1,0 +1,71 @@
+//! Which faults can excuse something in one tree. `docs/study/simulation.md` lists what they excuse.
+
+use super::{Allowances, History};
+use crate::{AFTERMATH_S, FaultTimes, Hit, Outage};
+use feederwide_model::Session;
+use feederwide_model::tolerance::DEADLINE;
+use std::ops::Range;
+
+/// Buses are the tree's own indices, and times are the record's.
+pub struct Faults<'a> {
+    history: &'a History<'a>,
+    allowances: &'a Allowances,
+    first_issue_s: f64,
+}
+
+impl<'a> Faults<'a> {
+    pub fn new(history: &'a History, allowances: &'a Allowances) -> Self {
+        let first_issue_s =
+            allowances.first_issue_s.unwrap_or_else(|| history.issued_by_s(Session(1), allowances.period_s));
+        Self { history, allowances, first_issue_s }
+    }
+
+    /// From the issue of `session`, for `span_s`.
+    pub fn since_issue(&self, session: Session, span_s: f64) -> Range<f64> {
+        let issued_s = self.first_issue_s + self.allowances.period_s * (f64::from(session.0) - 1.0);
+        issued_s..issued_s + span_s
+    }
+
+    /// Whether any fault in the tree bears on this time.
+    pub fn hit_tree(&self, span_s: Range<f64>) -> bool {
+        self.hit(0..self.history.tree.buses.len(), span_s, |_| true)
+    }
+
+    /// Whether a fault that is not the client's does, at one of these `buses`.
+    pub fn hit_near(&self, buses: impl Iterator<Item = usize>, span_s: Range<f64>) -> bool {
+        self.hit(buses, span_s, |hit| hit != Hit::Forecast)
+    }
+
+    /// Whether a fault that can keep `bus` from its devices does.
+    pub fn hit_devices(&self, bus: usize, span_s: Range<f64>) -> bool {
+        self.hit_near(bus..bus + 1, span_s)
+    }
+
+    /// Whether a fault kept the real forecast of `session` from `bus`.
+    pub fn held_up(&self, session: Session, bus: usize) -> bool {
+        let (id, span_s) = (self.history.bus_id(bus), self.since_issue(session, DEADLINE.as_secs_f64()));
+        self.any(|times| {
+            times.held_up.contains(&(session, id))
+                || self.allowances.has_refused(id, session)
+                || (times.is_posted && self.hit(bus..bus + 1, span_s, |hit| hit == Hit::Host))
+        })
+    }
+
+    fn hit(&self, buses: impl Iterator<Item = usize>, span_s: Range<f64>, counts: fn(Hit) -> bool) -> bool {
+        let (from_s, until_s) = (span_s.start - self.first_issue_s, span_s.end - self.first_issue_s);
+        let bears = |outage: &Outage| {
+            counts(outage.hit)
+                && outage.from_s <= until_s
+                && outage.until_s.is_none_or(|ended_s| from_s < ended_s + AFTERMATH_S)
+        };
+        self.any(|times| {
+            let own = buses.filter_map(|bus| times.by_bus.get(&self.history.bus_id(bus)));
+            times.everywhere.iter().chain(own.flatten()).any(bears)
+        })
+    }
+
+    /// Of a run that is only known to have had faults, anything may be true.
+    fn any(&self, is_such: impl FnOnce(&FaultTimes) -> bool) -> bool {
+        self.allowances.faults && self.allowances.fault_times.as_ref().is_none_or(is_such)
+    }
+}
