@@ -63,6 +63,10 @@ impl History {
         self.stories.iter().map(|(&(session, _), story)| (session, story))
     }
 
+    pub fn has_any_vote(&self) -> bool {
+        self.stories().any(|(_, story)| story.voters() != 0)
+    }
+
     /// Of the tree that `bus` belongs to, according to the forecast of `session`.
     pub fn story(&mut self, scenario: &Scenario, bus: usize, session: SessionId) -> &mut Story {
         let members = scenario.named_in(session).members(bus);
@@ -105,13 +109,13 @@ impl History {
             Event::InDoubt { session, .. } => {
                 let story = self.story(scenario, bus, session);
                 story.answered |= 1 << bus;
-                let has_voted = story.converged.iter().any(|&(voter, _)| voter == bus);
+                let has_voted = story.voters() & 1 << bus != 0;
                 let all_restarted =
                     scenario.networks.iter().any(|network| network.members(bus) & !self.restarted == 0);
                 self.demand(
                     has_voted
                         || all_restarted
-                        || (scenario.namesakes && self.restarted & 1 << bus != 0)
+                        || (scenario.namesakes && self.restarted & 1 << bus != 0 && self.has_any_vote())
                         || (scenario.second_copy && self.restarted & 1 << bus != 0),
                     Promise::Answered,
                 );
@@ -174,6 +178,10 @@ impl History {
 }
 
 impl Story {
+    pub fn voters(&self) -> u8 {
+        self.converged.iter().fold(0, |voters, &(bus, _)| voters | 1 << bus)
+    }
+
     /// The committed setpoints.
     fn plan(&self) -> Option<Plan> {
         self.candidates.iter().find(|(vote, _)| Some(*vote) == self.committed).map(|&(_, plan)| plan)

@@ -102,8 +102,8 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
     let mut healed = world.clone();
     healed.run_session(scenario, fresh);
     let is_applied = healed.buses.iter().all(|bus| bus.following.map(meant) == Some(fresh));
-    // The session that a change interrupts may stay in doubt, and so may one that has a namesake.
-    let have_spread = scenario.has_change() || scenario.namesakes || outcomes_have_spread(scenario, world);
+    // The session that a change interrupts may stay in doubt.
+    let have_spread = scenario.has_change() || outcomes_have_spread(scenario, world);
     healed.history.broken.or((!is_applied || !have_spread).then_some(Promise::Recovers))
 }
 
@@ -136,14 +136,25 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
         story.committed.is_some()
             || is_written_off(session)
             || world.has_just_woken()
-            || owing(world, session, story) & !story.failed == 0
+            || owing(world, session, story) & !story.failed & !may_doubt_namesake(scenario, world, story) == 0
     });
     let commits_if_it_can = world.history.stories().last().is_none_or(|(session, story)| {
         let is_complete = world.buses.iter().all(|bus| bus.forecasts.contains(&session));
         let has_an_age = restarted < world.buses.len();
-        story.committed.is_some() || !is_complete || !has_an_age || story.began != Some(world.now())
+        let is_refused = scenario.namesakes && session == SessionId(2);
+        story.committed.is_some()
+            || is_refused
+            || !is_complete
+            || !has_an_age
+            || story.began != Some(world.now())
     });
     statuses.iter().all(|status| status.phase != Phase::Joining)
         && (statuses.iter().any(|status| is_forgotten(status.reason))
             || (is_applied && failures_are_reported && commits_if_it_can))
+}
+
+/// The buses that may stay in doubt of a namesake: its voters, and those that may have forgotten a vote for either.
+fn may_doubt_namesake(scenario: &Scenario, world: &World, story: &Story) -> u8 {
+    let forgetful = if world.history.has_any_vote() { world.history.restarted } else { 0 };
+    if scenario.namesakes { story.voters() | forgetful } else { 0 }
 }
