@@ -84,7 +84,7 @@ def only_the_holder_acts(record):
     for bus, views in record.views.items():
         for view in views:
             start, end = view.last_asked, max(view.first_answered, view.last_asked + GRACE_S)
-            is_doubt = view.phase == "in_doubt" and not view.applied and record.may_be_cut_off(view.node, start)
+            is_doubt = view.phase == "in_doubt" and not view.applied and record.is_still_cut_off(view.node, bus, start)
             if not is_doubt and not record.is_woken(view.node, bus, max(view.first_answered, view.last_asked)):
                 acts.append((start, end, view.node, bus, "showed a status"))
     for start, end, node, bus, verb in acts:

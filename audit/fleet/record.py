@@ -122,6 +122,12 @@ class FleetRecord(Record):
     def may_be_cut_off(self, node, time):
         return bool(self.faults_between(node, time - LEASE_S, time)) or self.is_stormy(time, time)
 
+    def is_still_cut_off(self, node, bus, time):
+        """Whether this host has held the bus's lease, and may have been cut off ever since another gained it."""
+        gains = [gain for gain in self.gains[self.node_of[bus]] if gain[0] <= time]
+        lost = [time for (_, former), (time, _) in pairwise(gains) if former == node]
+        return bool(lost) and all(self.may_be_cut_off(node, moment) for moment in [*np.arange(lost[-1], time), time])
+
     def state(self, device, time):
         before = [change for change in self.history[device] if change["time"] <= time]
         return before[-1] if before else dict(p=None, q=None, cap=None)
