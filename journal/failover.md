@@ -221,7 +221,7 @@ did not model that wait when the figures above were measured. It has since it ru
 ### Seen and left alone
 
 - A standby hands a shard back only when every link of it is up and no session is under way. So one that cannot reach a neighbouring bus, or whose
-  disk is full, keeps the shard even after the home is repaired. Switching that standby off cures it. (Since then, a standby whose disk fails hands over at once, and the home forwards for one that is cut from a neighbour.)
+  disk is full, keeps the shard even after the home is repaired. Switching that standby off cures it. (That was K50. Since then, a standby whose disk fails hands over at once, and the home forwards for one that is cut from a neighbour: `a_standby_hands_back_although_...`.)
 - A host that gains a lease starts from its own disk and the pooled copies. A home that restarts with an empty disk
   before anybody has taken over therefore catches up from its neighbours, as it would without standbys.
 - Two running copies of one *host* would vote twice in its groups. The guarantees list this as an assumption.
