@@ -10,3 +10,7 @@ The centre then committed the session again, with other setpoints.
 **Cost.** A field in the recovery reply, which changes the wire.
 
 **Test.** `restarts::a_search_of_part_of_the_tree_does_not_let_the_centre_decide_again` in the simulator.
+
+**Left of K28: every disk lost before the time of issue.** With the client's clock 8 s ahead, a tree committed, lost all its disks 3 s later, got the forecast again, and committed other setpoints.
+To each bus that is a new fleet which started 4 s before its first forecast, and must commit it. Only sitting out every forecast of a blank tree's first 13 s would tell them apart, and that would fail ordinary first sessions.
+Test: `restarts::known_issue_a_tree_that_loses_every_disk_before_...`.

@@ -20,3 +20,4 @@ The rest must commit without it. So the two sides hold different sessions, and t
 **Tests.** `change_says_when_a_real_switch_may_be_closed` and `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`.
 
 **Cost.** Supply comes back later, by a reload and a release. A switch that is closed without the procedure, as by an automatic recloser, can still join two sessions: nothing tells the controllers of it.
+The model check shows what is left: `known_issue_a_switch_that_closes_by_itself_...`.

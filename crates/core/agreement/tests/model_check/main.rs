@@ -168,6 +168,13 @@ keeps_every_promise! {
     };
 }
 
+#[test]
+#[should_panic(expected = "Aligned")]
+fn known_issue_a_switch_that_closes_by_itself_joins_two_sessions() {
+    let scenario = Scenario { recloser: true, history: 1, deadline: true, ..Scenario::on(MOVED_BUS) };
+    assert_eq!(search(scenario), None);
+}
+
 finds_the_bug! {
     finds_unsynced_votes: UnsyncedWrites breaks Certified on PAIR { slow_disks: true };
     finds_reused_vote_numbers: ReusedVoteNumbers breaks Certified on PAIR { restarts: 1, lossy_disks: true };

@@ -48,7 +48,8 @@ pub fn broken_promise(scenario: &Scenario, world: &World) -> Option<Promise> {
 /// A line that has just been switched in counts once both its ends have caught up.
 fn is_aligned(scenario: &Scenario, world: &World) -> bool {
     let counts = |&(a, b): &(usize, usize)| {
-        scenario.networks[0].port(a, b).is_some()
+        scenario.recloser
+            || scenario.networks[0].port(a, b).is_some()
             || [a, b].iter().all(|&bus| world.buses[bus].agreement.is_caught_up())
     };
     let mut links = world.links(scenario).filter(counts);

@@ -17,6 +17,8 @@ pub struct Scenario {
     pub mistyped: bool,
     /// Whether the first two sessions are namesakes, as when a client reads its clock anew.
     pub namesakes: bool,
+    /// Whether a new line is closed without waiting for its ends, as by an automatic recloser.
+    pub recloser: bool,
     /// Whether a forecast reaches all the buses that lack it at once, which saves most of the orders.
     pub broadcast: bool,
     /// How often, in all, a solver moves to other setpoints.

@@ -182,3 +182,11 @@ fn a_commit_that_is_set_aside_does_not_look_passed_over() {
     ];
     assert_second_commit_is_not_disowned(&chain(4, 4), &faults);
 }
+
+#[test]
+#[should_panic(expected = "has two different setpoints")]
+fn known_issue_a_tree_that_loses_every_disk_before_a_commits_time_of_issue_commits_it_again() {
+    let early = script("session = 2; who = 'all'", "'wrong_issue_time', ahead_s = 8");
+    let wipe = script("session = 2; who = 'all'; after_s = 3; for_s = 1", "'kill', disk = 'empty'");
+    passed(&crate::sunny(12, 4, 3), &Options { links: Profile::Lan, ..with_script(&(early + &wipe)) });
+}
