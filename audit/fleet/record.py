@@ -125,7 +125,7 @@ class FleetRecord(Record):
     def is_still_cut_off(self, node, bus, time):
         """Whether this host has held the bus's lease, and may have been cut off ever since another gained it."""
         gains = [gain for gain in self.gains[self.node_of[bus]] if gain[0] <= time]
-        lost = [time for (_, former), (time, _) in pairwise(gains) if former == node]
+        lost = [gained for (_, former), (gained, _) in pairwise(gains) if former == node]
         return bool(lost) and all(self.may_be_cut_off(node, moment) for moment in [*np.arange(lost[-1], time), time])
 
     def state(self, device, time):
