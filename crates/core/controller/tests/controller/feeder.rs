@@ -133,6 +133,13 @@ impl Bus {
         if taken.as_ref().is_err_and(|why| why.awaits_clocks() || arrived.is_some() && is_early(why)) {
             self.early = Some((record.clone(), arrived.unwrap_or(now)));
         }
+        if arrived.is_none() && matches!(taken, Err(ForecastError::Undated)) {
+            assert_eq!(
+                self.controller.status(now).clock_error_s,
+                None,
+                "it knows the time, so it can date a forecast"
+            );
+        }
         if matches!(taken, Ok(()) | Err(ForecastError::Undated)) {
             let mut kept = self.forecasts();
             kept.keep(record, wall_clock(now, 0.0));
