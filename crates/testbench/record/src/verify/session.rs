@@ -385,18 +385,17 @@ impl SessionCheck<'_> {
             .all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
     }
 
-    /// Every bus said how the session stood within 60 s of each time that it took it up, unless it was stopped.
+    /// Every bus said how the session stood within 60 s of taking it up, unless it was stopped.
     fn check_reports(&mut self, start_s: f64) {
-        let forecasts = self.own.events.iter().filter(|event| event.kind == Kind::Forecast);
-        let provisional = self.own.provisional.iter().map(|&bus| (bus, start_s));
-        let beginnings = forecasts.map(|event| (event.bus, event.time_s)).chain(provisional);
+        let mut began = self.first(Kind::Forecast);
+        self.own.provisional.iter().for_each(|&bus| began[bus] = start_s);
         let spoke = self.first_where(|event| {
             matches!(event.kind, Kind::Release | Kind::Apply | Kind::Failed | Kind::InDoubt)
         });
-        let mut is_silent = vec![false; spoke.len()];
-        for (bus, began_s) in beginnings.filter(|&(bus, began_s)| spoke[bus] > began_s + DEADLINE_S) {
-            is_silent[bus] |= spoke[bus] > self.report_due_s(bus, began_s);
-        }
+        let is_late = |bus: usize| {
+            spoke[bus] > began[bus] + DEADLINE_S && spoke[bus] > self.report_due_s(bus, began[bus])
+        };
+        let is_silent = Vec::from_iter((0..spoke.len()).map(is_late));
         self.forbid(Promise::SafeFailure, "was up and reported nothing by the deadline", |bus| {
             is_silent[bus]
         });

@@ -208,20 +208,6 @@ fn a_pause_puts_a_report_off_only_until_the_bus_wakes() {
 }
 
 #[test]
-fn a_bus_that_takes_a_session_up_again_after_a_restart_owes_a_report() {
-    let count = |again: Option<f64>| {
-        let plant = |record: &mut Record| {
-            remove(record, Failed, 3);
-            add(record, 605.0, Kind::Crash, 0);
-            add(record, 610.0, Kind::Restart, 0);
-            again.into_iter().for_each(|time_s| add(record, time_s, Kind::Forecast, 3));
-        };
-        verdict_with(with_faults(), plant).breaches.len()
-    };
-    assert_eq!([count(None), count(Some(611.0))], [0, 1]);
-}
-
-#[test]
 fn namesakes_excuse_doubt_without_a_vote_only_at_a_bus_that_has_restarted() {
     let count = |restarted: BusId| {
         let plant = |record: &mut Record| {

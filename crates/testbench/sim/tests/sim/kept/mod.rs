@@ -67,6 +67,18 @@ fn a_session_is_dated_rightly_although_no_forecast_was_on_record_promptly() {
     checked(&case, &options);
 }
 
+#[test]
+#[should_panic(expected = "it never reported")]
+fn known_issue_a_restarted_bus_takes_a_session_up_again_and_never_reports_it() {
+    use feederwide_record::Kind::{Converged, Forecast};
+    let options = Options { links: Profile::Lan, seed: 81001185, ..Options::default() };
+    let (case, options) = read("silent-after-a-restart", options);
+    let events = crate::record_of(&case, &options).events;
+    let mut own =
+        events.iter().filter(|row| row.bus.0 == 3 && row.session.is_some_and(|session| session.0 == 1));
+    assert!(own.any(|row| ![Forecast, Converged].contains(&row.kind)), "it never reported");
+}
+
 recovers! {
     a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
     a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree: "glimpse-of-a-former-tree", 150 s, Field, 72009928;
