@@ -136,6 +136,7 @@ fn a_former_node_does_not_undo_its_replacement_s_release_in_the_rest_of_its_leas
     rig.run_session(1, ALL);
     let mut part: Value = serde_json::from_str(&rig.hosts[1].read("sites.json")).unwrap();
     part["sites"][0]["v_max_pu"] = 1.234.into();
+    part["revisions"]["1"] = 1.into();
     let former = rig.put_in_place(rig.hosts[1].copy(102), &route);
     rig.hosts[1].write("sites.json", &part.to_string());
     rig.hosts[1].start();
