@@ -103,22 +103,18 @@ fn each_commit_moves_one_step_despite_a_lost_answer_and_a_restart() {
 }
 
 #[test]
-fn one_that_does_not_move_voids_the_proof_and_stops_the_votes_until_it_is_seen_to_move() {
+fn one_that_does_not_move_voids_the_proof_and_is_then_solved_where_it_stands() {
     let rig = Rig::new();
     rig.controls.set_mood(0, "jammed");
     rig.controls.set_mood(1, "automatic");
     assert_eq!(rig.session(2), [[0, 1], [0, 0]]);
     assert_eq!(rig.host.bus(1)["proof_void"], "device 8 has not been found in position -1");
     assert_eq!(rig.host.bus(2)["devices"][0]["problem"], "it is not under remote control");
-    rig.host.give(3);
-    wait_until("its bus objects", || {
-        rig.host.bus(1)["reason"]
-            .as_str()
-            .is_some_and(|reason| reason.contains("has not shown its last step"))
-    });
-    assert_eq!(rig.host.bus(1)["applied"]["session"], 2);
+    assert_eq!(rig.session(3), [[0, 1], [0, 0]]);
+    let bus = rig.host.bus(1);
+    assert_eq!(bus["applied"]["positions"], json!({"8": 0}));
+    assert_eq!(bus["proof_void"], "device 8 has not shown a step, and may not be in position 0");
     rig.controls.set_mood(0, "raised-by-hand");
-    rig.host.wait_until_applied(3);
-    assert_eq!(rig.controls.ask::<Value>("look"), json!([[1, 1], [0, 0]]));
+    assert_eq!(rig.session(4), [[1, 1], [0, 0]]);
     rig.assert_proved_at(1);
 }

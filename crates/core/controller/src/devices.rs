@@ -191,6 +191,11 @@ impl Devices {
         }
     }
 
+    /// For each stepper, the position that it shows, if that is doubted.
+    pub fn doubts(&self) -> Vec<Option<Position>> {
+        self.steppers.iter().map(Steering::doubted_at).collect()
+    }
+
     pub fn left_out(&self) -> Vec<bool> {
         self.states.iter().map(|state| state.is_left_out).collect()
     }
@@ -395,7 +400,7 @@ mod tests {
         let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
         assert!(former.set_condition(0, DeviceCondition::Doubted(0)));
         devices.restore(&[], &[], &former.courses());
-        for (at, is_lost, ordered) in [(0, true, 0), (2, false, 1)] {
+        for (at, doubt, ordered) in [(0, Some(0), 0), (2, None, 1)] {
             devices.set_condition(0, DeviceCondition::Movable(at));
             devices.begin_session(5);
             let order = |position| Order::Apply {
@@ -405,7 +410,40 @@ mod tests {
             };
             let mut repeated = order(1);
             devices.spare_doubted(&mut repeated);
-            assert_eq!((devices.has_lost_stepper(), repeated), (is_lost, order(ordered)));
+            assert_eq!((devices.doubts(), repeated), (vec![doubt], order(ordered)));
         }
+    }
+
+    /// The session that follows must mend the commit that counted on the step.
+    #[test]
+    fn a_jammed_stepper_is_solved_where_it_shows_whatever_a_step_would_save() {
+        let mut devices = with_a_regulator();
+        devices.set_condition(0, DeviceCondition::Doubted(2));
+        for unproved in 0..5 {
+            devices.steppers[0].note_feasible(1e3, true);
+            devices.begin_session(unproved);
+            devices.set_condition(0, DeviceCondition::Movable(2));
+            assert!(devices.are_known() && !devices.has_lost_stepper());
+            assert_eq!(devices.steppers[0].position(), 2);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "is proved at")]
+    fn known_issue_a_frozen_indicator_is_believed() {
+        let mut devices = with_a_regulator();
+        devices.set_condition(0, DeviceCondition::Doubted(0));
+        assert!(devices.has_lost_stepper(), "after a step it is proved at 0");
+    }
+
+    #[test]
+    #[should_panic(expected = "gets another step")]
+    fn known_issue_a_bus_that_has_lost_its_disk_steps_a_doubted_stepper_again() {
+        let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
+        former.set_condition(0, DeviceCondition::Doubted(0));
+        devices.set_condition(0, DeviceCondition::Movable(0));
+        devices.steppers[0].note_feasible(1e3, true);
+        devices.begin_session(0);
+        assert_eq!(devices.steppers[0].position(), former.steppers[0].position(), "it gets another step");
     }
 }

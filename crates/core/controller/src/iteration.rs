@@ -24,7 +24,7 @@ use crate::scenarios::Scenarios;
 use crate::steppers::{Course, Steering};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
-use feederwide_model::{Fingerprint, Forecast, Instant, Port, SessionId, Site};
+use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
 use feederwide_solver::{Message, Method, Solver};
 use peer::IteratePeer;
 use serde::{Deserialize, Serialize};
@@ -460,6 +460,10 @@ impl Iteration {
 
     pub fn has_lost_stepper(&self) -> bool {
         self.devices.has_lost_stepper()
+    }
+
+    pub fn doubts(&self) -> Vec<Option<Position>> {
+        self.devices.doubts()
     }
 
     pub fn spare_doubted(&self, order: &mut crate::Order) {

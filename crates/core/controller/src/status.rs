@@ -175,6 +175,9 @@ pub struct Applied {
     /// Those of them that may keep another cap than they were proved with.
     #[serde(skip)]
     pub unsure_caps: Vec<DeviceId>,
+    /// The regulators and capacitors that may not stand where they show.
+    #[serde(skip)]
+    pub unsure_positions: Vec<DeviceId>,
     /// The position of each regulator and capacitor that the bus commands, by its number. That is text here,
     /// because serde cannot read a key as a number in a status that is flattened into another.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -44,7 +44,7 @@ pub(crate) struct Course {
     aim: Position,
     /// The sum of the derivatives since the aim last changed, each times a period.
     regret: f64,
-    /// Whether a step from there has not shown, so that it may stand elsewhere. Only a move that shows ends that.
+    /// Whether a step from there has not shown, so that it may stand elsewhere. It is left alone until a move shows.
     is_doubted: bool,
 }
 
@@ -114,9 +114,9 @@ impl Steering {
         self.course.is_doubted.then_some(self.course.found)
     }
 
-    /// Whether nobody knows where it stands.
+    /// Whether it does not even show where it stands.
     pub fn is_lost(&self) -> bool {
-        self.course.is_doubted || self.condition == Some(DeviceCondition::OutOfReach)
+        self.condition == Some(DeviceCondition::OutOfReach)
     }
 
     /// Whether it would move if the session were committed.

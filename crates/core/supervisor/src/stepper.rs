@@ -26,7 +26,7 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(30 * 60);
 const MOST_MISSES: u8 = 3;
 
 const DOUBTED: &str =
-    "it has not taken a step, or does not show it, so its position is unknown until it is seen to move";
+    "it has not taken a step, or does not show it, so it gets no other until it is seen to move";
 
 /// The time between readings while a step is under way.
 const WATCH: Duration = Duration::from_millis(500);

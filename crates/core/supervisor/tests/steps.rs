@@ -209,7 +209,7 @@ fn a_stepper_whose_step_does_not_show_gets_no_other_until_it_is_seen_to_move() {
 
 /// A step that gets no answer may never have arrived, so only its repeats tell anything of the indicator.
 #[test]
-fn a_frozen_indicator_is_not_believed() {
+fn a_frozen_indicator_is_doubted() {
     for (lost, steps) in [(0, 1), (1, 2), (9, 3)] {
         assert_eq!(with_frozen_indicator(lost)[0], (steps, DeviceCondition::Doubted(0)));
     }

@@ -153,6 +153,11 @@ fn deviation(applied: &Applied, status: &DeviceStatus) -> Option<String> {
         let is_moving = *state == DeviceState::Unconfirmed && problem.is_none() && applied.age_s < MOVING_S;
         (*position != Some(committed) && !is_moving)
             .then(|| format!("device {device} has not been found in position {committed}"))
+            .or_else(|| {
+                (applied.unsure_positions.contains(device)).then(|| {
+                    format!("device {device} has not shown a step, and may not be in position {committed}")
+                })
+            })
     } else if applied.left_out.contains(device) {
         (applied.unsure_caps.contains(device))
             .then(|| format!("device {device} is left out, and may keep another cap than the proof assumes"))

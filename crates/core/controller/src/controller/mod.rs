@@ -441,7 +441,7 @@ impl Controller {
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
             tree: self.voting.agreement.view(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),
-            applied: self.voting.applied(&self.site, &self.iteration.caps(), now),
+            applied: self.voting.applied(&self.site, &self.iteration, now),
             reason: agreed.reason.map(|reason| reason.to_string()),
             cause: agreed.reason.map(Into::into),
             clock_error_s: self.tree_wide.clock().error_s(),

@@ -17,7 +17,7 @@ pub(crate) enum Objection {
     #[error("some hosts drive their devices, and others have the driver \"advisory\"")]
     PartlyAdvisory,
     /// A proof holds only for the positions that it was made for.
-    #[error("it cannot read the position of a regulator or capacitor, or that has not shown its last step")]
+    #[error("it cannot read the position of a regulator or capacitor")]
     UnknownPosition,
     /// The end of its range may be all that it can do, or only what a setpoint would hold it to.
     #[error(

@@ -1,6 +1,7 @@
 //! Puts what the agreement says into the words of the record and of the status.
 
 use super::{Hindrance, Objection, Plan, Voting};
+use crate::iteration::Iteration;
 use crate::tree_wide::Parameter;
 use crate::{Applied, Cause, DeviceSetpoint, Event, EventKind, Exceeded, HoldUp, OtherCap};
 use feederwide_agreement as agreement;
@@ -85,9 +86,10 @@ impl Voting {
         })
     }
 
-    /// `caps_mw` is what is known now of the devices' caps.
-    pub fn applied(&self, site: &Site, caps_mw: &[Option<f64>], now: Instant) -> Option<Applied> {
+    /// The `iteration` has what is known now of the devices.
+    pub fn applied(&self, site: &Site, iteration: &Iteration, now: Instant) -> Option<Applied> {
         let (Commit { session, unproved, .. }, plan) = self.agreement.applying()?;
+        let (caps_mw, doubts) = (iteration.caps(), site.steppers().iter().zip(iteration.doubts()));
         let devices = || site.devices.iter().map(|device| device.id).zip(plan.setpoints.iter().copied());
         let steppers = site.steppers().iter().map(|stepper| stepper.id.to_string());
         let exceeded = plan.exceeded.iter().map(|one| Exceeded { limit: one.limit, excess: one.excess() });
@@ -96,6 +98,7 @@ impl Voting {
         let unsure = plan.other_caps.iter().filter(is_unsure).filter_map(|one| site.devices.get(one.device));
         Some(Applied {
             unsure_caps: unsure.map(|device| device.id).collect(),
+            unsure_positions: doubts.filter_map(|(stepper, at)| at.and(Some(stepper.id))).collect(),
             session: session.number(),
             issued_unix_ms: session.issued_ms(),
             age_s: (now - self.applied_at).as_secs_f64(),
