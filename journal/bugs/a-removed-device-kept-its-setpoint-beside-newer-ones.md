@@ -14,6 +14,7 @@ The first fix forgot the device with the next forecast, so a restart or a takeov
 The saved forecasts now also say in which session they lost a device, and each new supervisor waits until the bus has applied that session or a later one.
 
 An empty disk has no forecasts, so it forgot the device too. `change` now notes in `sites.json` when each bus last lost one, and a supervisor waits unless its bus has applied a session that was issued since.
+If the clock of whoever ran `change` was a day ahead, every takeover in that day then failed sessions. A time that lies ahead now counts only for an empty disk (`a_removal_that_was_dated_by_a_wrong_clock...`).
 
 **Cost.** With the default timers, the bus and its neighbours apply nothing new for 43.5 s after the change, and after every later start of that bus with an empty disk. A takeover from a silent host before the next commit fails sessions for as long as a holdover.
 

@@ -189,11 +189,14 @@ impl Forecasts {
 
     /// Whether the bus has had a device that `site` lacks, and may not have applied any session since. Its bundle
     /// says when it was last `shrunk_at`, and `commit` is its record in slot 0.
+    ///
+    /// That time is from another machine's clock. One that lies ahead of `wall` would have every start wait until then.
     pub fn tell_of_removed_device(
         &self,
         site: &Site,
         shrunk_at: Option<UnixTime>,
         commit: Option<&[u8]>,
+        wall: UnixTime,
     ) -> bool {
         let applied = match commit.and_then(|record| Records::of_bus(site.bus).open(Slot(0), record)) {
             Some(Record::Commit(commit)) => commit.applied,
@@ -201,7 +204,8 @@ impl Forecasts {
         };
         let mut named = self.newest_real().into_iter().flat_map(|kept| &kept.devices);
         applied < self.shrunk_in
-            || shrunk_at.is_some_and(|at| applied.issued() < at)
+            || shrunk_at
+                .is_some_and(|at| applied == SessionId(0) || (applied.issued() < at && at - HORIZON <= wall))
             || named.any(|&id| site.equipment().all(|own| own != id))
     }
 

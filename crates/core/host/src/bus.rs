@@ -100,11 +100,15 @@ impl Bus {
     }
 
     /// Starts a supervisor, if it needs one and has none.
-    pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, now: Instant) {
+    pub fn supervise(&mut self, settings: &Settings, epoch: Epoch, Now { instant: now, wall }: Now) {
         let site = &self.config.site;
         let commit = self.records.durable().get(&Slot(0));
-        let has_lost_device =
-            self.held.tell_of_removed_device(site, self.config.shrunk_at, commit.map(|record| &record[..]));
+        let has_lost_device = self.held.tell_of_removed_device(
+            site,
+            self.config.shrunk_at,
+            commit.map(|record| &record[..]),
+            wall,
+        );
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
         if let Some(timing) = settings.devices.filter(|_| is_needed) {
             let steppers = Vec::from_iter(site.steppers().iter().map(|stepper| stepper.id));

@@ -120,7 +120,7 @@ impl<T: Tap> Host<T> {
         let bus = &mut self.buses[place];
         let Some(epoch) = self.shards[bus.shard].epoch().filter(|_| bus.running.is_none()) else { return };
         bus.since.get_or_insert(now.instant);
-        bus.supervise(&self.settings, epoch, now.instant);
+        bus.supervise(&self.settings, epoch, now);
         self.schedule.mark(Task::Supervisor(place));
         let must_wait = match self.shards[bus.shard].guard {
             Guard::Standbys => bus.records.has_pending(),

@@ -6,7 +6,7 @@ use feederwide_controller::{Cause, Phase, Slot};
 use feederwide_failover::{Action, Failover};
 use feederwide_grid::Case;
 use feederwide_host::Config;
-use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session};
+use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session, UnixTime};
 use fleet::Fleet;
 use std::ops::Range;
 use std::time::Duration;
@@ -550,6 +550,24 @@ fn a_tree_commits_after_a_bus_has_come_back_on_its_neighbours_host() {
     fleet.run_for(30);
     fleet.run_session(2);
     assert_eq!(fleet.held(0..4), [Some(2)]);
+}
+
+#[test]
+fn a_removal_that_was_dated_by_a_wrong_clock_is_waited_out_and_then_forgotten() {
+    for ahead_s in [-86_400.0, 86_400.0] {
+        let mut fleet = remove_a_battery(true);
+        fleet.shrunk_at.insert(BusId(2), UnixTime::from_secs_f64(fleet.began_unix_s + ahead_s));
+        (0..3).for_each(|machine| fleet.reload(machine, fleet.config(machine, true)));
+        fleet.machines[1].disk.clear();
+        fleet.start(1);
+        fleet.run_for(1);
+        fleet.run_session(2);
+        fleet.run_for(600);
+        fleet.run_session(3);
+        fleet.kill(1);
+        fleet.run_session(4);
+        assert_eq!(fleet.held([0, 1, 3]), [Some(4)], "{ahead_s}");
+    }
 }
 
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
