@@ -31,6 +31,9 @@ One interval for all such devices would have been simpler, but its errors spoil 
 | 2 | 8 | 3 | 4 |
 | 4 | 4 | 0 | 0 |
 
-With curves, the difference must also leave every inverter in its dead band. A cap from an earlier case is not covered, if the bus forgot it before the device got the new one, so the status keeps its `proof_void` (`known_issue_a_lost_inverter_may_keep_a_lower_cap...`).
+With curves, the difference must also leave every inverter in its dead band.
+
+**A cap from an earlier case** was still not covered, if the bus had forgotten it before the device got the new one. `change` now notes each in `sites.json`, and the limits are proved for those too
+(`a_lost_inverter_may_keep_a_lower_cap_that_only...` and `bundles_remember_each_cap...`). The status keeps its `proof_void`, since someone else may have set a cap.
 
 **Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, as are `a_lost_inverter_whose_cap_is_unknown...` and `verify_does_not_take_the_votes_word_for_a_cap`. `a_limit_that_any_shortfall_breaks_is_refused` and `whatever_is_certified_keeps_the_limits_if_devices_fall_short` for the certificate, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.

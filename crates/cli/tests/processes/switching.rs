@@ -347,3 +347,20 @@ fn bundles_remember_which_buses_have_lost_a_device() {
         }
     }
 }
+
+#[test]
+fn bundles_remember_each_cap_that_a_device_has_had() {
+    let (bench, hosts) = two_feeders("--failover");
+    bench.edit("case/forecast.csv", |text| text.replace(",11,11,0,,-40,40", ",11,11,40,,0,40"));
+    for (cap_kw, earlier) in [("10", "null"), ("20", "[0.01]"), ("", "[0.01,0.02]"), ("10", "[0.02]")] {
+        let header = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw\n";
+        let rows = (1..24).step_by(2).map(|bus| match bus {
+            11 => format!("11,11,solar,50,,75,800,100,{cap_kw}\n"),
+            _ => format!("{bus},{bus},battery,50,,75,800,100,\n"),
+        });
+        bench.write("case/devices.csv", &(header.to_owned() + &String::from_iter(rows)));
+        change(&bench, &hosts, "");
+        let part: Value = serde_json::from_str(&hosts[3].read("sites.json")).unwrap();
+        assert_eq!(part["earlier_caps"]["11"].to_string(), earlier);
+    }
+}

@@ -9,7 +9,7 @@
 //! revert timer runs while the tree solves. A device that is left out stays so until the next forecast.
 //!
 //! Only a host can put the case's cap into a device. So the fallback has the cap that was last read back. If none is known,
-//! the session is solved without one, and the limits are proved with the case's too.
+//! the session is solved without one, and the limits are proved with the case's too, and with each that it had before.
 //!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
 //!
@@ -115,6 +115,8 @@ impl Driving {
 pub(crate) struct Devices {
     states: Vec<State>,
     pub steppers: Vec<Steering>,
+    /// The caps that earlier cases gave the devices in these places.
+    pub earlier_caps: Vec<(usize, f64)>,
     needs_probe: bool,
 }
 
@@ -139,7 +141,7 @@ pub(crate) struct Problem {
     /// The ranges for the solver.
     pub narrowed: Vec<DeviceRange>,
     pub other_caps: Vec<OtherCap>,
-    /// For each of those whose cap is unknown, its place and how much less it injects if it keeps the case's.
+    /// For each of those whose cap is unknown, its place and how much less it injects under each lower cap that it may keep.
     pub shortfalls: Vec<(usize, Power)>,
     /// Whether nobody knows what some device that is left out does. No proof is then worth anything.
     pub has_unknown_fallback: bool,
@@ -152,6 +154,7 @@ impl Devices {
         Self {
             states: vec![State::default(); site.devices.len()],
             steppers: Steering::of(site),
+            earlier_caps: Vec::new(),
             needs_probe: false,
         }
     }
@@ -270,11 +273,13 @@ impl Devices {
                 Some((resolution, (device, range), resolution.narrow(&device, range)?))
             });
             let as_seen = Device { fallback_mw: state.cap_mw, ..*device };
-            let (seen, meant) = (as_seen.fallback(*range), device.fallback(*range));
-            let difference = Power { p: seen.p - meant.p, q: seen.q - meant.q };
-            if usable.is_none() && difference.p.abs() > tolerance::DEVICE_MW {
-                shortfalls.extend(state.cap_mw.is_none().then_some((resolutions.len(), difference)));
-                other_caps.push(OtherCap { device: resolutions.len(), cap_mw: state.cap_mw });
+            let (place, before) = (resolutions.len(), shortfalls.len());
+            if usable.is_none() && state.cap_mw.is_none() {
+                shortfalls.extend(self.shortfalls(place, device, *range).map(|less| (place, less)));
+            }
+            let difference = as_seen.fallback(*range).p - device.fallback(*range).p;
+            if shortfalls.len() > before || (usable.is_none() && difference.abs() > tolerance::DEVICE_MW) {
+                other_caps.push(OtherCap { device: place, cap_mw: state.cap_mw });
                 *device = as_seen;
             }
             has_unknown_fallback |= usable.is_none() && !device.has_sure_fallback(*range);
@@ -283,6 +288,19 @@ impl Devices {
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
         Problem { site, forecast, narrowed, other_caps, shortfalls, has_unknown_fallback, resolutions }
+    }
+
+    /// The steps from all its sun down through each cap that any case has given the device in this `place`.
+    fn shortfalls(&self, place: usize, device: &Device, range: DeviceRange) -> impl Iterator<Item = Power> {
+        let earlier =
+            self.earlier_caps.iter().filter(|(of, _)| *of == place).map(|&(_, cap_mw)| Some(cap_mw));
+        let caps = earlier.chain([device.fallback_mw, None]);
+        let mut levels =
+            Vec::from_iter(caps.map(|fallback_mw| Device { fallback_mw, ..*device }.fallback(range)));
+        levels.sort_by(|a, b| b.p.total_cmp(&a.p));
+        levels.dedup_by(|lower, higher| higher.p - lower.p <= tolerance::DEVICE_MW);
+        (1..levels.len())
+            .map(move |at| Power { p: levels[at - 1].p - levels[at].p, q: levels[at - 1].q - levels[at].q })
     }
 }
 
@@ -391,7 +409,12 @@ mod tests {
         let (id, kind, connection) = (DeviceId(0), StepperKind::Regulator, Connection::Wye);
         let stepper =
             Stepper { id, kind, connection, step: 0.01, lowest: -4, highest: 4, position: 0, wear: 0.0 };
-        Devices { states: Vec::new(), steppers: vec![Steering::new(stepper)], needs_probe: false }
+        Devices {
+            states: Vec::new(),
+            steppers: vec![Steering::new(stepper)],
+            earlier_caps: Vec::new(),
+            needs_probe: false,
+        }
     }
 
     /// A new supervisor knows of no step, and believes what it reads.

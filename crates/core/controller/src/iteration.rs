@@ -206,6 +206,11 @@ impl Iteration {
         is_news && self.forecast.is_some()
     }
 
+    pub fn add_earlier_cap(&mut self, site: &Site, device: usize, cap_mw: f64) {
+        self.devices.earlier_caps.push((device, cap_mw));
+        self.pose_again(site);
+    }
+
     /// For each device, the most that it injects without a setpoint, if that is known.
     pub fn caps(&self) -> Vec<Option<f64>> {
         self.devices.caps()

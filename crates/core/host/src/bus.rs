@@ -143,6 +143,10 @@ impl Bus {
             tap.boot(&self.config.site, saved, |saved| Controller::boot(config, saved, entropy, since));
         controller.refuse_below(&self.followed);
         self.void.into_iter().for_each(|session| controller.set_void(session));
+        for (position, device) in self.config.site.devices.iter().enumerate() {
+            let earlier = self.config.earlier_caps.iter().filter(|(id, _)| *id == device.id);
+            earlier.for_each(|&(_, cap_mw)| controller.on_earlier_cap(position, cap_mw));
+        }
         for (id, cap_mw) in std::mem::take(&mut self.former_caps) {
             if let Some(position) = self.config.site.devices.iter().position(|device| device.id == id) {
                 controller.on_device_cap(now.instant, position, Some(cap_mw));

@@ -6,7 +6,7 @@ use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
 use feederwide_controller::{ClockId, LinkKeys, Method};
 use feederwide_failover::{Failover, Group};
-use feederwide_model::{BusId, DeviceTiming, HostId, Policy, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// All that a host is told when it is provisioned.
@@ -50,6 +50,8 @@ pub struct BusConfig {
     pub home: HostId,
     /// When a change last took a device from it. An empty or old disk cannot tell that.
     pub shrunk_at: Option<UnixTime>,
+    /// The caps that earlier cases gave its devices. One that was out of reach at the change may still keep them.
+    pub earlier_caps: Vec<(DeviceId, f64)>,
 }
 
 impl<T: Tap> Host<T> {

@@ -144,6 +144,7 @@ impl<'a> Placement<'a> {
                 keys,
                 home: self.home_of(bus),
                 shrunk_at: None,
+                earlier_caps: options.earlier_caps.clone(),
             }
         };
         let groups = plan.groups.clone();

@@ -265,6 +265,11 @@ impl Controller {
         }
     }
 
+    /// Takes a cap that an earlier case gave a device, which may keep that for as long as its own is unknown.
+    pub fn on_earlier_cap(&mut self, device: usize, cap_mw: f64) {
+        self.iteration.add_earlier_cap(&self.site, device, cap_mw);
+    }
+
     /// The [caps](Self::on_device_cap) that it knows.
     pub fn device_caps(&self) -> impl Iterator<Item = (DeviceId, f64)> {
         let caps = self.site.devices.iter().zip(self.iteration.caps());

@@ -24,7 +24,7 @@ use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
 use feederwide_controller::{ClockId, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
-use feederwide_model::{BusId, DeviceTiming, HostId, Site, UnixTime};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -77,6 +77,9 @@ pub struct Part {
     /// For each of its buses that a change has taken a device from, when that last was.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
+    /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
 }
 
 /// Shared keys, by own bus and then by neighbour, or likewise for hosts.
@@ -232,6 +235,10 @@ impl Bundle {
                 keys: self.keys.of_site(site)?,
                 home: shard_of[&site.bus],
                 shrunk_at: self.part.shrunk_at.get(&site.bus).copied(),
+                earlier_caps: (site.devices.iter())
+                    .filter_map(|device| self.part.earlier_caps.get_key_value(&device.id))
+                    .flat_map(|(&id, caps)| caps.iter().map(move |&cap_mw| (id, cap_mw)))
+                    .collect(),
             })
         };
         let buses = self.part.sites.iter().map(bus).collect::<Result<_, _>>()?;

@@ -6,7 +6,7 @@ use crate::{
 };
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, generate};
-use feederwide_model::{Capability, Charge, Resolution};
+use feederwide_model::{Capability, Charge, DeviceId, Resolution};
 use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
 use feederwide_sim::{Bug, DeviceOptions, Finding, Options, trial};
@@ -194,12 +194,18 @@ fn a_lost_inverter_whose_cap_is_unknown_does_not_give_less_than_was_proved() {
 
 /// The case now gives the inverter a cap of 49 kW, and the record is judged as if it still kept its former 10.
 #[test]
-#[should_panic(expected = "under the case's caps")]
-fn known_issue_a_lost_inverter_may_keep_a_lower_cap_that_its_bus_has_forgotten() {
+fn a_lost_inverter_may_keep_a_lower_cap_that_only_its_bundle_remembers() {
     let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
     let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
-    let record = record_of(&former.clone().with_solar_fallback(0.049), &losing_it_and_restarting("empty"));
-    assert_eq!(breaches(&former, &record), []);
+    let options = Options { earlier_caps: vec![(DeviceId(0), 0.01)], ..losing_it_and_restarting("empty") };
+    let uncapped =
+        former.clone().with_each_bus(|spec| spec.devices.iter_mut().for_each(|one| one.fallback_mw = None));
+    for case in [former.clone().with_solar_fallback(0.049), uncapped] {
+        let record = record_of(&case, &options);
+        assert!(record.setpoints.iter().all(|row| row.session.0 != 3));
+        let breaches = breaches(&former, &record);
+        assert!(breaches.iter().all(|one| !one.detail.contains("under the case's caps")), "{breaches:?}");
+    }
 }
 
 /// The setpoints suit all the sun, and the record is made to say that the votes assumed no cap.

@@ -139,6 +139,7 @@ impl Fleet {
             keys: vec![key; sites[bus].neighbours.len()],
             home: home(bus),
             shrunk_at: self.shrunk_at.get(&sites[bus].bus).copied(),
+            earlier_caps: Vec::new(),
         });
         let peers = groups.iter().flat_map(Group::members).filter(|&peer| peer != host);
         let settings = Settings {
