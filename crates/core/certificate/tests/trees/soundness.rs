@@ -5,7 +5,7 @@ use crate::{for_seeds, random};
 use feederwide_certificate::{Certificate, LATE, Obstacle};
 use feederwide_grid::{Case, Conditions, Network};
 use feederwide_model::{
-    Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Power, Reach, tolerance,
+    ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Estimate, Limit, Policy, Power, Reach, tolerance,
 };
 use rand::Rng;
 
@@ -97,6 +97,44 @@ fn a_limit_that_any_shortfall_breaks_is_refused() {
         proved
     });
     assert!(refusals > 5000, "{refusals}");
+}
+
+/// With wrong estimates, several shortfalls of one device, and curves, whose dead bands must hold too.
+#[test]
+fn every_mixture_of_shortfalls_keeps_what_was_proved() {
+    let audits = for_seeds(1500, |dice| {
+        let mut tree = random::tree(dice, 12);
+        let (devices, mut outcomes) = (tree.case.network().devices().to_vec(), vec![tree.setpoints.clone()]);
+        tree.shortfalls = vec![Vec::new(); tree.estimates.len()];
+        for _ in 0..dice.random_range(1..=5) * usize::from(!devices.is_empty()) {
+            let index = dice.random_range(0..devices.len());
+            let (bus, device) = devices[index];
+            let p = device.s_max_mva * random::log_uniform(dice, 1e-3, 1.0);
+            let q = p * device.q_per_p.unwrap_or(0.0);
+            tree.shortfalls[bus].push((index - tree.case.network().devices_at(bus).start, Power { p, q }));
+            let mut short = outcomes.clone();
+            short.iter_mut().for_each(|all| all[index] = Power { p: all[index].p - p, q: all[index].q - q });
+            outcomes.extend(short);
+        }
+        for bus in tree.buses().filter(|_| dice.random_bool(0.2)) {
+            tree.edit(bus, |spec| spec.devices.iter_mut().for_each(|one| one.control = ControlMode::Curve));
+        }
+        let share = random::log_uniform(dice, 0.001, 1.0);
+        tree.blur_flows(dice, share);
+        if tree.buses().all(|centre| tree.bound_cost(centre).is_err()) {
+            return 0;
+        }
+        for injected in &outcomes {
+            let (truth, state) =
+                (tree.problem().assess(injected), tree.problem().power_flow(injected).unwrap());
+            assert!(truth.worst_excess < TOO_MUCH, "{truth:?}");
+            for bus in tree.buses().skip(1).filter(|&bus| tree.case.sites()[bus].has_curves()) {
+                assert!((state.v[bus].sqrt() - tree.voltage(bus)).abs() < 0.7501 * tolerance::CURVE_PU);
+            }
+        }
+        outcomes.len() - 1
+    });
+    assert!(audits > 2000, "{audits}");
 }
 
 #[test]

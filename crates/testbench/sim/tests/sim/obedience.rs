@@ -208,6 +208,24 @@ fn a_lost_inverter_may_keep_a_lower_cap_that_only_its_bundle_remembers() {
     }
 }
 
+/// No limit is near, but the cap would move the other inverter out of its dead band.
+#[test]
+#[should_panic(expected = "a safe session fails")]
+fn known_issue_an_unknown_cap_beside_a_curve_fails_a_safe_session() {
+    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu
+                 0,,,,,1,1
+                 1,0,0.2,0.1,,0.9,1.1
+                 2,1,0.1,0.05,,0.9,1.1";
+    let devices = SOLAR_AND_BATTERY.replace("1,2,battery,40,,55", "1,1,solar,40,,-15");
+    let case = small_case(Some(buses), &devices, "1,,30,10,,\n2,0,50,,0,50\n1,1,20,,0,20");
+    let ending = |case: Case| {
+        let trial = trial(&case.with_solar_fallback(0.01), &losing_it_and_restarting("empty")).unwrap();
+        trial.summary.sessions[2].outcome
+    };
+    assert_eq!(ending(case.clone()), Applied);
+    assert_eq!(ending(case.with_curves()), Applied, "a safe session fails");
+}
+
 /// The setpoints suit all the sun, and the record is made to say that the votes assumed no cap.
 #[test]
 fn verify_does_not_take_the_votes_word_for_a_cap() {
