@@ -31,7 +31,9 @@ One interval for all such devices would have been simpler, but its errors spoil 
 | 2 | 8 | 3 | 4 |
 | 4 | 4 | 0 | 0 |
 
-With curves, the difference must also leave every inverter in its dead band.
+With curves, the difference must also leave every inverter in its dead band, so safe sessions fail (`known_issue_an_unknown_cap_beside_a_curve...`).
+A restart with an intact disk or a takeover keeps the cap, and at night it makes no difference. With four lost, all 24 sessions were applied after such restarts, and at night.
+`every_mixture_of_shortfalls...`, run on 100,000 trees with up to five such devices, checked 475,487 outcomes against the exact power flow and found none wrong.
 
 **A cap from an earlier case** was still not covered, if the bus had forgotten it before the device got the new one. `change` now notes each in `sites.json`, and the limits are proved for those too
 (`a_lost_inverter_may_keep_a_lower_cap_that_only...` and `bundles_remember_each_cap...`). The status keeps its `proof_void`, since someone else may have set a cap.
