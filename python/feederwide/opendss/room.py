@@ -34,8 +34,8 @@ DIGITS = 4
 BATCHES, SMALL_PU = 20, 0.003
 # A load that is struck off withstands this multiple of the push, which differs a little in other states.
 MARGIN = 1.05
-# The room is also for all loads being this share above their peaks, and for any one bus's being the second share more, as far as it stays this narrow.
-HEADROOMS, NARROW_PU = (0.05, 0.45), 0.012
+# The room is also for all loads being the first share above their peaks, and up to the second as far as it stays this narrow.
+HEADROOMS, NARROW_PU = (0.05, 0.5), 0.012
 # A load's current grows as its voltage falls.
 CURRENT_MARGIN = 1.15
 
@@ -50,7 +50,7 @@ def leave_room(case, tree, customers, drawn, mismatches):
     try:
         ends, push = dict(list(jumps.groupby("end"))), partial(pushed_out, case, tree, voltages := flow_of(case))
         widest = pd.DataFrame({end: push(own) for end, own in ends.items()})
-        headroom = np.minimum(NARROW_PU / widest.max(axis=1) - 1, HEADROOMS[0] + HEADROOMS[1] * greatest_parts(tree, jumps)).clip(lower=HEADROOMS[0]).round(3)
+        headroom = (NARROW_PU / widest.max(axis=1) - 1).clip(*HEADROOMS).round(3)
         rooms = {LIMITS[end]: room_for(own, push, widest[end], headroom * widest[end]) for end, own in ends.items()}
         notes = lower_ratings(case, tree, voltages, jumps[jumps["gap"] < -VOLTAGE_TOLERANCE_PU], mismatches)
     except NoPowerFlow:
@@ -105,19 +105,6 @@ def room_for(jumps, push, pushes, headroom):
             return min(choices, key=lambda rooms: (rooms.max().round(DIGITS), rooms.sum()))
         struck = np.maximum(struck, next_off.groupby(jumps["bus"]).max().reindex(struck.index, fill_value=0))
         pushes = push(jumps := jumps.drop(next_off.index))
-
-
-def greatest_parts(tree, jumps):
-    """Roughly, the greatest share of each bus's push that the loads of one bus make."""
-    total = kva_at_buses(jumps).reindex(range(len(tree) + 1), fill_value=0).to_numpy(copy=True)
-    greatest, parents = total.copy(), {bus.number: bus.branch.parent.number if bus.branch else 0 for bus in tree}
-    for bus, parent in reversed(parents.items()):
-        total[parent], greatest[parent] = total[parent] + total[bus], max(greatest[parent], greatest[bus])
-    pushes = {0: np.full(2, 1e-30)}
-    for bus in tree:
-        impedance = abs(bus.branch.impedance).max() if bus.branch else 1e-9
-        pushes[bus.number] = pushes[parents[bus.number]] + impedance * np.array([greatest[bus.number], total[bus.number]])
-    return pd.Series({bus.number: np.divide(*pushes[bus.number]) for bus in tree})
 
 
 def lower_ratings(case, tree, voltages, jumps, mismatches):
