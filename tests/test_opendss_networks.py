@@ -1,6 +1,10 @@
 """Windings, neutrals and phases as public feeders have them. Each circuit is imported, controlled, and judged in OpenDSS."""
 
-from contextlib import nullcontext
+import json
+import random
+import time
+from contextlib import closing, nullcontext, suppress
+from http.client import HTTPConnection
 
 import pandas as pd
 import pytest
@@ -214,13 +218,70 @@ def test_a_forecast_whose_loads_could_jump_further_than_the_limits_allow_for_is_
         case.provisional = None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the publisher has no lines, and a node has not the whole forecast")
-def test_known_issue_publish_refuses_loads_that_could_jump_further(circuit, command, tmp_path, capfd):
-    (case := from_opendss(town_with_a_jump(circuit))).write(tmp_path / "case")
+def test_a_narrow_room_also_holds_for_loads_that_are_a_third_heavier(circuit):
+    towns = [f"new load.t{at} bus1=t{at} kv=12.47 kw=50 kvar=200 model=4 cvrwatts=0.8 cvrvars=4" for at in range(6)]
+    spurs = [f"new line.t{at} bus1=a bus2=t{at} r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0" for at in range(6)]
+    master = town_with_a_jump(circuit, "disable load.town", *spurs, *towns, "edit generator.farm kw=4000 kva=4000")
+    case = from_opendss(master, curves_and_margins=False, energy_price=2000.0)
+    case.forecast.loc[case.forecast["device"].isna(), ["p_kw", "q_kvar"]] *= 1.35
+    assert highest_after_a_swell(case, master, "batchedit load.t.* kw=67.5 kvar=270") < 1.051
+
+
+PUBLISH = "publish bundles rows.csv --session 1 --energy-price 80 --loss-price 50 --broker broker --wait-s 0".split()
+
+
+def test_publish_refuses_loads_that_could_jump_further(circuit, command, tmp_path, capfd):
+    shed = "new line.shed bus1=a bus2=b r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0\nnew load.shed bus1=b kv=12.47 kw=3 kvar=3 model=4 cvrvars=4"
+    (case := from_opendss(town_with_a_jump(circuit, shed))).write(tmp_path / "case")
+    from_opendss(town_with_a_jump(circuit)).write(tmp_path / "other")
     command("provision", "case", "--out", "bundles", "--broker", "127.0.0.1:1", cwd=tmp_path)
-    case.forecast.assign(q_kvar=2 * case.forecast["q_kvar"]).to_csv(tmp_path / "heavy.csv", index=False)
-    command(*"publish bundles heavy.csv --session 1 --energy-price 80 --loss-price 50 --broker broker --wait-s 0".split(), check=False, cwd=tmp_path)
-    assert "jump_of_kva" in capfd.readouterr().err
+
+    def refusal(bus, factor, *options):
+        rows = case.forecast.copy()
+        rows.loc[rows["bus"] == bus, "q_kvar"] *= factor
+        rows.to_csv(tmp_path / "rows.csv", index=False)
+        said = command(*PUBLISH, *options, check=False, cwd=tmp_path)
+        error = capfd.readouterr().err
+        return "" if "is issued" in said else error
+
+    assert not refusal(2, 1.05) and not refusal(3, 3, "--case", "case")
+    assert "jump_of_kva" in refusal(2, 2) and "Give --case" in refusal(3, 3)
+    assert "jump_of_kva, as at bus 2" in refusal(2, 2, "--case", "case")
+    assert "not the case" in refusal(3, 3, "--case", "other")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="more headroom would narrow the band until nothing fits")
+def test_known_issue_a_wide_room_takes_loads_that_are_a_fifth_heavier(circuit):
+    case = from_opendss(town_with_a_jump(circuit))
+    case.forecast["q_kvar"] *= 1.2
+    case.check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no bundle holds the peaks, so no node can check them")
+def test_known_issue_a_node_refuses_loads_that_could_jump_further(circuit, command, program, start, tmp_path):
+    from_opendss(town_with_a_jump(circuit)).write(tmp_path / "case")
+    (tmp_path / "hosts.txt").write_text(address := f"127.{random.randrange(201, 250)}.1.1:{random.randrange(10_000, 30_000)}")
+    command("provision", "case", "--hosts", "hosts.txt", "--whole-network", "--out", "bundles", cwd=tmp_path)
+    start(program, "node", bundle := tmp_path / "bundles" / address.replace(":", "-"))
+    body = json.loads((bundle / "forecasts.jsonl").read_text())
+    body["rows"] = [row | {"q_kvar": 2 * row["q_kvar"]} if "q_kvar" in row else row for row in body["rows"]]
+    headers = {"Authorization": f"Bearer {(bundle / 'token').read_text().strip()}", "Content-Type": "application/json"}
+    for _ in range(600):
+        with suppress(OSError), closing(HTTPConnection(address, timeout=60)) as node:
+            node.request("POST", "/v1/forecasts", json.dumps(body | {"issued_unix_s": time.time()}), headers)
+            assert b"jump_of_kva" in node.getresponse().read()
+            return
+        time.sleep(0.1)
+    raise TimeoutError("the node did not start")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither the roster nor a bundle says which batteries have a capacity")
+def test_known_issue_publish_refuses_a_battery_without_a_reading(circuit, command, tmp_path):
+    case = from_opendss(circuit("new storage.depot bus1=a kv=12.47 kva=100 kwrated=100 kwhrated=10 %stored=50 %idlingkw=0"))
+    case.write(tmp_path / "case")
+    command("provision", "case", "--out", "bundles", "--broker", "127.0.0.1:1", cwd=tmp_path)
+    case.forecast.to_csv(tmp_path / "rows.csv", index=False)
+    assert "is issued" not in command(*PUBLISH, check=False, cwd=tmp_path)
 
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):

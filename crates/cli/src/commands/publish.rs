@@ -1,15 +1,16 @@
 //! `feederwide publish`
 
 use crate::exit::{Exit, bad_input};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use feederwide_client::{Client, Transport};
 use feederwide_grid::planning::HighSun;
-use feederwide_model::{DeviceRange, Session};
+use feederwide_grid::{Case, size_of_load};
+use feederwide_model::{BusId, DeviceRange, KW_PER_MW, Power, Session};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Row, Submission};
 use feederwide_provision::PublisherLogin;
 use feederwide_publish::{Batch, Fleet, Outcome, clients_of, histories, over_http, through_broker};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -35,6 +36,9 @@ pub struct Args {
     /// A table for the next session, which a host falls back on if the real one does not reach it.
     #[arg(long, value_name = "TABLE")]
     provisional: Option<PathBuf>,
+    /// The fleet's case, if that is from OpenDSS and some loads are well above their imported peaks.
+    #[arg(long, value_name = "DIR")]
+    case: Option<PathBuf>,
     /// Take the table's sun to be that of a clear sky, and plan each plant for its highest share of that in these readings.
     #[arg(long, value_name = "TABLE")]
     readings: Vec<PathBuf>,
@@ -101,11 +105,11 @@ impl Args {
             trees: None,
             buses: None,
         };
-        let mut tables = vec![Self::read(fleet, &self.table, &heading)?];
+        let mut tables = vec![self.read(fleet, &self.table, &heading)?];
         if let Some(path) = &self.provisional {
             let session = Session(self.session.saturating_add(1));
             let next = Heading { session, energy_price: None, loss_price: None, ..heading };
-            tables.push(Self::read(fleet, path, &next)?);
+            tables.push(self.read(fleet, path, &next)?);
         }
         if self.history || !self.readings.is_empty() {
             self.plan_for_high_sun(fleet, clients, &mut tables[0].rows)?;
@@ -144,13 +148,39 @@ impl Args {
         Ok(say!("{} solar plants are planned from their readings.", planned.len())?)
     }
 
-    fn read(fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {
+    fn read(&self, fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {
         let read = || -> Result<_> {
             let whole = Submission::from_csv(heading, &fs::read(table)?)?;
             fleet.check(&whole)?;
             Ok(whole)
         };
-        read().with_context(|| table.display().to_string())
+        let whole = read().with_context(|| table.display().to_string())?;
+        self.check_jumps(&fleet.allowed_mva, table, &whole)?;
+        Ok(whole)
+    }
+
+    /// The roster has no lines, so only the case can tell whether lighter loads make up for one that is above its `allowed`.
+    fn check_jumps(&self, allowed: &BTreeMap<BusId, f64>, table: &Path, whole: &Submission) -> Result<()> {
+        let mut sizes = BTreeMap::<_, f64>::new();
+        for row in whole.rows.iter().filter(|row| row.device.is_none()) {
+            let kva = size_of_load(Power { p: row.p_kw, q: row.q_kvar.unwrap_or(0.0) });
+            *sizes.entry(row.bus).or_default() += kva / KW_PER_MW;
+        }
+        let mva = |bus| sizes.get(&bus).copied().unwrap_or(0.0);
+        let Some((bus, most)) = allowed.iter().find(|&(&bus, &most)| mva(bus) > most) else { return Ok(()) };
+        let folder = self.case.as_ref().with_context(|| {
+            format!(
+                "{}: the loads at bus {bus} are above {:.1} kVA, and so far above their jump_of_kva that the limits may not allow \
+                 for their jumps in OpenDSS. Give --case to have that worked out, or import again with these loads",
+                table.display(),
+                KW_PER_MW * most
+            )
+        })?;
+        let case = Case::read_without_sessions(folder)?;
+        let own = case.surely_allowed_mva();
+        let is_same = |(bus, most): (&BusId, &f64)| own.get(bus).is_some_and(|own| (own - most).abs() < 1e-9);
+        ensure!(allowed.iter().all(is_same), "{} is not the case that the roster is for", folder.display());
+        Ok(case.check_jumps_of(table, whole.session, mva)?)
     }
 }
 

@@ -31,6 +31,9 @@ pub struct Roster {
     pub buses: Vec<RowsWanted>,
     /// The other buses. Nobody wants their rows.
     pub unsupplied: BTreeSet<BusId>,
+    /// In a case from OpenDSS, the loads up to which its limits surely allow for their jumps.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub allowed_mva: BTreeMap<BusId, f64>,
 }
 
 /// A host, as far as a publisher knows it.
@@ -82,7 +85,8 @@ impl Division<'_> {
         buses.sort_by_key(|wanted| wanted.bus);
         let hosts = (0..self.hosts.len()).map(|host| self.recipient(host)).collect();
         let unsupplied = self.case.unsupplied().clone();
-        files::write_json(&dir.join(ROSTER_FILE), &Roster { hosts, buses, unsupplied }, PUBLIC)?;
+        let roster = Roster { hosts, buses, unsupplied, allowed_mva: self.case.surely_allowed_mva() };
+        files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());
         for host in self.hosts.iter().filter(|host| !host.is_retired()) {

@@ -7,7 +7,7 @@ use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission};
 use feederwide_provision::{Recipient, Roster};
 use rayon::prelude::*;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
 /// The hosts that forecasts go to.
@@ -15,6 +15,8 @@ pub struct Fleet {
     pub(crate) hosts: Vec<Recipient>,
     buses: Vec<RowsWanted>,
     unsupplied: BTreeSet<BusId>,
+    /// As in the [`Roster`].
+    pub allowed_mva: BTreeMap<BusId, f64>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -30,9 +32,10 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
-        let Roster { hosts, buses, unsupplied } = Roster::read(dir)?;
+        let Roster { hosts, buses, unsupplied, allowed_mva } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
-        Ok(Self { places: hosts.iter().map(|host| host.number).zip(0..).collect(), hosts, buses, unsupplied })
+        let places = hosts.iter().map(|host| host.number).zip(0..).collect();
+        Ok(Self { places, hosts, buses, unsupplied, allowed_mva })
     }
 
     /// What it means if the host at `place` does not answer. One whose own buses have no supply may have no power either.

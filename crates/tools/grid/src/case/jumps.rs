@@ -6,7 +6,7 @@ use super::read::open;
 use super::{Case, Conditions};
 use crate::Network;
 use crate::table::{Cell, InputError};
-use feederwide_model::{BusId, KW_PER_MW, Session, Site, tolerance};
+use feederwide_model::{BusId, KW_PER_MW, Power, Session, Site, tolerance};
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -39,29 +39,27 @@ pub(super) fn read(path: &Path) -> Result<BTreeMap<BusId, Jump>, InputError> {
 }
 
 impl Case {
-    /// Refuses `conditions`, from the file at `path`, whose loads could jump by more than the limits allow for.
-    pub(super) fn check_jumps(
+    /// For each bus whose loads can jump, what they may draw in MVA while all others do the same. More may do at some.
+    pub fn surely_allowed_mva(&self) -> BTreeMap<BusId, f64> {
+        let shares = self.allowed_pushes().map(|(allowed, by_peaks)| allowed / by_peaks);
+        let factor = 1.0 + shares.fold(f64::INFINITY, f64::min);
+        let allowed = self.jumps.iter().map(|(&bus, jump)| (bus, factor * jump.of_mva));
+        allowed.filter(|(_, mva)| mva.is_finite()).collect()
+    }
+
+    /// Refuses the file at `path` if its loads could jump by more than the limits allow for. `mva` is the size of a bus's.
+    pub fn check_jumps_of(
         &self,
         path: &Path,
         session: Session,
-        conditions: &Conditions,
+        mva: impl Fn(BusId) -> f64,
     ) -> Result<(), InputError> {
         if self.jumps.is_empty() {
             return Ok(());
         }
-        let sizes = |(at, site): (usize, &Site)| {
-            let Some(jump) = self.jumps.get(&site.bus) else { return (0.0, 0.0) };
-            let loads = conditions.phase_loads.get(&at).into_iter().flatten().map(|part| part.load);
-            let mva: f64 = loads.filter(|load| load.p >= 0.0).map(|load| load.p.hypot(load.q)).sum();
-            (jump.mva, jump.mva * (mva / jump.of_mva - 1.0).max(0.0))
-        };
-        let (sized, further): (Vec<_>, Vec<_>) = self.sites().iter().enumerate().map(sizes).unzip();
-        let [by_peaks, beyond] = [sized, further.clone()].map(|jumps| pushes(&self.network, jumps));
-        let fits = |(at, site): (usize, &Site)| {
-            let jump = self.jumps.get(&site.bus);
-            jump.is_none_or(|jump| beyond[at] <= jump.headroom * by_peaks[at] + NEGLIGIBLE_PU)
-        };
-        if self.sites().iter().enumerate().all(fits) {
+        let further = self.at_buses(|bus, jump| jump.mva * (mva(bus) / jump.of_mva - 1.0).max(0.0));
+        let beyond = pushes(&self.network, further.clone());
+        if self.allowed_pushes().zip(beyond).all(|((allowed, _), beyond)| beyond <= allowed) {
             return Ok(());
         }
         let worst = (0..further.len()).max_by(|&a, &b| further[a].total_cmp(&further[b])).unwrap_or(0);
@@ -72,6 +70,38 @@ impl Case {
         );
         Err(InputError::in_file(path, problem))
     }
+
+    /// The same for these `conditions`.
+    pub(super) fn check_jumps(
+        &self,
+        path: &Path,
+        session: Session,
+        conditions: &Conditions,
+    ) -> Result<(), InputError> {
+        self.check_jumps_of(path, session, |bus| {
+            let parts = self.network.bus_index(bus).and_then(|at| conditions.phase_loads.get(&at));
+            parts.into_iter().flatten().map(|part| size_of_load(part.load)).sum()
+        })
+    }
+
+    /// For each bus, how much further it may be pushed, and how far the peaks push it.
+    fn allowed_pushes(&self) -> impl Iterator<Item = (f64, f64)> {
+        let by_peaks = pushes(&self.network, self.at_buses(|_, jump| jump.mva));
+        self.sites().iter().zip(by_peaks).map(|(site, push)| {
+            let jump = self.jumps.get(&site.bus);
+            (jump.map_or(f64::INFINITY, |jump| jump.headroom * push + NEGLIGIBLE_PU), push)
+        })
+    }
+
+    fn at_buses(&self, of: impl Fn(BusId, &Jump) -> f64) -> Vec<f64> {
+        let of_site = |site: &Site| self.jumps.get(&site.bus).map_or(0.0, |jump| of(site.bus, jump));
+        self.sites().iter().map(of_site).collect()
+    }
+}
+
+/// What a row counts for against `jump_of_kva`. Generation has no jump.
+pub fn size_of_load(load: Power) -> f64 {
+    if load.p >= 0.0 { load.p.hypot(load.q) } else { 0.0 }
 }
 
 /// Roughly how far each bus's voltage moves if the buses draw these further powers.

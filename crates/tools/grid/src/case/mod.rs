@@ -17,6 +17,7 @@ mod write;
 
 pub use change::{Change, Draft, Fields};
 pub use coordinates::Coordinates;
+pub use jumps::size_of_load;
 pub use reactances::UnratedReactance;
 pub use switches::Switch;
 
