@@ -141,6 +141,7 @@ fn a_bad_bundle_is_named_with_its_value() {
         ("node.toml", "data_dir", "data_folder", "unknown field `data_folder`"),
         ("node.toml", "version = 3", "version = 7\nnovelty = 1", "has version 7"),
         ("sites.json", r#""r_pu":"#, r#""r_pu":-"#, "r_pu is negative: -"),
+        ("sites.json", r#""s_max_mva":"#, r#""s_max_mva":1000"#, "is absurd"),
         ("keys.json", r#""current":""#, r#""current":"zz"#, "64 hexadecimal digits"),
     ] {
         let (original, run) = (host.read(file), format!("feederwided run {}", host.bundle));

@@ -152,22 +152,22 @@ fn verify_says_when_it_has_no_optimum_for_a_commit() {
     assert_says(&bench.succeed("verify case out"), "SKIPPED: promise 5, source 0, session 1");
 }
 
-/// Its battery's range is 10¹⁸ times its rating, which stalls the central solver.
+/// Its band of voltage is absurdly wide, which stalls the central solver.
 #[test]
 fn a_cost_that_cannot_be_judged_passes_neither_verify_nor_a_sweep() {
     let bench = Bench::new(1);
     bench.write(
         "case/buses.csv",
-        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,1e-4,1e-4,,0.9,1.1\n",
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,0.01,0.01,1,0.9,1e9\n",
     );
     bench.write(
         "case/devices.csv",
-        "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,battery,1e-12,,0,0,0\n",
+        "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,battery,50,,1,10,10\n",
     );
     bench.write("case/sessions.csv", "session,energy_price,loss_price\n1,60,50\n");
     bench.write(
         "case/forecast.csv",
-        "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,100,0,,\n1,1,0,0,,-1e6,1e6\n",
+        "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,100,10,,\n1,1,0,10,,-40,40\n",
     );
     assert_says(&bench.succeed("sim case --out out"), "1 of 1 applied");
     let verdict = bench.exits("verify case out", 3);

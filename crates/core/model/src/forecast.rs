@@ -61,6 +61,11 @@ pub struct Forecast {
     pub ranges: Vec<DeviceRange>,
 }
 
+impl Forecast {
+    /// No real price, or power in MW, comes near this, and products of several stay finite.
+    pub const LARGEST: f64 = 1e9;
+}
+
 /// The real power that a device may inject in one session.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeviceRange {

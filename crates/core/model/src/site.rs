@@ -2,6 +2,7 @@
 
 use crate::{BusId, DeviceId, DeviceRange, Port, Power, Softness, Stepper, Wiring, tolerance};
 use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
 
 /// A bus with its devices and the line that feeds it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +133,11 @@ pub struct Device {
 }
 
 impl Device {
+    /// The ratings that can be solved for, in MVA. A smaller one is lost in the tolerance.
+    pub const RATINGS_MVA: RangeInclusive<f64> = tolerance::DEVICE_MW..=1e3;
+    /// The ratios that `q_per_p` can have. At a steeper one, the last digit of `p` moves `q` by more than the tolerance.
+    pub const RATIOS: RangeInclusive<f64> = -1e3..=1e3;
+
     /// A device that can take any setpoint within its rating, at no cost.
     pub const fn new(id: DeviceId, kind: DeviceKind, s_max_mva: f64) -> Self {
         Self {

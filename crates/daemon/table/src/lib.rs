@@ -180,9 +180,14 @@ impl<'a> Cell<'a> {
 
     /// A number from 0 to 1.
     pub fn share(self) -> Result<f64, InputError> {
+        self.within(0.0..=1.0)
+    }
+
+    /// A number in this `range`.
+    pub fn within(self, range: std::ops::RangeInclusive<f64>) -> Result<f64, InputError> {
         Some(self.number()?)
-            .filter(|share| (0.0..=1.0).contains(share))
-            .ok_or_else(|| self.error("but must be from 0 to 1"))
+            .filter(|number| range.contains(number))
+            .ok_or_else(|| self.error(format_args!("but must be from {} to {}", range.start(), range.end())))
     }
 
     /// A non-negative integer. `7.0` is taken as 7, since data frames write a column with gaps that way.

@@ -103,6 +103,20 @@ fn losses_that_earn_money_are_invented_in_a_tree_without_any_load() {
 }
 
 #[test]
+fn a_range_that_is_far_wider_than_its_circle_stalls_nothing() {
+    let line = Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(1.0) };
+    let devices = vec![Device::new(DeviceId(0), DeviceKind::Battery, 0.05)];
+    let far = BusSpec { devices, ..BusSpec::new(BusId(1), Some((BusId(0), line)), 0.9, 1.1) };
+    let network = Network::new(vec![BusSpec::new(BusId(0), None, 1.0, 1.0), far]).unwrap();
+    let loads = vec![Power::default(), Power { p: 0.1, q: 0.01 }];
+    let ranges = vec![DeviceRange { p_ref: 0.0, p_min: -1e9, p_max: 1e9 }];
+    let conditions =
+        Conditions { energy_price: 60.0, loss_price: 50.0, loads, ranges, ..Conditions::default() };
+    let found = optimum(&Problem::new(&network, &network.trees()[0], &conditions)).unwrap().unwrap();
+    assert!(found.is_exact && (found.cost - 3.0).abs() < 0.01, "{found:?}");
+}
+
+#[test]
 fn losses_that_earn_money_are_found_whatever_the_impedance() {
     let mut wrong = Vec::new();
     for (r_pu, x_share) in (0..16).flat_map(|n| [0.0, 0.3, 1.0, 8.0].map(|x| (0.4f64.powi(n), x))) {

@@ -24,7 +24,7 @@ use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
 use feederwide_controller::{ClockId, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
-use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Site, UnixTime};
+use feederwide_model::{BusId, Device, DeviceId, DeviceTiming, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -336,6 +336,11 @@ fn check_site(site: &Site) -> Result<()> {
     });
     for (name, value) in of_line.chain(of_devices) {
         ensure!(value >= 0.0, "{name} is negative: {value}");
+    }
+    for Device { id, s_max_mva, q_per_p, .. } in &site.devices {
+        let ratio = q_per_p.unwrap_or(0.0);
+        ensure!(Device::RATINGS_MVA.contains(s_max_mva), "device {id}: s_max_mva {s_max_mva:?} is absurd");
+        ensure!(Device::RATIOS.contains(&ratio), "device {id}: q_per_p {ratio:?} is absurd");
     }
     Ok(())
 }

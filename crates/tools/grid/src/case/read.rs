@@ -10,8 +10,8 @@ use crate::table::{Cell, InputError, Table};
 use crate::transaction::hold_still;
 use crate::{BusSpec, Network, NetworkError, PhaseSpec};
 use feederwide_model::{
-    BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, KW_PER_MW, Line, PhaseLoad, Power,
-    Session,
+    BusId, Charge, ControlMode, Device, DeviceId, DeviceKind, DeviceRange, Forecast, KW_PER_MW, Line,
+    PhaseLoad, Power, Session,
 };
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -234,6 +234,8 @@ fn read_devices(
 ) -> Result<Vec<(DeviceId, Charge)>, InputError> {
     let mut table: Table<15> =
         open(path, &DEVICES.1, &[&OPTIONAL_DEVICE_COLUMNS[..], &[CONNECTION]].concat())?;
+    let [least_kva, most_kva] =
+        [Device::RATINGS_MVA.start(), Device::RATINGS_MVA.end()].map(|mva| mva * KW_PER_MW);
     let (mut rows, mut charges) = (HashMap::new(), Vec::new());
     while let Some([id, bus, kind, s_max, q_per_p, cost_p, cost_pp, cost_qq, optional @ ..]) =
         table.next_row()?
@@ -247,8 +249,8 @@ fn read_devices(
                 "flex" => DeviceKind::Flex,
                 _ => return Err(kind.error("but must be solar, battery or flex")),
             },
-            s_max_mva: s_max.positive()? / KW_PER_MW,
-            q_per_p: q_per_p.optional(Cell::number)?,
+            s_max_mva: s_max.within(least_kva..=most_kva)? / KW_PER_MW,
+            q_per_p: q_per_p.optional(|ratio| ratio.within(Device::RATIOS))?,
             q_min_mvar: read_q_limit(q_min, -1.0, q_per_p)?,
             q_max_mvar: read_q_limit(q_max, 1.0, q_per_p)?,
             cost_p: cost_p.number()?,
@@ -294,7 +296,8 @@ fn read_prices(path: &Path) -> Result<Vec<Conditions>, InputError> {
     let mut table = Table::open(path, SESSIONS.1)?;
     let mut sessions = BTreeMap::new();
     while let Some([session, energy_price, loss_price]) = table.next_row()? {
-        let (energy_price, loss_price) = (energy_price.number()?, loss_price.number()?);
+        let price = |cell: Cell| cell.within(-Forecast::LARGEST..=Forecast::LARGEST);
+        let (energy_price, loss_price) = (price(energy_price)?, price(loss_price)?);
         let prices = Conditions { energy_price, loss_price, ..Conditions::default() };
         if let Some((earlier, _)) = sessions.insert(session.integer::<u32>()?, (session.row(), prices)) {
             return Err(repeated(session, earlier));
@@ -340,7 +343,8 @@ fn read_forecast_row(
     conditions: &mut Conditions,
 ) -> Result<(), InputError> {
     let [_, bus, device, p, q, p_min, p_max, connection, capacitor, tap, p_exponent, q_exponent] = row;
-    let megawatts = |cell: Cell| cell.number().map(|kw| kw / KW_PER_MW);
+    let most_kw = Forecast::LARGEST * KW_PER_MW;
+    let megawatts = |cell: Cell| cell.within(-most_kw..=most_kw).map(|kw| kw / KW_PER_MW);
     let at = network.bus_index(BusId(bus.integer()?)).ok_or_else(|| unknown(bus, BUSES.0))?;
     if device.is_empty() {
         expect_blank(&[p_min, p_max], "a fixed load")?;
