@@ -7,7 +7,8 @@ Those cost only 0.3% more than with sound ratings. So the optimum does not pay i
 The first tolerance of each excess was also free for the commit, but not for the optimum.
 
 **Fix.** A limit that is exceeded by more than its tolerance is paid for in full, in the votes, in `verify` and in the audit. For up to 15 s, the centre also waits
-until the gap is within 1% of the money alone. That commit is now within 0.1% of the optimum's money, and 0.2 s later. A tree that is too deep to decide by 15 s gains nothing from the wait.
+until the gap is within 1% of the money alone. That commit is now within 0.1% of the optimum's money, and 0.2 s later.
+A deep tree's first proof can come later than that, so its centre waits until its last call. Two cold trees of 420 buses, 205 deep, had proved 1.3% and 1.2% of the money. They now prove 0.3% and 0.7%, 0.2 s and 1.4 s later.
 
 **Cost.** Of 2,625 sessions on strained networks, 338 were committed as unproved, against 294.
 
@@ -18,6 +19,10 @@ an unbalanced bus whose limits have prices narrows its region. A quarter of the 
 **No ceiling on an unproved gap.** A commit at 5,353% over an inexact relaxation suggested one. But of 1,200 unproved commits on strained networks, none cost more than the devices'
 fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. The votes cannot compare the two without a second power flow, so `verify` does,
 and every sweep with it. 2,000 strained seeds with faults found none. Nor did 19 cold, deep trees under the slow `plain` solver, of which only one committed unproved.
-The centre cannot tell: of two trees that differ only in a far inverter's `fallback_kw`, it gets the same summaries.
 
-**Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.
+**Still open** (K36). Coarse register steps show it: a battery whose fallback of 14 kW is the optimum can only be told 10 or 20, and is committed as unproved at 1.3% or 13% over, as its wear is.
+No ceiling parts those from the commits above, whose gaps are far greater. Nor can the centre tell from today's votes: of two trees that differ only in a far inverter's `fallback_kw`, it gets the same summaries.
+A second proof, of the fallbacks' power flow, could. It has not been built. `cost::known_issue_an_unproved_commit_can_cost_more_than_the_fallbacks` shows the bug.
+
+**Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money`,
+`cost::an_excess_does_not_widen_what_a_deep_tree_proves_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.

@@ -129,6 +129,11 @@ impl Solver {
         is_last_call && !was_last_call
     }
 
+    /// Whether the last call has begun.
+    pub fn is_last_call(&self) -> bool {
+        self.is_last_call
+    }
+
     /// Lets the bus's multipliers rise again from zero. That would only delay a session that is infeasible, or
     /// one with best effort.
     pub fn reset_multipliers(&mut self) {

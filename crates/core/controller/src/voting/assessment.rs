@@ -158,7 +158,9 @@ pub(super) fn assess(
     let verdict = match request.towards {
         Some(port) => own.summarise(port).map(|summary| Some((Premises { digest, driving }, summary))),
         None => own.conclude().and_then(|proved| {
-            if policy == Policy::BestEffort && request.age < LATE && may_save_money(proved, solver) {
+            // A deep tree's first proof can come after `LATE`.
+            let has_time = request.age < LATE || (iteration.is_deep() && !solver.is_last_call());
+            if policy == Policy::BestEffort && has_time && may_save_money(proved, solver) {
                 return Err(Obstacle::CostGap);
             }
             *certificate = Some(proved);

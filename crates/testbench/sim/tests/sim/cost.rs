@@ -4,7 +4,7 @@ use crate::{changed, passed, problem_of};
 use feederwide_family::{Member, Quirk};
 use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
-use feederwide_model::{Policy, Power};
+use feederwide_model::{Policy, Power, Resolution};
 use feederwide_record::{Allowances, Promise, Record, verify};
 use feederwide_sim::{Options, Trial, Verdict};
 use std::collections::BTreeMap;
@@ -117,8 +117,7 @@ fn known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin() {
 }
 
 /// Five customers without devices draw twice what their lines are rated for.
-fn with_overloaded_services(seed: u64) -> Case {
-    let case = noon(300, 3, seed);
+fn with_overloaded_services(case: Case) -> Case {
     let problem = problem_of(&case, 1);
     let l = problem.power_flow(&problem.preferred_setpoints()).unwrap().l;
     let lone = case
@@ -137,7 +136,7 @@ fn with_overloaded_services(seed: u64) -> Case {
 #[test]
 fn an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money() {
     for seed in 1..=3 {
-        let case = with_overloaded_services(seed);
+        let case = with_overloaded_services(noon(300, 3, seed));
         let Trial { record, .. } =
             passed(&case, &Options { policy: Policy::BestEffort, ..Options::default() });
         let allowances = Allowances { best_effort: true, ..Allowances::default() };
@@ -153,6 +152,20 @@ fn an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money
 }
 
 #[test]
+fn an_excess_does_not_widen_what_a_deep_tree_proves_of_the_money() {
+    let recipe =
+        Recipe { buses: 420, depth: 205, sessions: 1, start_hour: 12.0, seed: 3, ..Recipe::default() };
+    let case = with_overloaded_services(generate(&recipe).unwrap());
+    let Trial { record, .. } = passed(&case, &Options { policy: Policy::BestEffort, ..Options::default() });
+    let allowances = Allowances { best_effort: true, ..Allowances::default() };
+    let row = verify(&case, &record, &allowances).unwrap().sessions.remove(0);
+    let optimum =
+        feederwide_central::optimum(&problem_of(&case.under(Policy::BestEffort), 1)).unwrap().unwrap();
+    let of_money = row.certified_gap_percent.unwrap() * optimum.cost / row.money.unwrap();
+    assert!(row.exceeded > 0 && !row.late && of_money <= 1.0, "{of_money}%: {row:?}");
+}
+
+#[test]
 fn an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught() {
     let case = breaking_even();
     let mut record = passed(&case, &Options::default()).record;
@@ -165,6 +178,21 @@ fn an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught() {
         told.for_each(|row| row.setpoint = device.nearest(range, Power { p: range.p_min, q: 0.0 }).into());
     }
     assert!(matches!(&breaches(&record)[..], [only] if only.detail.contains("over that of the fallbacks")));
+}
+
+/// Left alone, its battery would inject the 14 kW that are best. It can only be told 10 or 20.
+#[test]
+#[should_panic(expected = "over that of the fallbacks")]
+fn known_issue_an_unproved_commit_can_cost_more_than_the_fallbacks() {
+    let case = crate::obedience::case_of([
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,1e-4,1e-4,,0.9,1.1\n",
+        "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,battery,100,0,60,3000,0\n",
+        "session,energy_price,loss_price\n1,60,50\n",
+        "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,20,0,,\n1,1,0,14,,-100,100\n",
+    ]);
+    let mut options = Options { policy: Policy::BestEffort, ..Options::default() };
+    options.devices.resolution = Resolution::uniform(0.01);
+    passed(&case, &options);
 }
 
 #[test]

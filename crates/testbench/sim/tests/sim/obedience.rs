@@ -11,7 +11,7 @@ use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
 use feederwide_sim::{Bug, DeviceOptions, Finding, Options, trial};
 
-fn case_of(files: [&str; 4]) -> Case {
+pub fn case_of(files: [&str; 4]) -> Case {
     let folder = tempfile::tempdir().unwrap();
     for (name, text) in ["buses", "devices", "sessions", "forecast"].into_iter().zip(files) {
         let text = String::from_iter(text.lines().map(|line| format!("{}\n", line.trim())));
