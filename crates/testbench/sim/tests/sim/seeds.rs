@@ -3,6 +3,7 @@
 use crate::clean_sweep;
 use feederwide_grid::Case;
 use feederwide_sim::{Faults, Options, Totals, small_failover_scenario, small_scenario, strained};
+use rayon::prelude::*;
 
 /// One seed in three has standbys.
 pub fn mixed_scenario(seed: u64) -> (Case, Options) {
@@ -93,7 +94,7 @@ fn a_balanced_tree_has_a_second_try_too() {
 fn assert_no_session_ends_by_chance((case, options): (Case, Options)) {
     let endings = |seed| crate::endings(&case, &Options { seed, faults: Faults::None, ..options.clone() });
     let first = endings(1);
-    assert!((2..=300).all(|seed| endings(seed) == first), "a session ends by chance");
+    assert!((2..=300).into_par_iter().all(|seed| endings(seed) == first), "a session ends by chance");
 }
 
 #[test]
