@@ -12,6 +12,7 @@ K12.
 
 **Absurd excesses.** On infeasible unbalanced feeders the iterate also swings far the other way, and a reason said "stays 65.535 pu above its limit", where the central solver found 0.005.
 A voltage above 2 pu is now no evidence either, and the excess is the least since the multiplier ran away, not the latest. One feeder's 0.780 pu became 0.015.
+Of 150 strained unbalanced seeds, 399 sessions were applied, against 400 before, and none broke a promise.
 Test: `an_iterate_that_swings_or_diverges_adds_nothing_to_the_excess_that_is_blamed`.
 
 **Still open.** A swing can drive up the multiplier of a limit that could be kept, and another feeder's 0.369 pu only became 0.304: `known_issue_a_limit_that_is_kept_again_after_a_swing_is_not_blamed`.
