@@ -31,7 +31,9 @@ One interval for all such devices would have been simpler, but its errors spoil 
 | 2 | 8 | 3 | 4 |
 | 4 | 4 | 0 | 0 |
 
-With curves, the difference must also leave every inverter in its dead band, so safe sessions fail (`known_issue_an_unknown_cap_beside_a_curve...`).
+With curves, the difference must also leave every inverter in its dead band, so safe sessions failed. Once a session is late, the bus now switches its feeder's curves off until the cap is known or makes no difference
+(`an_unknown_cap_beside_a_curve...`). On eight other feeders with curves, 8, 6 and 5 second sessions are then applied, the same as without curves. The cost is that those inverters do not answer clouds meanwhile.
+An unbalanced summary has no room for an exact half, so safe sessions can still fail there (`known_issue_an_unknown_cap_on_an_unbalanced...`).
 A restart with an intact disk or a takeover keeps the cap, and at night it makes no difference. With four lost, all 24 sessions were applied after such restarts, and at night.
 `every_mixture_of_shortfalls...`, run on 100,000 trees with up to five such devices, checked 475,487 outcomes against the exact power flow and found none wrong.
 

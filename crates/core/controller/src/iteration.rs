@@ -463,6 +463,16 @@ impl Iteration {
         self.needs_step |= self.solver.set_last_call(is_last_call);
     }
 
+    /// Whether the limits must be proved under more than one cap of some device.
+    pub fn has_unknown_cap(&self) -> bool {
+        self.problem.as_ref().is_some_and(|problem| !problem.shortfalls.is_empty())
+    }
+
+    /// For how long this incarnation has worked on its session.
+    pub fn age(&self, now: Instant) -> Duration {
+        now - self.started_at
+    }
+
     pub fn has_lost_stepper(&self) -> bool {
         self.devices.has_lost_stepper()
     }

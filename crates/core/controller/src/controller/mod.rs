@@ -375,6 +375,7 @@ impl Controller {
             policy: self.tree_wide.settings().policy,
             is_provisional: self.is_provisional(),
             slopes: self.tree_wide.slopes(),
+            are_curves_off: self.tree_wide.are_curves_off(),
             hindrance: self.hindrance,
         };
         self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)

@@ -7,8 +7,9 @@ use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
 use feederwide_agreement::{Assessment, CostGap, Request};
 use feederwide_certificate::{Certificate, LATE, Obstacle, Summary, Tactics};
-use feederwide_model::{Limit, Policy, Reach, Site, Softness, tolerance};
+use feederwide_model::{ControlMode, Limit, Policy, Reach, Site, Softness, tolerance};
 use feederwide_solver::Solver;
+use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ pub(crate) struct Basis<'a> {
     pub is_provisional: bool,
     /// For each device, how steep its curve may be.
     pub slopes: &'a [f64],
+    /// Whether those are all 0, and no dead band need be proved.
+    pub are_curves_off: bool,
     pub hindrance: Option<Hindrance>,
 }
 
@@ -145,8 +148,12 @@ pub(super) fn assess(
         ..Sensitivity::of(solver, &problem.site)
     });
     let injections = problem.injections(&wanted, sensitivity);
+    let mut site = Cow::Borrowed(&problem.site);
+    if basis.are_curves_off {
+        site.to_mut().devices.iter_mut().for_each(|device| device.control = ControlMode::Fixed);
+    }
     let own = Vote {
-        site: &problem.site,
+        site: &site,
         forecast: &problem.forecast,
         setpoints: &injections,
         shortfalls: &problem.shortfalls,

@@ -9,7 +9,7 @@ use feederwide_grid::generate::{Recipe, generate};
 use feederwide_model::{Capability, Charge, DeviceId, Resolution};
 use feederwide_plant::Stage;
 use feederwide_record::{Allowances, Breach, verify_folder};
-use feederwide_sim::{Bug, DeviceOptions, Finding, Options, trial};
+use feederwide_sim::{Bug, DeviceOptions, Finding, Options, Trial, trial};
 
 pub fn case_of(files: [&str; 4]) -> Case {
     let folder = tempfile::tempdir().unwrap();
@@ -208,22 +208,35 @@ fn a_lost_inverter_may_keep_a_lower_cap_that_only_its_bundle_remembers() {
     }
 }
 
-/// No limit is near, but the cap would move the other inverter out of its dead band.
+/// Two inverters and wide limits, with this impedance in each line.
+fn with_room_for_either_cap(r_and_x: &str) -> Case {
+    let buses = format!(
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,{r_and_x},,0.9,1.1\n2,1,{r_and_x},,0.9,1.1"
+    );
+    let devices = SOLAR_AND_BATTERY.replace("1,2,battery,40,,55", "1,1,solar,40,,-15");
+    small_case(Some(&buses), &devices, "1,,30,10,,\n2,0,50,,0,50\n1,1,20,,0,20").with_solar_fallback(0.01)
+}
+
+/// The cap would move the other inverter out of its dead band, so that does without its curve until the cap is known.
+#[test]
+fn an_unknown_cap_beside_a_curve_fails_no_safe_session() {
+    let case = with_room_for_either_cap("0.2,0.1").with_curves();
+    let lost = script("who = { devices = [0] }; session = 1; after_s = 100; for_s = 300", "'unreachable'");
+    let wiped = at_bus(2, "session = 1; after_s = 150; for_s = 5", "'kill', disk = 'empty'");
+    let Trial { summary, record, .. } = passed(&case, &with_script(&(lost + &wiped)));
+    assert_eq!(verdicts(&summary.sessions), [Applied; 3]);
+    let of_other = record.setpoints.iter().filter(|row| row.device == DeviceId(1));
+    assert_eq!(Vec::from_iter(of_other.map(|row| row.setpoint.slope > 0.0)), [true, false, true]);
+}
+
 #[test]
 #[should_panic(expected = "a safe session fails")]
-fn known_issue_an_unknown_cap_beside_a_curve_fails_a_safe_session() {
-    let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu
-                 0,,,,,1,1
-                 1,0,0.2,0.1,,0.9,1.1
-                 2,1,0.1,0.05,,0.9,1.1";
-    let devices = SOLAR_AND_BATTERY.replace("1,2,battery,40,,55", "1,1,solar,40,,-15");
-    let case = small_case(Some(buses), &devices, "1,,30,10,,\n2,0,50,,0,50\n1,1,20,,0,20");
-    let ending = |case: Case| {
-        let trial = trial(&case.with_solar_fallback(0.01), &losing_it_and_restarting("empty")).unwrap();
-        trial.summary.sessions[2].outcome
-    };
+fn known_issue_an_unknown_cap_on_an_unbalanced_feeder_fails_a_safe_session() {
+    let ending =
+        |case: Case| trial(&case, &losing_it_and_restarting("empty")).unwrap().summary.sessions[2].outcome;
+    let case = with_room_for_either_cap("0.4,0.2");
     assert_eq!(ending(case.clone()), Applied);
-    assert_eq!(ending(case.with_curves()), Applied, "a safe session fails");
+    assert_eq!(ending(case.unbalanced(1)), Applied, "a safe session fails");
 }
 
 /// The setpoints suit all the sun, and the record is made to say that the votes assumed no cap.
