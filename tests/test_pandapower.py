@@ -104,6 +104,12 @@ def test_reactive_power_stays_within_limits_and_rating(limits, least_q_mvar, nar
     assert narrowed_by is None or f"by {narrowed_by} Mvar" in note(case, "narrowed")
 
 
+def test_reactive_limits_of_next_to_nothing_make_no_device():
+    net = lane()
+    pp.create_sgen(net, 2, 1.0, sn_mva=2, controllable=True, min_q_mvar=-1e-10, max_q_mvar=1e-10)
+    assert len(feederwide.from_pandapower(net).devices) == 1
+
+
 def test_a_generator_at_full_power_has_no_more_than_its_rating():
     net = lane()
     pp.create_sgen(net, 2, 4.0, sn_mva=4, controllable=True)

@@ -19,6 +19,8 @@ SIGNS = {"load": 1, "asymmetric_load": 1, "ward": 1, "sgen": -1, "asymmetric_sge
 LOADS = ("load", "asymmetric_load", "ward")
 # pandapower writes 1e9 MW for a limit that is not there.
 NO_LIMIT_MW = 1e6
+# A case takes no smaller device.
+LEAST_KVA = 1e-3
 
 
 @dataclass
@@ -159,7 +161,7 @@ def as_unit(unit: Customer, row: Any, tally: Tally) -> list[Customer]:
         tally.add("real powers or their limits lie {} MW beyond `sn_mva`, which is kept too", name, max(beyond))
     if unit.table == "storage":
         unit.capacity_kwh, unit.soc = charge(row, name, tally)
-    return [part for part in split_reactive(unit, row, name, tally) if part.s_max > 0]
+    return [part for part in split_reactive(unit, row, name, tally) if part.s_max >= LEAST_KVA]
 
 
 def limits(row: Any, column: str, name: str) -> tuple[float, float]:
@@ -207,7 +209,7 @@ def split_reactive(unit: Customer, row: Any, name: str, tally: Tally) -> list[Cu
     reach = min(*both_ways, np.sqrt(max(circle**2 - greatest_p**2, 0)))
     if (unused := max(q for q in both_ways if np.isfinite(q)) - reach) > 0:
         tally.add("limits on reactive power were narrowed by {} Mvar, to be the same both ways and at any real power", name, unused)
-    if reach == 0:
+    if reach < LEAST_KVA:
         return [real]
     tally.add("elements with limits on reactive power became two devices, one for p and one for q", name)
     return [real, replace(unit, output=0j, rating=reach, p_min=0, p_max=0, is_reactive_part=True, capacity_kwh=np.nan, soc=np.nan)]
