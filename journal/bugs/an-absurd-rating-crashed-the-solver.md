@@ -9,7 +9,7 @@
 **Cause.** Any number up to 1e15 was taken. And the central solver scaled a device's range by its rating, however far beyond that it lay.
 
 **Fix.** A case is refused, with its row, unless ratings are from 0.001 to 1,000,000 kVA, `q_per_p` is at most 1,000 either way, and prices and powers are such as a controller takes. A node checks its bundle's devices too.
-The central solver cuts a range off beyond the circle.
+The central solver cuts a range off beyond the circle, and `from_pandapower` makes no device of less than 1 VA.
 
 A `v_max_pu` of 1e9 still stalls the central solver, and `verify` then says so and exits with 3.
 

@@ -8,7 +8,7 @@ The first tolerance of each excess was also free for the commit, but not for the
 
 **Fix.** A limit that is exceeded by more than its tolerance is paid for in full, in the votes, in `verify` and in the audit. For up to 15 s, the centre also waits
 until the gap is within 1% of the money alone. That commit is now within 0.1% of the optimum's money, and 0.2 s later.
-A deep tree's first proof can come later than that, so its centre waits until its last call. Two cold trees of 420 buses, 205 deep, had proved 1.3% and 1.2% of the money. They now prove 0.3% and 0.7%, 0.2 s and 1.4 s later.
+A deep tree's first proof can come later than that, so its centre waits until its last call. A cold tree of 420 buses, 205 deep, had proved only 2.7% of the money. It now proves 0.7%, 1.2 s later.
 
 **Cost.** Of 2,625 sessions on strained networks, 338 were committed as unproved, against 294.
 

@@ -116,8 +116,8 @@ fn known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin() {
     assert_eq!(passed(&case, &Options::default()).summary.sessions[0].reason, None);
 }
 
-/// Five customers without devices draw twice what their lines are rated for.
-fn with_overloaded_services(case: Case) -> Case {
+/// Five customers without devices draw so many `times` what their lines are rated for.
+fn with_overloaded_services(case: Case, times: f64) -> Case {
     let problem = problem_of(&case, 1);
     let l = problem.power_flow(&problem.preferred_setpoints()).unwrap().l;
     let lone = case
@@ -125,7 +125,7 @@ fn with_overloaded_services(case: Case) -> Case {
         .iter()
         .zip(l)
         .filter(|(site, l)| site.neighbours.len() == 1 && site.devices.is_empty() && *l > 0.0);
-    let ratings: BTreeMap<_, _> = lone.take(5).map(|(site, l)| (site.bus, l.sqrt() / 2.0)).collect();
+    let ratings: BTreeMap<_, _> = lone.take(5).map(|(site, l)| (site.bus, l.sqrt() / times)).collect();
     case.with_each_bus(|spec| {
         if let Some(((_, line), &rating)) = spec.feed.as_mut().zip(ratings.get(&spec.bus)) {
             line.i_max_pu = Some(rating);
@@ -136,7 +136,7 @@ fn with_overloaded_services(case: Case) -> Case {
 #[test]
 fn an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money() {
     for seed in 1..=3 {
-        let case = with_overloaded_services(noon(300, 3, seed));
+        let case = with_overloaded_services(noon(300, 3, seed), 2.0);
         let Trial { record, .. } =
             passed(&case, &Options { policy: Policy::BestEffort, ..Options::default() });
         let allowances = Allowances { best_effort: true, ..Allowances::default() };
@@ -154,8 +154,8 @@ fn an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money
 #[test]
 fn an_excess_does_not_widen_what_a_deep_tree_proves_of_the_money() {
     let recipe =
-        Recipe { buses: 420, depth: 205, sessions: 1, start_hour: 12.0, seed: 3, ..Recipe::default() };
-    let case = with_overloaded_services(generate(&recipe).unwrap());
+        Recipe { buses: 420, depth: 205, sessions: 1, start_hour: 12.0, seed: 2, ..Recipe::default() };
+    let case = with_overloaded_services(generate(&recipe).unwrap(), 8.0);
     let Trial { record, .. } = passed(&case, &Options { policy: Policy::BestEffort, ..Options::default() });
     let allowances = Allowances { best_effort: true, ..Allowances::default() };
     let row = verify(&case, &record, &allowances).unwrap().sessions.remove(0);
