@@ -17,7 +17,7 @@ A bus that has once seen the session's own tree keeps to that. Without this rule
 And it logs doubt only after 30 s. In seed 72009928, which is `kept::a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree`, it saw the remains of an old bundle's tree for 0.4 s.
 
 **Setpoints.** The guarantees used to assume that no moved bus loses its disk. The model check now has that case, and it keeps promises 1 and 2. Such a bus logs its release under its new neighbours' commit,
-since it cannot tell whether it was one of the voters. If *every* bus of the new tree has lost its commit, none releases or shows `local_control`, and so the procedure keeps the real switch open.
+since it cannot tell whether it was one of the voters. [Two more cases](a-rewired-bus-kept-another-trees-setpoints.md) did not keep promise 2.
 
 **Cost.** A bus without a saved vote reports a session from before its boot only once all its neighbours have answered. The survivors report it in time.
 

@@ -137,8 +137,8 @@ pub enum Output<P: Payload> {
 pub enum Receipt {
     /// The one outstanding [`Output::Save`] is durable.
     Saved,
-    /// The devices have dropped all setpoints older than this commit.
-    Released(Commit),
+    /// The devices have dropped all setpoints older than this commit, or all if the bus knows of none.
+    Released(Option<Commit>),
     /// The devices have taken this session's setpoints.
     Applied(SessionId),
 }

@@ -45,10 +45,20 @@ pub struct CommitRecord<S, V, O> {
     pub chosen: Option<Vote<S, V>>,
     /// The newest session that this bus and its neighbours have made way for. It is saved before the devices get it.
     pub applied: SessionId,
+    /// The [revision](crate::Boot::revision) of its site at the time.
+    pub revision: u32,
     /// The newest that it has applied, and whose lull it has seen the end of.
     pub past_lull: SessionId,
     /// The newest failure that this bus has reported.
     pub failure: Option<Failure<O>>,
+}
+
+impl<S, V, O> CommitRecord<S, V, O> {
+    /// Whether a site of this `revision` has been altered since the bus last made way for the newest commit. It may look as it
+    /// did then, and yet have been in another tree meanwhile.
+    pub(crate) fn is_before(&self, revision: u32) -> bool {
+        revision > self.revision.max(self.commit.map_or(0, |commit| commit.revision))
+    }
 }
 
 impl<S, V, O> Default for CommitRecord<S, V, O> {
@@ -58,6 +68,7 @@ impl<S, V, O> Default for CommitRecord<S, V, O> {
             tree: None,
             chosen: None,
             applied: SessionId(0),
+            revision: 0,
             past_lull: SessionId(0),
             failure: None,
         }

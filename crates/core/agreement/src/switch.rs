@@ -18,6 +18,8 @@ pub(crate) struct Switch {
     released: SessionId,
     /// Whether an order to release awaits confirmation.
     releasing: bool,
+    /// Whether this incarnation has given one at all.
+    has_released: bool,
     /// This incarnation has told the devices to follow this session.
     ordered: SessionId,
     /// They have confirmed this one, or a former incarnation has applied it.
@@ -82,10 +84,10 @@ impl Switch {
         (self.ordered == self.released && self.ordered > SessionId(0)).then_some(self.ordered)
     }
 
-    /// Makes way for `commit`, which must be durable here.
-    pub fn release<P: Payload>(&mut self, commit: Commit, out: &mut Vec<Output<P>>) {
-        if !self.makes_way_for(commit.session) {
-            self.releasing = true;
+    /// Makes way for `commit`, which must be durable here. Without one, it only drops what former incarnations have left.
+    pub fn release<P: Payload>(&mut self, commit: Option<Commit>, out: &mut Vec<Output<P>>) {
+        if !commit.map_or(self.has_released, |commit| self.makes_way_for(commit.session)) {
+            (self.releasing, self.has_released) = (true, true);
             out.push(Output::Command { receipt: Receipt::Released(commit), order: Order::Release });
         }
     }

@@ -144,7 +144,9 @@ impl<T: Tap> Host<T> {
 
 impl Bus {
     fn reconfigured(mut self, config: BusConfig, has_same_settings: bool) -> Self {
-        if !(has_same_settings && config.site == self.config.site && config.home == self.config.home) {
+        // A change and its undoing count too, or the next commit would seem to be from before them.
+        let has_same_site = config.site == self.config.site && config.revision <= self.config.revision;
+        if !(has_same_settings && has_same_site && config.home == self.config.home) {
             let was_sole_holder =
                 self.supervising.as_ref().is_some_and(|own| own.supervisor.has_shut_formers_out());
             // One of another kind or rating has replaced the device whose cap was read.

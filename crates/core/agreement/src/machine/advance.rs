@@ -129,7 +129,8 @@ impl<P: Payload> Agreement<P> {
                 }
                 None => {}
             },
-            Receipt::Released(commit) => {
+            Receipt::Released(None) => self.switch.on_released(SessionId(0)),
+            Receipt::Released(Some(commit)) => {
                 self.switch.on_released(commit.session);
                 self.open_sessions.close(commit.session);
                 let chosen = self.applicable_vote().filter(|vote| vote.session == commit.session);

@@ -11,9 +11,16 @@ use feederwide_model::{Fingerprint, SessionId};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn change_over(&mut self, out: &mut Vec<Output<P>>) {
-        let is_news = |&saved: &Commit| self.is_caught_up() && Some(saved) == self.outcomes.commit;
-        let Some(commit) = self.saved_commit.filter(is_news) else { return };
-        let may_be_rewired = self.may_be_rewired_since(commit);
+        if !self.is_caught_up() || self.saved_commit != self.outcomes.commit {
+            return;
+        }
+        let may_be_rewired = self.may_be_rewired();
+        let Some(commit) = self.saved_commit else {
+            if may_be_rewired {
+                self.switch.release(None, out);
+            }
+            return;
+        };
         let has_voted_in = |&tree: &Fingerprint| {
             self.commit_record.chosen.iter().chain(self.votes.latest()).any(|vote| vote.tree == tree)
         };
@@ -25,7 +32,7 @@ impl<P: Payload> Agreement<P> {
         let is_awaited =
             can_apply || self.peers.iter().any(|peer| peer.can_apply && peer.committed == commit.session);
         if may_be_rewired || is_awaited || !self.may_have_acted_on(commit) {
-            self.switch.release(commit, out);
+            self.switch.release(Some(commit), out);
         }
         let is_due = can_apply && self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));
         let Some(vote) = self.commit_record.chosen.as_ref().filter(|_| is_due) else { return };
@@ -33,23 +40,23 @@ impl<P: Payload> Agreement<P> {
         if self.saved_applied >= commit.session {
             self.switch.apply(commit, vote, out);
         } else if self.commit_record.applied < commit.session {
-            (self.commit_record.applied, self.commit_record_unsaved) = (commit.session, true);
+            (self.commit_record.applied, self.commit_record.revision) = (commit.session, self.revision);
+            self.commit_record_unsaved = true;
         }
     }
 
     /// Setpoints that were proved for another site must go, whatever was released before.
-    fn may_be_rewired_since(&self, commit: Commit) -> bool {
-        if self.foretold.0 > commit.session && self.foretold.1 == self.view {
+    fn may_be_rewired(&self) -> bool {
+        let committed = self.outcomes.committed();
+        if self.foretold.0 > committed && self.foretold.1 == self.view {
             // It has voted since, with the site that it has now.
             return false;
         }
-        let Some(vote) = &self.commit_record.chosen else {
-            return self.revision > commit.revision && !self.sees_tree_of_commit();
-        };
         // A bundle that has missed a change rewires nothing. But it may be meant to undo one, and join two sessions.
-        let is_outdated = self.revision < commit.revision
-            && self.peers.iter().all(|peer| [SessionId(0), commit.session].contains(&peer.committed));
-        vote.footing != self.votes.footing() && !is_outdated
+        let is_outdated = self.outcomes.commit.is_some_and(|commit| self.revision < commit.revision)
+            && self.peers.iter().all(|peer| [SessionId(0), committed].contains(&peer.committed));
+        let has_other_footing = self.commit_record.chosen.is_some() && self.applicable_vote().is_none();
+        self.commit_record.is_before(self.revision) || (has_other_footing && !is_outdated)
     }
 
     /// Whether a former incarnation may have applied this commit, or a later one.

@@ -114,7 +114,9 @@ impl<P: Payload> Agreement<P> {
         let committed = commit_record.commit.map(|commit| commit.session);
         commit_record.chosen.take_if(|vote| Some(vote.session) != committed);
         // A bus whose site has changed must release its devices, as if it had never applied anything.
-        if commit_record.chosen.as_ref().is_some_and(|vote| vote.footing != boot.footing) {
+        let has_other_footing =
+            commit_record.chosen.as_ref().is_some_and(|vote| vote.footing != boot.footing);
+        if has_other_footing || commit_record.is_before(boot.revision) {
             commit_record.applied = SessionId(0);
         }
         let votes = Votes::restore(votes, boot.footing, boot.entropy, boot.rate);

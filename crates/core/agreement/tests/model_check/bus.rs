@@ -316,9 +316,9 @@ impl Bus {
                     self.following = Some(*session);
                 }
                 if let Receipt::Released(commit) = receipt {
-                    let may_drop = |held| {
-                        held < commit.session || (held == commit.session && scenario.may_forget_release(held))
-                    };
+                    let session = commit.map_or(SessionId(0), |commit| commit.session);
+                    let may_drop =
+                        |held| held < session || (held == session && scenario.may_forget_release(held));
                     history.demand(self.network > 0 || self.following.is_none_or(may_drop), Promise::Kept);
                 }
                 self.orders.push_back((receipt, order));

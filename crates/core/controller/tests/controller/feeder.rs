@@ -2,7 +2,7 @@
 
 use feederwide_controller::{
     Action, ClockId, Config, Controller, Event, EventKind, ForecastError, ForecastKind, ForecastRecord,
-    Forecasts, Key, Method, Phase, Slot, Status, Ticket,
+    Forecasts, Key, Method, Order, Phase, Slot, Status, Ticket,
 };
 use feederwide_model::{
     BusId, Device, DeviceId, DeviceKind, DeviceRange, Epoch, Fingerprint, Forecast, HostId, Instant, Line,
@@ -18,6 +18,8 @@ pub struct Bus {
     pub controller: Controller,
     pub disk: BTreeMap<Slot, Vec<u8>>,
     pub events: Vec<Event>,
+    /// The session that its devices were last given, unless they have been released.
+    pub following: Option<Session>,
     /// Whether all that it sends is lost.
     pub muted: bool,
     /// The saves that its disk is sitting on, if it has stalled.
@@ -171,6 +173,7 @@ impl Feeder {
             controller: boot(bus, &BTreeMap::new(), 0, now),
             disk: BTreeMap::new(),
             events: Vec::new(),
+            following: None,
             muted: false,
             stalled: None,
             config: config(bus),
@@ -326,7 +329,10 @@ impl Feeder {
                     bus.controller.on_done(ticket);
                 }
             },
-            Action::Command { ticket, .. } => bus.controller.on_done(ticket),
+            Action::Command { ticket, order, .. } => {
+                bus.following = if let Order::Apply { session, .. } = order { Some(session) } else { None };
+                bus.controller.on_done(ticket)
+            }
             Action::Shed(_) | Action::ProbeDevices => {}
             Action::Report(event) => bus.events.push(event),
         }

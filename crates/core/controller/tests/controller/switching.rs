@@ -410,3 +410,46 @@ fn a_forecast_that_names_the_new_tree_commits_although_it_came_before_the_bundle
     }
     assert!(feeder.is_applying(2));
 }
+
+/// Bus 2 is moved to the other tree, which alone commits session 2, and is moved back with an empty or an old disk.
+#[test]
+fn a_bus_that_is_moved_there_and_back_releases_the_other_trees_setpoints() {
+    for is_empty in [true, false] {
+        let mut feeder = two_trees();
+        let backup = feeder.buses[2].disk.clone();
+        switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+        feeder.run(1.0);
+        feeder.offer(2, 2..BUSES);
+        feeder.run(5.0);
+        assert_eq!(feeder.reporters(EventKind::Apply, 2), [2, 3, 4, 5]);
+        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        feeder.buses[2].disk = if is_empty { Default::default() } else { backup };
+        switch(&mut feeder, &[(1, &[0, 2]), (2, &[1]), (5, &[4])]);
+        feeder.run(70.0);
+        let [one, two] = [1, 2].map(|bus| feeder.buses[bus].following);
+        assert!(
+            one == Some(Session(1)) && two != Some(Session(2)),
+            "{one:?} beside {two:?}, empty: {is_empty}"
+        );
+        feeder.buses[1].events.clear();
+        feeder.restart(1);
+        feeder.run(5.0);
+        assert!(feeder.reported(1, EventKind::Release, 1).is_none(), "once is enough");
+        assert!(feeder.commits(3));
+    }
+}
+
+#[test]
+fn a_new_line_joins_no_sessions_although_every_disk_is_lost() {
+    let mut feeder = two_trees();
+    feeder.offer(2, 0..3);
+    feeder.run(5.0);
+    feeder.buses.iter_mut().for_each(|bus| bus.disk.clear());
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    [0, 3, 4].into_iter().for_each(|bus| feeder.restart(bus));
+    feeder.run(5.0);
+    let following = Vec::from_iter(feeder.buses.iter().map(|bus| bus.following.map(|session| session.0)));
+    // Bus 3 was rewired when the trees were made, and cannot tell when that was.
+    assert_eq!(following, [Some(2), None, None, None, Some(1), None]);
+    assert!(feeder.commits(3));
+}

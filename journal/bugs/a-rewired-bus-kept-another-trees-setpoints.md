@@ -1,0 +1,17 @@
+# A rewired bus kept another tree's setpoints
+
+Two adjacent buses held different sessions until the next commit, against promise 2.
+
+- A bus was moved to another tree, which committed a session while the first did not. It was moved back, with an empty or old disk. Its neighbour applied the first tree's session again, beside it.
+- Both ends of a new line came from different trees, and no disk of the new tree had a commit. Neither released, so an operator who followed the procedure could never close the switch.
+
+**Cause.** A site that is changed back looks as it did at the commit, and so does its tree. And every release was for some commit.
+
+**Fix.** The revision decides. A bus releases if that of its site is above the newest commit's, or above 0 if it finds none. It saves the revision with each apply, so that it does so only once.
+A reload that raises only the revision now restarts the controller, since its next commit would otherwise seem older than the change.
+
+**Cost.** A field in the commit record. When a whole tree starts with empty disks, each bus that has ever been rewired drops its setpoints: it cannot tell this from the second case.
+A change that is undone before any host had it makes its buses release and apply again.
+
+**Tests.** `a_bus_that_is_moved_there_and_back_releases_the_other_trees_setpoints` and `a_new_line_joins_no_sessions_although_every_disk_is_lost` in the controller,
+and the search `change_that_moves_a_bus_and_two_lost_disks`.
