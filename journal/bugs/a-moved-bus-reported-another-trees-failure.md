@@ -6,12 +6,13 @@ A moved bus that had its disk never reported a forecast for the old network, if 
 **Cause.** A bus with an empty disk takes its neighbours' word for where it has been. And they can tell no moved bus anything of its old tree.
 
 **Fix.** If the forecast is older than its boot, such a bus compares the buses of the tree that it sees with those of the trees that the session was for. If they differ it reports `in_doubt`.
-If the session had ended before its boot, only its status shows the doubt: in the log, that was doubt without a vote in strained seed 54000015. The first form of this fix had four holes:
+If the session had ended before its boot, only its status shows the doubt: in the log, that was doubt without a vote in strained seed 54000015. The first form of this fix had five holes:
 
 - After a second restart the bus believed what it had saved of its neighbours' words. Now only a vote on its disk tells it where it has been.
 - With a neighbour down it could not see its tree, and believed the others. Now it waits.
 - Without the forecast it went by its neighbours' version, which may be the new one already. Now the tree of their last commit or vote must fit too, and if there is none it says nothing.
 - It changed its mind at the new tree's first commit. Now it goes by what it heard first.
+- A client's clock that was 8 s ahead made the forecast look newer than the boot. In a tree that has ever been changed, the bus now allows 13 s for that.
 
 A bus that has once seen the session's own tree keeps to that. Without this rule, a later change gave doubt without a vote in seed 72000248.
 And it logs doubt only after 30 s. In seed 72009928, which is `kept::a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree`, it saw the remains of an old bundle's tree for 0.4 s.
@@ -21,5 +22,8 @@ since it cannot tell whether it was one of the voters. [Two more cases](a-rewire
 
 **Cost.** A bus without a saved vote reports a session from before its boot only once all its neighbours have answered. The survivors report it in time.
 
-**Tests.** Those in the controller's `switching` that have `moved` in their names. `a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed` tries 64 combinations.
+A wiped bus also logs `in_doubt` for a forecast from before its boot that names other buses than its bundle's tree, though it never voted. It cannot know: in another run it had the new bundle, voted in a commit,
+and came back from a backup with the old one. Its disk and its neighbours are the same, and `failed` would be untrue. See `known_issue_a_wiped_bus_doubts_a_session_for_another_network`.
+
+**Tests.** Those in the controller's `switching` that have `moved` in their names. `a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed` tries 128 combinations.
 The search `change_that_moves_a_bus_and_a_lost_disk`, and two deep ones with the deadline.

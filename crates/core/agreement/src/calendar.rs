@@ -12,6 +12,9 @@ use std::time::Duration;
 /// A client's clock may be this far ahead of the tree's. A forecast from the future would look new after any restart.
 pub const LONGEST_LEAD: Duration = Duration::from_secs(10);
 
+/// The tree's time can be wrong by this much.
+pub(crate) const CLOCK_ERROR: Duration = Duration::from_secs(3);
+
 /// What a bus knows of the time of day at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Clocks {
@@ -63,6 +66,11 @@ impl Calendar {
     /// Whether that is not known to be in the future.
     pub fn is_credible(self, issued: UnixTime, now: Instant) -> bool {
         self.date(issued).is_none_or(|start| start <= Start::at(now + LONGEST_LEAD))
+    }
+
+    /// Whether it may have been before the boot all the same, by a client whose clock is ahead.
+    pub fn is_near_boot(self, issued: UnixTime) -> bool {
+        self.booted.is_some_and(|booted| issued - booted < LONGEST_LEAD + CLOCK_ERROR)
     }
 
     /// Whether it is known to have been after the boot.

@@ -147,8 +147,10 @@ impl<O: Copy> Entry<O> {
     }
 
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
-    fn review_tree(&mut self, now: Instant, past: Past, is_fresh: bool) -> bool {
-        let is_forgotten = past.was_blank && !is_fresh;
+    fn review_tree(&mut self, now: Instant, past: Past, calendar: Calendar, issued: UnixTime) -> bool {
+        let is_fresh = calendar.is_fresh(issued, now);
+        let is_forgotten =
+            past.was_blank && (!is_fresh || (past.is_revised && calendar.is_near_boot(issued)));
         if is_forgotten && self.trees.is_empty() {
             self.first_version = self.first_version.or(past.version);
             self.former_tree = self.former_tree.or(past.view.map(|_| past.last_tree));
@@ -215,8 +217,7 @@ impl<O: Copy> Entry<O> {
         self.review_part(now, *known, issued);
         self.has_namesake |=
             [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
-        let awaits_view =
-            self.review_tree(now, past, calendar.is_fresh(issued.unwrap_or(session.issued()), now));
+        let awaits_view = self.review_tree(now, past, calendar, issued.unwrap_or(session.issued()));
         if (self.part == Part::Unknown || awaits_view) && past.watermark.is_none() && past.sole.is_none() {
             return true;
         }

@@ -184,6 +184,8 @@ pub(crate) struct Past {
     pub was_blank: bool,
     /// Before its first commit: the last tree that it or a former incarnation saw, unless its neighbours are of another.
     pub saved_view: Option<Fingerprint>,
+    /// Whether some site in its tree has ever been changed.
+    pub is_revised: bool,
     /// Whether a neighbour has last voted or committed with other buses than it has.
     pub is_moved: bool,
     /// The tree of the newest commit or vote that it or a neighbour knows of.

@@ -313,6 +313,7 @@ impl<P: Payload> Agreement<P> {
             watermark: self.watermark,
             was_blank: self.was_blank,
             saved_view: self.saved_view(),
+            is_revised: self.highest_revision(None) > 0,
             is_moved: self.is_moved(),
             last_tree: self.last_tree().or(self.peers.iter().find_map(|peer| peer.versions.commit)),
             view: self.view(),

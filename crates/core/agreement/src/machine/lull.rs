@@ -7,6 +7,7 @@
 //! That would hold up a client that publishes in quick succession, so there is a lull only after a long wait for the forecast.
 
 use super::Agreement;
+use crate::calendar::CLOCK_ERROR;
 use crate::{LONGEST_LEAD, Payload};
 use feederwide_model::{Instant, SessionId, UnixTime};
 use std::time::Duration;
@@ -16,9 +17,6 @@ const LULL: Duration = Duration::from_secs(20);
 
 /// Most of the five minutes between two forecasts.
 const LONG_WAIT: Duration = Duration::from_secs(240);
-
-/// The tree's time can be wrong by this much.
-const CLOCK_ERROR: Duration = Duration::from_secs(3);
 
 impl<P: Payload> Agreement<P> {
     /// At the centre: the [lull](crate::Commit::lull_s) for a commit of the current session that is decided `now`.

@@ -170,6 +170,13 @@ keeps_every_promise! {
 }
 
 #[test]
+#[should_panic(expected = "Answered")]
+fn known_issue_a_wiped_bus_doubts_a_session_for_another_network() {
+    let scenario = Scenario { history: 1, changed_in: 2, broadcast: true, ..Scenario::on(MOVED_BUS) };
+    assert_eq!(search(Scenario { restarts: 1, lossy_disks: true, deadline: true, ..scenario }), None);
+}
+
+#[test]
 #[should_panic(expected = "Aligned")]
 fn known_issue_a_switch_that_closes_by_itself_joins_two_sessions() {
     let scenario = Scenario { recloser: true, history: 1, deadline: true, ..Scenario::on(MOVED_BUS) };

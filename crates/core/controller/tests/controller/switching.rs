@@ -284,14 +284,19 @@ fn a_moved_bus_reports_an_earlier_forecast_that_it_gets_after_the_change() {
     assert!(kinds.iter().any(|&kind| feeder.reported(2, kind, 2).is_some()), "it never reports the session");
 }
 
-/// Bus 2 is moved and loses its disk, and bus 1 may come with it, but be down. Some of the new tree had the forecast.
+/// Bus 2 is moved and loses its disk, and bus 1 may come with it, but be down. Some of the new tree had the forecast,
+/// whose client's clock may be ahead.
 #[test]
 fn a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed() {
-    for bits in 0..1 << 5 {
-        let case @ [has_forecast, has_follower, restarts, is_first, is_late] =
+    for bits in 0..1 << 6 {
+        let case @ [has_forecast, has_follower, restarts, is_first, is_late, is_ahead] =
             std::array::from_fn(|bit| bits & 1 << bit != 0);
         for given in [3..4, 4..6] {
             let mut feeder = if is_first { two_trees_without_a_commit() } else { two_trees() };
+            if is_ahead {
+                feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = -8.0);
+                feeder.run(100.0);
+            }
             let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
             feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
             feeder.offer(2, (0..3).chain(given.clone()));
