@@ -116,7 +116,6 @@ keeps_every_promise! {
     change_of_devices_before_any_commit: REFITTED_PAIR { sessions: 2, changed_in: 2, restarts: 1, deadline: true, broadcast: true };
     change_that_moves_a_bus_before_any_commit: MOVED_BUS { sessions: 2, changed_in: 2, broadcast: true };
     change_that_moves_a_bus_and_a_lost_disk: MOVED_BUS { history: 1, restarts: 1, lossy_disks: true, broadcast: true };
-    change_that_moves_a_bus_and_two_lost_disks: MOVED_BUS { history: 1, restarts: 2, lossy_disks: true, broadcast: true };
     change_that_splits_a_tree: SPLIT_CHAIN { history: 1 };
 }
 
@@ -145,6 +144,7 @@ keeps_every_promise! {
     deep_change_that_moves_a_bus_and_a_lost_disk_at_the_deadline: MOVED_BUS {
         history: 1, restarts: 1, lossy_disks: true, broadcast: true, deadline: true
     };
+    deep_change_that_moves_a_bus_and_two_lost_disks: MOVED_BUS { history: 1, restarts: 2, lossy_disks: true, broadcast: true };
     deep_change_that_moves_a_centre_and_a_lost_disk: MOVED_COORDINATOR {
         history: 1, restarts: 1, lossy_disks: true, broadcast: true, deadline: true
     };
