@@ -76,6 +76,9 @@ impl<P: Payload> Agreement<P> {
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
         let is_newest = watermark.hides_no_commit(&known)
             || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
-        is_newest && self.peers.iter().all(|peer| peer.released <= known.committed())
+        // Another version of the tree may have made one, though, before this version came back.
+        let is_overtaken =
+            self.foretold.0 > known.committed() && watermark.may_have_voted_in(self.foretold.0);
+        is_newest && !is_overtaken && self.peers.iter().all(|peer| peer.released <= known.committed())
     }
 }

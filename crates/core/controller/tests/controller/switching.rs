@@ -139,6 +139,37 @@ fn a_neighbours_old_bundle_costs_a_bus_no_setpoints() {
     assert!(feeder.status(4).applied.is_some());
 }
 
+/// Bus 0 is changed for session 2, and then gets its old bundle back. So the tree of session 1 is whole again, and has made
+/// no later commit. Buses 4 and 5 come back with their disks of that time, and session 4 is for yet another tree.
+#[test]
+fn old_disks_apply_nothing_over_a_commit_of_a_tree_that_has_been_changed_back() {
+    for is_published_first in [false, true] {
+        let mut feeder = Feeder::after(1);
+        let (old, disks) = (feeder.buses[0].config.clone(), [4, 5].map(|bus| feeder.buses[bus].disk.clone()));
+        feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
+        switch(&mut feeder, &[(0, &[1])]);
+        assert!(feeder.commits(2));
+        feeder.named_trees = Some(vec![feeder.provisioned()]);
+        feeder.buses[0].config = old;
+        feeder.restart(0);
+        feeder.run(1.0);
+        if is_published_first {
+            feeder.run_session(3, 1.0);
+        }
+        for (bus, disk) in [4, 5].into_iter().zip(disks) {
+            (feeder.buses[bus].disk, feeder.buses[bus].events) = (disk, Vec::new());
+            feeder.restart(bus);
+        }
+        feeder.run(1.0);
+        feeder.named_trees = Some(vec![Fingerprint(1)]);
+        feeder.run_session(4, 70.0);
+        let applied = [4, 5].map(|bus| feeder.reported(bus, EventKind::Apply, 1).is_some());
+        assert_eq!(applied, [false; 2], "{is_published_first}");
+        feeder.named_trees = None;
+        assert!(feeder.commits(5));
+    }
+}
+
 /// Every order of the three restarts, at every tick of a session, with several gaps between them.
 #[test]
 fn a_change_in_the_middle_of_a_session_never_has_it_committed_twice() {

@@ -1,0 +1,14 @@
+# An old disk applied over a commit of a changed tree
+
+Finding 34 of the audit, in `gale 917316 mcop`.
+
+**How it showed.** A tree applied session 27, was changed, and applied 34. One host then reloaded its old bundle, and another restarted with its disk of session 27. A leaf there put 27 in force again, beside a neighbour that held 34.
+
+**Cause.** The restarted buses set commit 34 aside, since by their disks they had never been in its tree. The old bundle had brought back the tree of 27, whose centre rightly said that it had made no later commit.
+A bus next to a survivor saw that survivor's newer release, but the leaf had only a neighbour with an old disk.
+
+**Fix.** The answers to a restarted bus already name the newest commit that anyone has been told of. If the bus may have voted in that, it applies no older one.
+
+**Cost.** It cannot tell that commit from one of another tree that a change has just joined to its own. It then shows `local_control` until the next commit.
+
+**Test.** `old_disks_apply_nothing_over_a_commit_of_a_tree_that_has_been_changed_back`.
