@@ -13,5 +13,8 @@ and B and N see only that A is down. So both pairs gain it. Two fleets of which 
 **What is mended of K29** is the likelier case, in which A has just never had the new bundle. The bundle now names the newcomers, and the hosts count their seats as vacant until so many former members have been heard with it
 that the rest are no majority (`lease/seating.rs`). Members pass that news on, in a new kind of datagram, once any lease from the retired host is over: the search found two holders when they told it at once. The search `a_retired_host_is_left_on` finds two holders without that rule, and none with it.
 
-**Cost.** The news is not saved. So after a whole group has restarted, it is as if the seat were vacant until half of its former seats are heard again. Only the last refill is named, so a member must not miss two.
+**A bug of that fix.** If more members retired after a refill, too few former ones could be left to be heard. Once the group had restarted, its shard then never had a holder again, with every host up.
+Now all that are left are enough (`a_group_restarts_although_most_of_those_have_retired...`).
+
+**Cost.** The news is not saved. So after a whole group has restarted, it is as if the seat were vacant until half of its former seats are heard again (`known_issue_a_refilled_group_that_restarts_bears_fewer_failures`). Only the last refill is named, so a member must not miss two.
 Without `--refill-groups` the seat stays vacant, which is safe whatever R does.

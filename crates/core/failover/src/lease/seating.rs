@@ -1,7 +1,8 @@
 //! Whose grants count after a [`Refill`].
 //!
 //! Until the refill is *in effect*, its seats count as vacant, which is safe whatever a retired host does. It is in effect
-//! once so many of the former members have been heard with it that the rest, with the retired ones, are no majority.
+//! once so many of the former members have been heard with it that the rest, with the retired ones, are no majority, or all
+//! that are left.
 
 use crate::{Group, Quorums, Refill};
 use feederwide_model::{HostId, Instant};
@@ -33,7 +34,9 @@ impl Seating {
         self.heard.insert(from, news.number);
         let has_it = |host: &HostId| *host == own || self.heard.get(host) >= Some(&refill.number);
         let former = group.members().filter(|host| !refill.newcomers.contains(host));
-        if news.is_in_effect || former.filter(has_it).count() >= refill.former_seats.div_ceil(2) {
+        // Some may have retired since, and will never be heard.
+        let needed = refill.former_seats.div_ceil(2).min(former.clone().count());
+        if news.is_in_effect || former.filter(has_it).count() >= needed {
             (self.in_effect, self.heard) = (refill.number, BTreeMap::new());
         }
     }
