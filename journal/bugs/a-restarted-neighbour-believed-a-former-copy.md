@@ -11,7 +11,8 @@ X7 and K26.
 **Cost.** One small write for each restart of a neighbour. Nothing waits for it. A node whose clock has been set back must now outbid its own old epoch even if its neighbours have restarted too.
 
 **A former copy that is cut off** called a committed session `failed`. If it had a whole tree, it also went on committing there, and took the devices back from its successor. But the devices can tell it: a successor gives each the mark that follows its own.
-While it finds that mark, it now acts as if a neighbour had told it of a second copy. It reports doubt, and a whole tree needs the lease of the host's other neighbours. A device that resets its timer to just that length has the same effect, until it is marked again.
+While it finds that mark, it now acts as if a neighbour had told it of a second copy. It reports doubt, and a whole tree needs the lease of the host's other neighbours. A device that resets its timer to just that length has the same effect, until it is marked again (`known_issue_such_a_mark_makes_a_whole_tree_wait...`).
+At first that doubt never ended: the controllers were no longer told that they were alone, and showed every later failure as `in_doubt` (`a_device_that_only_seems_to_have_a_successor_s_mark...`).
 
 **What cannot be mended.** A neighbour that has lost its disk knows no better. And a former copy that shares no device with its successor sees just what it would if its neighbours had died. Then promise 3 wants `failed`, and a whole tree must go on committing.
 

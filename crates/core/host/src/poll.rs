@@ -39,7 +39,7 @@ impl<T: Tap> Host<T> {
             return None;
         }
         let piece = &shard.pieces[bus.piece];
-        if shard.has_second_copy(self.has_seen_second_copy) {
+        if shard.has_had_second_copy(self.has_seen_second_copy) {
             controller.set_sole_until(piece.confirmed_at());
         }
         let lacks_lease = bus.supervising.is_some() && !piece.has_lease(now.instant);
@@ -184,6 +184,7 @@ impl<T: Tap> Host<T> {
         if supervisor.may_be_held_over() != was_held_over {
             self.schedule.mark(Task::Controller(place));
         }
+        shard.was_ever_marked_over |= supervisor.is_marked_over();
         let (number, marked_over) = (bus.config.site.bus, &mut shard.marked_over);
         if if supervisor.is_marked_over() { marked_over.insert(number) } else { marked_over.remove(&number) }
         {
