@@ -334,7 +334,7 @@ fn setpoints_are_kept_until_a_newer_commit() {
 fn a_successor_may_release_only_what_a_woken_holder_has_told_no_device() {
     let case = Script::new().case;
     let site = case.sites().iter().find(|site| !site.devices.is_empty()).unwrap();
-    let is_found = |started_s: f64, woken_s: f64, is_told: bool| {
+    let is_found = |started_s: f64, woken_s: f64, told_s: Option<f64>| {
         let verdict = verdict_with(with_faults(), |record| {
             for (time_s, kind, reason) in [
                 (290.0, Kind::Crash, "pause"),
@@ -347,14 +347,17 @@ fn a_successor_may_release_only_what_a_woken_holder_has_told_no_device() {
                 });
             }
             for row in record.setpoints.iter_mut().filter(|row| row.session == Session(2)) {
-                row.time_s.take_if(|_| !is_told && site.devices.iter().any(|device| device.id == row.device));
+                if site.devices.iter().any(|device| device.id == row.device) {
+                    row.time_s = told_s;
+                }
             }
             record.events.push(EventRow::new(320.0, site.bus, Release, Some(Session(2))));
         });
         verdict.breaches.iter().any(|breach| breach.detail.contains("no newer session"))
     };
-    assert!(!is_found(300.0, 311.0, false));
-    assert!(is_found(300.0, 311.0, true) && is_found(280.0, 311.0, false) && is_found(300.0, 305.0, false));
+    assert!(!is_found(300.0, 311.0, None) && !is_found(300.0, 311.0, Some(330.0)));
+    assert!(is_found(300.0, 311.0, Some(312.0)) && is_found(300.0, 311.0, Some(320.0)));
+    assert!(is_found(280.0, 311.0, None) && is_found(300.0, 305.0, None));
 }
 
 #[test]
