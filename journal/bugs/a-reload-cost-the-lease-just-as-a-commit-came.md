@@ -9,5 +9,6 @@ Finding 33 of the audit.
 **Fix.** If they all come from one connected set, they keep its lease through the hosts that are still adjacent. Each of those keeps a second copy out, whichever bundle that has.
 
 **What remains.** Two sets that a change joins, or one that keeps no adjacent host, must gain the lease anew, since no one host has vouched for all of their buses. Until then a release waits for the timers.
+Renewing meanwhile would be worse: a host without the lease may have been replaced, and would keep a session in force that it knows to be outdated. Keeping a lease for each of the joined sets has not been tried.
 
-**Test.** `a_reload_that_adds_an_adjacent_host_does_not_cost_the_lease`.
+**Tests.** `a_reload_that_adds_an_adjacent_host_does_not_cost_the_lease` and `known_issue_a_release_that_waits_for_a_new_lease_lets_the_timers_run_out`.

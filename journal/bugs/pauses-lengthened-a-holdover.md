@@ -16,4 +16,4 @@ A device gets no more than fit into 495 s at that rate, and the successor waits 
 We kept the six minutes, since a shorter holdover drops setpoints that promise 3 keeps, while a longer wait only fails sessions safely.
 Late renewals leave less room: in a holdover, a pause of 6 s can let a device revert, where it took 20 s. Devices that are slow or have short timers use their renewals up sooner.
 
-**Tests.** `pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait`, `nor_do_pauses_that_no_clock_shows`, `nor_do_a_few_long_ones` and `a_renewal_that_is_read_after_a_pause...`.
+**Tests.** `pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait`, `nor_do_pauses_that_no_clock_shows`, `nor_do_a_few_long_ones` and `a_renewal_that_is_read_after_a_pause...`. `known_issue_a_pause_of_less_than_the_revert_time...` shows the cost.

@@ -200,6 +200,15 @@ impl Fleet {
         self.carry_out(machine, out);
     }
 
+    /// Restarts the device of a bus. It comes back without a setpoint, and with its timer one second shorter.
+    pub fn restart_device(&mut self, bus: usize) {
+        let (_, registers, _) = self.devices.values_mut().find(|(at, ..)| *at == bus).unwrap();
+        let timer_s = registers.serve(self.now, Request::Read).unwrap().unwrap().contents.timer_s;
+        for change in [Change::Release, Change::Mark(timer_s - 1)] {
+            registers.serve(self.now, Request::Write { change, timer_s, until: Instant::NEVER });
+        }
+    }
+
     /// Gives every live host the forecast, and waits out the deadline.
     pub fn run_session(&mut self, session: u32) {
         self.publish(session, self.wall());

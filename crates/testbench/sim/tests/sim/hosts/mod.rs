@@ -3,7 +3,7 @@
 mod fleet;
 
 use feederwide_controller::{Cause, Phase, Slot};
-use feederwide_failover::{Action, Failover};
+use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
 use feederwide_host::Config;
 use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session, UnixTime};
@@ -178,6 +178,62 @@ fn a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark() {
     assert_eq!(fleet.held(0..8), [Some(4)]);
 }
 
+/// Machine 1 has the whole of the first tree. Its neighbour in the second stays up, but session 2 cannot commit there.
+#[test]
+fn a_device_that_only_seems_to_have_a_successor_s_mark_leaves_no_doubt_behind() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 1, 0, 2, 2], false);
+    fleet.run_session(1);
+    [1, 4].into_iter().for_each(|bus| fleet.restart_device(bus));
+    fleet.run_for(40);
+    assert_eq!(fleet.held(0..8), [Some(1)]);
+    fleet.kill(2);
+    fleet.run_session(2);
+    assert_eq!((fleet.held(FIRST), fleet.held(4..6)), (vec![Some(2)], vec![Some(1)]));
+    assert_eq!(fleet.statuses(1)[4].phase, Phase::Failed);
+}
+
+#[test]
+#[should_panic(expected = "the tree commits")]
+fn known_issue_such_a_mark_makes_a_whole_tree_wait_for_a_host_in_another() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[1, 1, 1, 1, 1, 0, 0, 0], false);
+    fleet.run_session(1);
+    fleet.kill(0);
+    fleet.restart_device(1);
+    fleet.run_for(40);
+    fleet.run_session(2);
+    assert_eq!(fleet.held([0, 2, 3]), [Some(2)], "the tree commits");
+}
+
+/// Just before it would release its devices for session 2, machine 1 loses its only adjacent host for one that is cut off.
+#[test]
+#[should_panic(expected = "it has a setpoint")]
+fn known_issue_a_release_that_waits_for_a_new_lease_lets_the_timers_run_out() {
+    let in_session_2 = || {
+        let mut fleet = Fleet::new(chains(&[7]), &[0, 0, 0, 0, 1, 1, 2], false);
+        let old = &mut fleet.machines[1].config;
+        old.adjacent.remove(&BusId(6));
+        old.failover.groups.last_mut().unwrap().witnesses = vec![HostId(0)];
+        fleet.start(1);
+        fleet.run_for(30);
+        fleet.run_session(1);
+        fleet.publish(2, fleet.wall());
+        fleet
+    };
+    let (mut twin, mut fleet) = (in_session_2(), in_session_2());
+    twin.step();
+    while twin.held([4]) == [Some(1)] {
+        twin.step();
+        fleet.step();
+    }
+    let mut new = fleet.config(1, false);
+    new.adjacent.remove(&BusId(3));
+    fleet.machines[2].is_cut = true;
+    fleet.reload(1, new);
+    fleet.run_for(40);
+    assert_eq!(fleet.statuses(1)[0].phase, Phase::Released);
+    assert_ne!(fleet.held([4]), [None], "it has a setpoint");
+}
+
 /// Machine 1 gets a new neighbour, which is down.
 #[test]
 fn a_reload_that_adds_an_adjacent_host_does_not_cost_the_lease() {
@@ -207,6 +263,41 @@ fn with_standbys() -> Fleet {
 
 fn cut_all(fleet: &mut Fleet, is_cut: bool) {
     fleet.machines.iter_mut().for_each(|machine| machine.is_cut = is_cut);
+}
+
+/// Five machines restart, but for those that stay `off`. Machines 3 and 4 have got their seats in the group of machine 0 by
+/// a refill, and then the `retired` have left that group.
+fn restart_after_a_refill(retired: &[u32], off: &[usize]) -> Fleet {
+    let mut fleet = with_standbys();
+    for machine in 0..5 {
+        let config = &mut fleet.machines[machine].config;
+        let Group { standbys, witnesses, vacant, refill, .. } = &mut config.failover.groups[0];
+        *refill = Some(Refill { number: 1, newcomers: vec![HostId(3), HostId(4)], former_seats: 5 });
+        [standbys, witnesses].into_iter().for_each(|hosts| hosts.retain(|host| !retired.contains(&host.0)));
+        *vacant = retired.len();
+        if retired.contains(&(machine as u32)) {
+            config.failover.groups.remove(0);
+            config.buses.retain(|bus| bus.home != HostId(0));
+        }
+        fleet.kill(machine);
+    }
+    (0..5).filter(|machine| !off.contains(machine)).for_each(|machine| fleet.start(machine));
+    fleet.run_for(40);
+    fleet.run_session(2);
+    fleet
+}
+
+#[test]
+fn a_group_restarts_although_most_of_those_have_retired_that_it_had_before_a_refill() {
+    for retired in [&[][..], &[2]] {
+        assert_eq!(restart_after_a_refill(retired, &[]).held(0..5), [Some(2)], "{retired:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "five hosts bear a failure")]
+fn known_issue_a_refilled_group_that_restarts_bears_fewer_failures() {
+    assert_eq!(restart_after_a_refill(&[], &[2]).held(0..5), [Some(2)], "five hosts bear a failure");
 }
 
 #[test]
@@ -325,43 +416,63 @@ fn nor_do_pauses_that_no_clock_shows() {
     pause_a_lost_site_now_and_then(true);
 }
 
-/// Long pauses, of which any may let the device revert.
+/// Long pauses, of which any may let the device revert. Twenty of them outlast the successor's wait.
 #[test]
 fn nor_do_a_few_long_ones() {
-    for phase_s in 0..3 {
+    for (phase_s, pauses) in [(0, 6), (1, 6), (2, 6), (0, 20)] {
         let mut fleet = with_a_lonely_site(30);
         fleet.run_for(4 * phase_s);
         fleet.machines[2].is_cut = true;
-        for _ in 0..6 {
+        for _ in 0..pauses {
             fleet.pause(2, 12);
             fleet.machines[2].wall_lag_s += 12.0;
             fleet.run_for(12);
         }
-        fleet.run_for(356);
+        fleet.run_for(500 - 24 * pauses);
         fleet.run_session(3);
         assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
     }
 }
 
-/// The grants are in the machine's queue as it is paused, and they are the last that it gets.
 #[test]
-fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
+#[should_panic(expected = "the setpoints are kept")]
+fn known_issue_a_pause_of_less_than_the_revert_time_drops_the_setpoints_of_a_holdover() {
+    let mut fleet = with_standbys();
+    cut_all(&mut fleet, true);
+    for _ in 0..6 {
+        fleet.pause(2, 12);
+        fleet.run_for(12);
+    }
+    assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
+}
+
+/// The grants are in the machine's queue as it is paused, and they are the last that it gets.
+fn read_a_renewal_after_a_pause(pause_s: u64) -> Fleet {
     let mut fleet = with_a_lonely_site(120);
     while !fleet.in_flight.iter().any(|(to, _)| *to == HostId(2)) {
         fleet.step();
     }
     fleet.machines[2].is_cut = true;
     let queued = Vec::from_iter(fleet.in_flight.iter().filter(|(to, _)| *to == HostId(2)).cloned());
-    fleet.pause(2, 20);
+    fleet.pause(2, pause_s);
     let now = fleet.machines[2].clock(fleet.now);
     for (_, datagram) in queued {
         fleet.machines[2].host.as_mut().unwrap().on_datagram(now, &datagram).unwrap();
     }
-    fleet.run_for(350);
-    assert_eq!(fleet.held([2]), [Some(2)]);
-    fleet.run_for(250);
-    fleet.run_session(3);
-    assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    fleet
+}
+
+/// The longer pause can let the device revert.
+#[test]
+fn a_renewal_that_is_read_after_a_pause_does_not_lengthen_a_holdover() {
+    for pause_s in [20, 70] {
+        let mut fleet = read_a_renewal_after_a_pause(pause_s);
+        fleet.run_for(370 - pause_s);
+        assert!(fleet.held([2]) == [Some(2)] || pause_s == 70);
+        fleet.run_for(250);
+        fleet.run_session(3);
+        assert_eq!((fleet.held([0, 1, 3, 4]), fleet.held([2])), (vec![Some(3)], vec![None]));
+    }
 }
 
 #[test]
