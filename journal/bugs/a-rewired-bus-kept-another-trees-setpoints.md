@@ -14,4 +14,4 @@ A reload that raises only the revision now restarts the controller, since its ne
 A change that is undone before any host had it makes its buses release and apply again.
 
 **Tests.** `a_bus_that_is_moved_there_and_back_releases_the_other_trees_setpoints` and `a_new_line_joins_no_sessions_although_every_disk_is_lost` in the controller,
-and the search `deep_change_that_moves_a_bus_and_two_lost_disks`.
+`a_commit_after_an_undone_change_outlives_a_lost_disk` in the simulator, and the search `deep_change_that_moves_a_bus_and_two_lost_disks`.

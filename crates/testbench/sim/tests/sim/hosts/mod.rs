@@ -787,3 +787,19 @@ fn a_lost_inverter_is_still_proved_at_its_cap_after_a_reload_has_changed_its_bus
 fn an_inverter_of_another_rating_is_not_proved_at_the_cap_of_the_one_that_it_replaced() {
     assert_eq!(lose_an_inverter_in_a_reload(2.0), [DeviceId(1)]);
 }
+
+/// A change has been made and undone before any host had it.
+#[test]
+fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], false);
+    fleet.run_session(1);
+    let mut config = fleet.config(1, false);
+    config.buses.iter_mut().for_each(|bus| bus.revision = 2);
+    fleet.reload(1, config);
+    fleet.run_for(30);
+    fleet.run_session(2);
+    fleet.machines[1].disk = Default::default();
+    fleet.start(1);
+    fleet.run_for(60);
+    assert_eq!(fleet.held(0..4), [Some(2)]);
+}
