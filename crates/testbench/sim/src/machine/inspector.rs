@@ -67,11 +67,11 @@ impl Inspector {
         self.provisional = self.provisional.max(session);
     }
 
-    /// A controller must not take in an iterate from an older session than its own.
+    /// A controller must not take in an iterate from another session than its own.
     pub fn given_datagram(&mut self, controller: &Controller, port: Port) {
         if let Some(heard) = news(&mut self.heard[port], controller.heard(port)) {
             let (session, _) = iterate(controller);
-            if heard.0 < session {
+            if heard.0 != session {
                 self.flag(session, format!("took in an iterate of session {}", heard.0));
             }
             self.observations.push(Observation::Heard(port, heard));
