@@ -153,3 +153,17 @@ fn a_session_number_that_is_too_high_costs_no_later_session() {
 
     [1, 2].into_iter().for_each(|session| run_session(&hosts, session));
 }
+
+#[test]
+fn the_status_orders_its_buses_sessions_by_their_times_of_issue() {
+    let bench = Bench::new(1);
+    let host = bench.one_host();
+    start_all(std::slice::from_ref(&host));
+    assert_eq!(host.post("", "application/json", &host.renumbered_forecast(1, 7000)).0, 200);
+    host.wait_until_applied(7000);
+    let only_the_source =
+        format!("?session=2&energy_price=80&loss_price=50&{}&buses=0", bench.issue_and_trees(0.0));
+    assert_eq!(host.post(&only_the_source, "text/csv", "bus,p_kw").0, 200);
+    let status = host.status();
+    assert!(status["session"] == 2 && status["oldest_session"] == 7000, "{status}");
+}

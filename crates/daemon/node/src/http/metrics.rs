@@ -246,3 +246,26 @@ where
 fn links_of(buses: &[BusStatus]) -> impl Iterator<Item = &LinkStatus> {
     buses.iter().flat_map(|bus| &bus.links)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_controller::Status;
+    use feederwide_model::{BusId, SessionId, Site};
+
+    #[test]
+    fn the_oldest_applied_session_is_the_one_that_was_issued_first() {
+        let site = Site::new(BusId(0));
+        let buses = [(1000, 7000), (301_000, 8)].map(|(issued_unix_ms, session)| {
+            let applied = serde_json::json!({
+                "session": session, "issued_unix_ms": issued_unix_ms, "age_s": 1.0, "is_provisional": false,
+                "is_unproved": false, "left_out": [], "positions": {},
+            });
+            let mut status = Status::without_controller(&site, SessionId(0));
+            status.applied = serde_json::from_value(applied).unwrap();
+            BusStatus::new(&site, status, Vec::new())
+        });
+        let page = render(&NodeStatus::default(), &buses, None, false);
+        assert!(page.contains("feederwide_applied_session 7000"), "{page}");
+    }
+}

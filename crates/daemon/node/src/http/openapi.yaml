@@ -186,7 +186,7 @@ components:
         has_seen_second_copy: { type: boolean, description: A second copy of this node has been running at the same time as this process. }
         session: { type: integer, description: The newest session of which any bus has a forecast. }
         oldest_session: { type: integer, description: The newest session of which every bus has one. }
-        provisional_session: { type: integer, description: "The least, over its buses, of the newest session for which each holds a provisional forecast." }
+        provisional_session: { type: integer, description: "The oldest, over its buses, of the newest session for which each holds a provisional forecast." }
         provisional_buses: { type: integer, description: How many apply setpoints that rest on a provisional forecast. }
         phases: { type: object, propertyNames: { $ref: "#/components/schemas/Phase" }, additionalProperties: { type: integer } }
         devices: { type: object, propertyNames: { $ref: "#/components/schemas/DeviceState" }, additionalProperties: { type: integer } }
