@@ -42,10 +42,16 @@ A host with standbys now also knows how far its only other clock is *behind*. An
 | an earlier false forecast that a host still held was taken again, and reported as failed | it is dropped with the records, or when the neighbours tell of a void session |
 | one host that came back with a false commit, once its time had come, took the tree along | the survivors have never voted in it. They do not listen, and their answers make that bus erase its records |
 | a whole tree that was restored in the false commit's lull applied it again | a bus saves that the lull has ended |
+| a bus that was away until after the false time kept its commit, and its neighbours erased their records without end, so that no session committed again | a bus erases them for a void commit only once |
+| a backup with a false commit took the tree along, if the survivors had voted in a later session that failed | their outcomes refute it too |
+| a bus that had restarted just before the false time ignored its neighbours' void, and kept them from reporting | it heeds that even when it has caught up |
 
 **Cost.** One more write for each bus, 20 s after a commit that began a lull. One more byte in an announcement.
 
-**Tests.** The last four in `client_mistakes`, and `a_tree_that_is_restored_...` and `survivors_refute_...` in the controller.
+**Tests.** Those after `all_ahead_once` in `client_mistakes`, and `a_tree_that_is_restored_...` and both `survivors_refute_...` in the controller.
+
+**Still open.** A bus that has restarted under 20 s before a false time does not know how long it has had that session. So it refuses a right forecast that is issued in between, as it must where a client's clock was only seconds ahead.
+It erases its records once a neighbour calls the session void, but the refusal is final. Saving when each session came would tell the two apart. `known_issue_a_bus_that_restarts_just_before_...` shows it.
 
 ## What cannot be mended
 

@@ -101,6 +101,7 @@ impl<P: Payload> Agreement<P> {
         timing: MessageTiming,
         sent_at: Instant,
     ) {
+        self.is_refuted |= self.is_refuted_by(&message);
         if self.refutes(&message) {
             return self.on_peer_restarted(port);
         }

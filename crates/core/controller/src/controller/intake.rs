@@ -142,7 +142,8 @@ impl Controller {
     }
 
     /// A bus that has missed the forecast which disproves its session goes by a neighbour's word, if all clocks bear that out.
-    /// One that has just started from its disk cannot tell when it heard of the session, and needs no clock.
+    /// One that has the session from its disk cannot tell when it heard of it, and needs no clock. That holds only once: a
+    /// neighbour may still have the commit, and would give it to every successor.
     pub(super) fn heed_voids(&mut self) {
         let (session, agreement) = (self.session(), &self.voting.agreement);
         let is_from_the_future = || {
@@ -150,7 +151,9 @@ impl Controller {
             agreed.is_some_and(|time| session.issued() - time.max(own) > HORIZON)
         };
         self.misled_by = self.tree_wide.voids().find_map(|void| {
-            if !agreement.is_caught_up() && [session, agreement.committed()].contains(&void) {
+            let is_from_a_disk = (void == session && session == self.resumed)
+                || (!agreement.is_caught_up() && [session, agreement.committed()].contains(&void));
+            if is_from_a_disk && self.tree_wide.own_void() != Some(void) {
                 Some(void)
             } else {
                 (session <= void && is_from_the_future()).then_some(session)

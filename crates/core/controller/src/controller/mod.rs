@@ -75,6 +75,8 @@ pub struct Controller {
     waiting_since: Option<(SessionId, Instant)>,
     /// The last session for which it has refused a forecast with another time of issue.
     contested: SessionId,
+    /// The newest session that was on its disk.
+    resumed: SessionId,
     /// See [`misled_since`](Self::misled_since).
     misled_by: Option<SessionId>,
     pending_io: PendingIo,
@@ -141,12 +143,14 @@ impl Controller {
             entropy: u32::from_le_bytes(std::array::from_fn(|index| first_vote[index])),
             rate: VoteRate::default(),
         };
+        let voting = Voting::boot(boot, now);
         Self {
             site,
             links,
             rival: None,
             iteration,
-            voting: Voting::boot(boot, now),
+            resumed: voting.agreement.session(),
+            voting,
             tree_wide,
             overloads: Overloads::default(),
             newest_real,

@@ -148,6 +148,11 @@ fn clocks_that_are_all_behind_make_no_bus_give_up_its_session() {
 /// The backups hold session 2, which is dated an hour ahead, and were made this long `after_s` its commit. These `buses` are
 /// restored from them in what they take for its lull.
 fn restore_from_the_future(after_s: f64, buses: Range<usize>) -> Feeder {
+    restore_from_the_future_after(after_s, buses, |_| {})
+}
+
+/// The same, with something done `first` at the false time.
+fn restore_from_the_future_after(after_s: f64, buses: Range<usize>, first: fn(&mut Feeder)) -> Feeder {
     let mut feeder = Feeder::after(1);
     feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 3600.0);
     feeder.run(100.0);
@@ -162,6 +167,7 @@ fn restore_from_the_future(after_s: f64, buses: Range<usize>) -> Feeder {
     feeder.run(200.0);
     assert!(feeder.commits(3));
     feeder.run((false_time - wall_clock(feeder.now, 0.0)).as_secs_f64() + 5.0);
+    first(&mut feeder);
     for (bus, disk) in backups.into_iter().enumerate().filter(|(bus, _)| buses.contains(bus)) {
         feeder.buses[bus].disk = disk;
         feeder.restart(bus);
@@ -187,6 +193,16 @@ fn survivors_refute_a_backup_from_when_all_clocks_were_ahead() {
     let feeder = restore_from_the_future(5.0, 3..BUSES);
     assert!((0..3).all(|bus| feeder.status(bus).session == Session(3)));
     assert!(feeder.buses[3..].iter().any(|bus| bus.controller.misled_since().is_some()));
+}
+
+/// The survivor that is asked has voted in a later session, which has failed.
+#[test]
+fn survivors_refute_a_backup_from_when_all_clocks_were_ahead_after_a_failed_session_too() {
+    let feeder = restore_from_the_future_after(5.0, 0..1, |feeder| {
+        feeder.offer_to_all_but(4, 5);
+        feeder.run(70.0);
+    });
+    assert!(feeder.buses[0].controller.misled_since().is_some());
 }
 
 /// Disks and clocks are then those of a short restart in a lull.

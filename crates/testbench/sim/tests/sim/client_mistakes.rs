@@ -2,9 +2,9 @@
 
 use crate::{at_bus, endings, events, on_machines, passed, script, sunny, unchecked, verdicts, with_script};
 use feederwide_model::Session;
-use feederwide_record::Kind;
-use feederwide_sim::Options;
+use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Failed, Withheld};
+use feederwide_sim::{Options, Summary};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -194,6 +194,39 @@ fn a_host_that_comes_back_with_a_session_from_the_future_takes_no_survivor_along
         let options = on_machines(5, &(all_ahead_once(500) + &script(&keys, "'kill'")));
         assert_eq!(endings(&sunny(12, 4, 4), &options), [Applied; 4], "{back_s}");
     }
+}
+
+/// It keeps the void commit, since it is in a later session by the time that it hears of that.
+#[test]
+fn a_bus_that_is_away_until_after_the_false_time_does_not_make_its_neighbours_erase_for_ever() {
+    for outage in ["'pause'", "'cut'"] {
+        let faults = all_ahead_once(500)
+            + &at_bus(3, "session = 3", "'forecast', delivery = 'never'")
+            + &at_bus(3, "session = 2; after_s = 150; for_s = 500", outage);
+        let (_, summary) = unchecked(&sunny(12, 4, 5), &with_script(&faults));
+        assert_eq!(verdicts(&summary.sessions)[4], Applied, "{outage}");
+    }
+}
+
+/// The false time is 10 s after session 3, and a bus has restarted 5 s before that one.
+fn restart_just_before_a_false_time() -> (Record, Summary) {
+    let restart = at_bus(3, "session = 2; after_s = 293; for_s = 2", "'kill'");
+    unchecked(&sunny(12, 4, 4), &with_script(&(all_ahead_once(310) + &restart)))
+}
+
+#[test]
+fn a_bus_that_restarts_just_before_a_false_time_keeps_no_other_from_reporting() {
+    let (record, summary) = restart_just_before_a_false_time();
+    assert_eq!(verdicts(&summary.sessions)[3], Applied);
+    let reports = [Kind::Failed, Kind::Apply].into_iter().flat_map(|kind| events(&record, kind));
+    assert_eq!(reports.filter(|row| row.session == Some(Session(3)) && row.time_s < 661.0).count(), 12);
+}
+
+#[test]
+#[should_panic(expected = "the right forecast is refused")]
+fn known_issue_a_bus_that_restarts_just_before_a_false_time_refuses_the_right_forecast() {
+    let (_, summary) = restart_just_before_a_false_time();
+    assert!(verdicts(&summary.sessions)[2] == Applied, "the right forecast is refused");
 }
 
 #[test]
