@@ -391,7 +391,11 @@ fn the_api_is_as_its_openapi_description_says() {
     rig.host.give(1);
     wait_until("all follow", || rig.host.status()["devices"]["following"] == 2);
     let host = &rig.host;
-    let checked = python("conformance.py").args([&host.address, &host.token, &host.forecast(1)]).status();
+    // The other host of its tree never starts, so it has no clock to compare its own with.
+    let lone = Bench::new(1).provision(2, "--links lan").remove(0);
+    lone.start();
+    let arguments = [host, &lone].map(|host| [host.address.clone(), host.token.clone(), host.forecast(1)]);
+    let checked = python("conformance.py").args(arguments.concat()).status();
     assert!(checked.unwrap().success());
 }
 

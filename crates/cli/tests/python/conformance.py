@@ -1,22 +1,24 @@
 """Holds a running node to the OpenAPI description that it serves, and has Prometheus's own client read its metrics.
 
-Usage: conformance.py ADDRESS TOKEN FORECAST, where the node has applied that forecast.
+Usage: conformance.py ADDRESS TOKEN FORECAST, where the node has applied that forecast, and then the same three for a node
+that has no other clock to compare its own with.
 """
 
 import http.client
 import json
 import sys
+import time
 
 import jsonschema
 import openapi_spec_validator
 import yaml
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
-address, token, forecast = sys.argv[1:]
+address, token, forecast, lone_address, lone_token, lone_forecast = sys.argv[1:]
 
 
-def send(method, url, body=None, headers=None):
-    connection = http.client.HTTPConnection(address)
+def send(method, url, body=None, headers=None, to=address):
+    connection = http.client.HTTPConnection(to)
     connection.request(method, url, body, headers or {})
     answer = connection.getresponse()
     return str(answer.status), answer.headers.get_content_type(), answer.read().decode()
@@ -37,8 +39,8 @@ def check_json(text, content):
     jsonschema.validate(json.loads(text), closed({**content["schema"], "components": spec["components"]}))
 
 
-def expect(status, method, path, url=None, body=None, headers=None):
-    got, kind, text = send(method.upper(), url or path, body, headers)
+def expect(status, method, path, url=None, body=None, headers=None, to=address):
+    got, kind, text = send(method.upper(), url or path, body, headers, to)
     assert got == status, f"{url or path} gave {got}, not {status}: {text}"
     described = spec["paths"][path][method]["responses"][status]
     if "$ref" in described:
@@ -50,9 +52,9 @@ def expect(status, method, path, url=None, body=None, headers=None):
     return text
 
 
-def post(status, body, kind="application/json", credential=token, path="/v1/forecasts"):
-    expect(status, "post", path, body=body,
-           headers={"Content-Type": kind, "Authorization": f"Bearer {credential}"})
+def post(status, body, kind="application/json", credential=token, path="/v1/forecasts", to=address):
+    return expect(status, "post", path, body=body, to=to,
+                  headers={"Content-Type": kind, "Authorization": f"Bearer {credential}"})
 
 
 spec = yaml.safe_load(send("GET", "/v1/openapi.yaml")[2])
@@ -68,6 +70,8 @@ post("409", json.dumps({**json.loads(forecast), "energy_price": 1234}))
 post("413", " " * 50_000)
 post("415", forecast, kind="text/plain")
 post("422", "{}")
+early = json.dumps({**json.loads(lone_forecast), "issued_unix_s": time.time() + 3600})
+assert "the clocks have yet to be compared" in post("503", early, credential=lone_token, to=lone_address)
 ahead = json.dumps({key: value for key, value in json.loads(forecast).items() if "price" not in key} | {"session": 2})
 provisional = "/v1/provisional-forecasts"
 check_json(ahead, spec["paths"][provisional]["post"]["requestBody"]["content"]["application/json"])
