@@ -1,6 +1,7 @@
 //! The commands that write a case or keys, when they are killed, fill their disk, or run two at a time.
 
-use crate::support::{Bench, assert_says};
+use crate::support::{Bench, assert_says, unix_s};
+use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -61,7 +62,21 @@ fn keys(files: &Files) -> BTreeSet<&str> {
 }
 
 /// With each secret that is new since `before` replaced by the order of its first appearance, so that runs can be compared.
-fn outline(files: &Files, before: &Files) -> Files {
+/// So is each time at which a bus lost a device, if it lies within the run that `began_s`. Any other time stays as it is.
+fn outline(files: &Files, before: &Files, began_s: f64) -> Files {
+    let (run_s, mut times) = (began_s - 1e-6..=unix_s() + 1e-6, Vec::new());
+    let mut without_times = |mut text: String| {
+        let part: Value = serde_json::from_str(&text).unwrap_or_default();
+        for at in part["shrunk_at"].as_object().into_iter().flat_map(|buses| buses.values()) {
+            let micros = at["micros"].as_i64().unwrap();
+            if run_s.contains(&(micros as f64 / 1e6)) {
+                times.extend((!times.contains(&micros)).then_some(micros));
+                let name = format!("time {:?}", times.iter().position(|&known| known == micros));
+                text = text.replace(&micros.to_string(), &name);
+            }
+        }
+        text
+    };
     let (old, mut new) = (keys(before), Vec::new());
     let mut name_of = |word: &str| {
         if word.len() != 64 || old.contains(word) {
@@ -74,10 +89,11 @@ fn outline(files: &Files, before: &Files) -> Files {
         ["node.toml", "passwords", "broker.pem", "broker.key"].iter().any(|end| name.ends_with(end))
     };
     let outline = |(name, text): (&PathBuf, &String)| {
+        let text = without_times(text.clone());
         // The fleet's number is drawn too.
         let text = match text.split_once("\"fleet\":") {
             Some((head, tail)) => [head, tail.trim_start_matches(char::is_numeric)].concat(),
-            None => text.clone(),
+            None => text,
         };
         let words = text.split(['"', '\n']).map(&mut name_of);
         (
@@ -101,9 +117,10 @@ fn traced(bench: &Bench, options: &[String], line: &str) -> Output {
 /// Stops a command at each of its writes in turn. Run again, it must end and report as if it had run once, undisturbed.
 /// In between, the case must be readable, and be the old one or the new one.
 fn survives_every_fault(bench: &Bench, line: &str) {
-    let before = files(bench);
+    let (before, began_s) = (files(bench), unix_s());
     let report = String::from_utf8(bench.output(line).stdout).unwrap();
     let after = files(bench);
+    let expected = outline(&after, &before, began_s);
     let case = |files: &Files| {
         Vec::from_iter(files.clone().into_iter().filter(|(name, _)| name.parent() == Some("case".as_ref())))
     };
@@ -112,6 +129,7 @@ fn survives_every_fault(bench: &Bench, line: &str) {
         for nth in 1.. {
             restore(bench, &before);
             let options = [format!("--trace={calls}"), format!("--inject={calls}:{fault}:when={nth}")];
+            let began_s = unix_s();
             let stopped = traced(bench, &options, line);
             if stopped.status.success() {
                 break;
@@ -126,7 +144,7 @@ fn survives_every_fault(bench: &Bench, line: &str) {
             if report.is_empty() || stopped.stdout != report.as_bytes() || !is_tidy {
                 assert_says(&bench.succeed(line), &report);
             }
-            let (found, expected) = (outline(&files(bench), &before), outline(&after, &before));
+            let found = outline(&files(bench), &before, began_s);
             let wrong =
                 found.keys().chain(expected.keys()).find(|name| found.get(*name) != expected.get(*name));
             assert_eq!(wrong, None, "{point}");
