@@ -145,8 +145,8 @@ impl Excuses<'_> {
                 let doubted =
                     rows().filter(|(_, row)| row.kind == Kind::InDoubt).filter_map(|(_, row)| row.session);
                 doubted.filter(|&newer| newer > session).any(|newer| {
-                    has_restarted_in(bus, newer)
-                        && has_restarted_in(tree.centre, newer)
+                    // A survivor on the way would have heard of the commit.
+                    self.way_to_centre(tree, bus).all(|bus| has_restarted_in(bus, newer))
                         && self
                             .network
                             .links(tree.centre)
@@ -291,5 +291,54 @@ mod tests {
             trial.record.events.iter_mut().rfind(|row| is_second_apply(row)).unwrap().kind = Kind::Release
         };
         assert!(found(KILL, releases).contains("its disk was sound"));
+    }
+
+    #[test]
+    fn a_session_in_doubt_excuses_only_a_bus_that_may_have_applied_it() {
+        let recipe = Recipe { buses: 12, depth: 6, sessions: 2, start_hour: 12.0, ..Recipe::default() };
+        let (case, options) = (generate(&recipe).unwrap(), Options::default());
+        let Trial { mut summary, mut record, .. } = trial(&case, &options).unwrap();
+        let (network, period_s) = (case.network(), options.period.as_secs_f64());
+        let (centre, next_to) =
+            (network.trees()[0].centre, |bus| network.links(bus).iter().map(|link| link.0));
+        let (between, far) = next_to(centre)
+            .find_map(|between| Some((between, next_to(between).find(|&far| far != centre)?)))
+            .unwrap();
+        let aside = next_to(centre).find(|&bus| bus != between).unwrap();
+        summary.sessions[0].outcome = Verdict::Late;
+        summary.spells =
+            vec![Spell { bus: far, span_s: 0.0..period_s + 60.0, effect: Effect::Pause {}, held_up: None }];
+        record.events.retain(|row| row.session == Some(Session(1)));
+        let (honest, any) = (record.events.clone(), record.events[0].clone());
+        let row = |bus: usize, kind, after_s: f64| EventRow {
+            bus: network.sites()[bus].bus,
+            kind,
+            session: Some(Session(2)),
+            time_s: period_s + after_s,
+            ..any.clone()
+        };
+        let mut is_excused = |stranded: usize, restarted: &[usize], silent: Option<usize>, report| {
+            let is_its_apply =
+                |row: &&EventRow| row.kind == Kind::Apply && row.bus == network.sites()[stranded].bus;
+            record.events = honest.iter().filter(|row| !is_its_apply(row)).cloned().collect();
+            let voters = (0..12).filter(|&bus| Some(bus) != silent);
+            record.events.extend(voters.map(|bus| row(bus, Kind::Converged, 10.0)));
+            record.events.extend(restarted.iter().map(|&bus| row(bus, Kind::Restart, 20.0)));
+            record.events.extend([row(aside, report, 60.0), row(aside, Kind::Forecast, 1000.0)]);
+            Excuses { network, options: &options, summary: &summary, record: &record }
+                .stranded_bus()
+                .is_none()
+        };
+        let way = [centre, between, far];
+        assert!(is_excused(far, &way, None, Kind::InDoubt));
+        assert!(is_excused(centre, &[centre, between], None, Kind::InDoubt));
+        assert!(!is_excused(far, &way, None, Kind::Failed));
+        assert!(!is_excused(far, &way, Some(aside), Kind::InDoubt), "a survivor has not voted");
+        assert!(!is_excused(centre, &[centre], None, Kind::InDoubt), "its neighbours recall any commit");
+        for survivor in way {
+            let restarted = Vec::from_iter(way.into_iter().filter(|&bus| bus != survivor));
+            let restarted = [&restarted[..], &[aside]].concat();
+            assert!(!is_excused(far, &restarted, None, Kind::InDoubt), "bus {survivor} has stayed up");
+        }
     }
 }
