@@ -27,23 +27,23 @@ An audit still counted 402 such releases. 399 followed a restart of every host: 
 - A bus that has applied a commit knows from its disk that its neighbours have released for it, and tells them so.
 - A changed tree is a reason to release only for a bus whose own site may have changed. Each bundle now says which change last altered each site, and a commit carries the highest such number in its tree.
   So a bus without a disk knows whether it was rewired before the commit or after, and a standby that has missed a change knows that its bundle is what is old.
-- Recovery replies name the newest commit on any disk, and its tree. A rewired bus with an old disk used to release just before that commit reached it.
+- Recovery replies name the newest commit on any disk, its tree and its revision. A rewired bus with an old disk used to release just before that commit reached it, or because the network had changed again elsewhere.
 - What is said of a whole side now names its tree, so that it can count after a change.
 
 Seven scenarios of the audit had shown 361 of those releases, and showed none with the fix, each run once. Of six new seeds with random faults, one still had 5, of rewired buses in a tree that was restored to before their change.
 1,600 sweep seeds applied 5,118 sessions, against 5,116.
 
-**Cost.** A byte in each message and in each commit, and a session and two fingerprints in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
+**Cost.** A byte in each message and in each commit, and a session, a revision and two fingerprints in a recovery reply. A bus that has lost its vote in a changeover can keep the session before, where it used to be under local control. It does so only while no neighbour applies the new one.
 The model check demanded that every bus had the newest commit or none. It now allows a restarted bus an older one, and demands instead that no bus which can apply is kept waiting. `Kept` also forbids a release for an older commit, and excuses only the rewired buses of a change.
 
 **Tests.** `restarts::a_tree_that_restarts_with_mixed_disks_releases_nothing`, `switching::after_a_change_only_the_rewired_buses_release_for_a_lost_disk` and `switching::a_neighbours_old_bundle_costs_a_bus_no_setpoints` in the controller;
-there too, `a_tree_that_is_restored_to_before_a_change_...`, `a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk` and `old_bundles_release_nothing_unless_they_join_different_sessions`; `a_bundle_tells_which_change_last_altered_each_bus`.
+there too, `a_later_commit_on_one_disk_...`, `a_tree_that_is_restored_to_before_a_change_...`, `a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk` and `old_bundles_release_nothing_unless_they_join_different_sessions`; `a_bundle_tells_which_change_last_altered_each_bus`.
 
 ## What is left
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
 In another, session 8 was committed on the new network before that restart, and promise 3 wants it kept. Disks, bundles and messages are the same, and a device does not say whose setpoint it holds. Promise 2 goes first.
-The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`. A later commit on another disk stops the release only if the tree is still the one that made it.
+The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`. A later commit on another disk stops the release only if the tree still has the buses that made it. Otherwise that commit may be of a tree which this bus was never in.
 
 **A release that no neighbour has heard.** A bus that has applied session 2 and lost its disk looks just like one that still has session 1, and its neighbour waits to apply.
 An attempt let a bus apply only once no neighbour still asked for its release. That mended `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`, and 400 seeds applied 1,149 sessions against 1,152.

@@ -15,3 +15,11 @@ A change that is undone before any host had it makes its buses release and apply
 
 **Tests.** `a_bus_that_is_moved_there_and_back_releases_the_other_trees_setpoints` and `a_new_line_joins_no_sessions_although_every_disk_is_lost` in the controller,
 `a_commit_after_an_undone_change_outlives_a_lost_disk` in the simulator, and the search `deep_change_that_moves_a_bus_and_two_lost_disks`.
+
+**The buses behind it.** One with an empty disk was told that its whole side had released, and kept the other tree's session beside the moved bus. So a changed bus no longer passes that on.
+`a_bus_that_comes_back_from_another_tree_...` tries all nine pairs of sound, old and empty disks.
+
+**Still open.** Deeper in the branch no site has changed. A bus there with a disk from before the move applies the first tree's session again, beside one that keeps the other's.
+The test is `switching::known_issue_a_branch_that_comes_back_...`.
+An attempt let no restarted bus apply a commit again once any revision in its tree was higher. That mended the test, but broke two others: after any change, a bus that merely restarts no longer took up its setpoints.
+A narrower rule needs the bundle to say that a bus has changed trees.

@@ -40,9 +40,9 @@ pub struct RecoveryReply {
     pub released: SessionId,
     /// The same for all the buses on its side, which may have restarted with it, and the tree that made that commit.
     pub side_released: (SessionId, Fingerprint),
-    /// The newest commit that the sender has or has been told of, and its tree. The commit itself may come later, since
-    /// a bus takes it only once it has caught up, if its disk is from before that tree.
-    pub newest_commit: (SessionId, Fingerprint),
+    /// The newest commit that the sender has or has been told of, its tree and its revision. The commit itself may come later
+    /// or never, since a bus whose disk is from before that tree takes it only if it sees that tree once it has caught up.
+    pub newest_commit: (SessionId, Fingerprint, u32),
 }
 
 impl RecoveryReply {

@@ -48,7 +48,8 @@ impl<P: Payload> Agreement<P> {
     /// Setpoints that were proved for another site must go, whatever was released before.
     fn may_be_rewired(&self) -> bool {
         let committed = self.outcomes.committed();
-        if self.foretold.0 > committed && self.foretold.1 == self.view {
+        let (session, tree, revision) = self.foretold;
+        if session > committed && tree.has_buses_of(self.view) && self.revision <= revision {
             // It has voted since, with the site that it has now.
             return false;
         }

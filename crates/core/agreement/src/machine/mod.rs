@@ -83,7 +83,7 @@ pub struct Agreement<P: Payload> {
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
     /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
-    foretold: (SessionId, Fingerprint),
+    foretold: (SessionId, Fingerprint, u32),
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,

@@ -146,7 +146,11 @@ impl<P: Payload> Agreement<P> {
 
     fn recovery_reply(&self, port: Port) -> RecoveryReply {
         let Peer { released, side_released, .. } = self.peers[port];
-        let own = self.outcomes.commit.map(|commit| commit.session).zip(self.commit_record.tree);
+        // The buses behind one that has been changed may have been in another tree with it.
+        let is_changed = self.saved_commit.is_some() && self.commit_record.is_before(self.revision);
+        let side_released = if is_changed { Default::default() } else { side_released };
+        let own = self.outcomes.commit.zip(self.commit_record.tree);
+        let own = own.map(|(commit, tree)| (commit.session, tree, commit.revision));
         let newest_commit = self.foretold.max(own.unwrap_or_default());
         RecoveryReply { released, side_released, newest_commit, ..self.reply_on_votes(port) }
     }

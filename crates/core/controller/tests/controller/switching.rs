@@ -90,6 +90,81 @@ fn a_tree_that_is_restored_to_before_a_change_releases_nothing_if_one_disk_is_cu
     }
 }
 
+/// The second change gives bus 2 a larger device, and alters no other site.
+#[test]
+fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_network_has_changed_again() {
+    for current in 0..BUSES {
+        let mut feeder = Feeder::after(1);
+        let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+        switch(&mut feeder, &REWIRED);
+        assert!(feeder.commits(2));
+        for (bus, disk) in disks.into_iter().enumerate().filter(|&(bus, _)| bus != current) {
+            feeder.buses[bus].disk = disk;
+        }
+        feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+        feeder.buses[2].config.site.devices[0].s_max_mva *= 2.0;
+        rewire(&mut feeder, (2, &[1, 3]));
+        (0..BUSES).for_each(|bus| feeder.restart(bus));
+        feeder.run(70.0);
+        let released = [1, 2].map(|session| feeder.reporters(EventKind::Release, session)).concat();
+        assert_eq!(released, [2], "bus {current} has the commit");
+        assert!(feeder.commits(3));
+    }
+}
+
+/// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.
+/// Their own tree has had only session 1. Returns what the devices hold, from bus 1 on.
+fn held_after_a_return(disks: &[&str]) -> Vec<Option<u32>> {
+    let (moved, before_5) = (2..2 + disks.len(), if disks.len() == 2 { &[4][..] } else { &[] });
+    let mut feeder = split_before(moved.end);
+    assert!(feeder.commits(1));
+    let old = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    switch(&mut feeder, &[(1, &[0]), (2, &[5, 3]), (5, &[before_5, &[2]].concat())]);
+    feeder.run(1.0);
+    feeder.offer(2, 2..BUSES);
+    feeder.run(70.0);
+    assert_eq!(feeder.reporters(EventKind::Apply, 2), [2, 3, 4, 5]);
+    for (bus, &kind) in moved.clone().zip(disks) {
+        match kind {
+            "old" => feeder.buses[bus].disk = old[bus].clone(),
+            "empty" => feeder.buses[bus].disk.clear(),
+            _ => {}
+        }
+        feeder.restart(bus);
+    }
+    switch(&mut feeder, &[(1, &[0, 2]), (2, &[1, 3]), (5, before_5)]);
+    feeder.run(70.0);
+    let held = Vec::from_iter(feeder.buses[1..moved.end].iter().map(|bus| {
+        let order =
+            bus.events.iter().rfind(|event| matches!(event.kind, EventKind::Apply | EventKind::Release));
+        order.filter(|order| order.kind == EventKind::Apply).map(|order| order.session.0)
+    }));
+    assert!(feeder.commits(3));
+    held
+}
+
+fn assert_one_session(held: &[Option<u32>], disks: &[&str]) {
+    let agree = |pair: &[Option<u32>]| pair[0].zip(pair[1]).is_none_or(|(one, other)| one == other);
+    assert!(held.windows(2).all(agree), "adjacent buses hold different sessions: {held:?} with {disks:?}");
+}
+
+#[test]
+fn a_bus_that_comes_back_from_another_tree_gives_up_that_trees_session_whatever_its_disk() {
+    let kinds = ["sound", "old", "empty"];
+    for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| [one, other])) {
+        let held = held_after_a_return(&disks);
+        assert_ne!(held[1], Some(2), "{disks:?}");
+        assert_one_session(&held, &disks);
+    }
+}
+
+#[test]
+#[should_panic(expected = "adjacent buses hold different sessions")]
+fn known_issue_a_branch_that_comes_back_from_another_tree_with_mixed_disks_holds_two_sessions() {
+    let disks = ["empty", "empty", "old"];
+    assert_one_session(&held_after_a_return(&disks), &disks);
+}
+
 #[test]
 #[should_panic(expected = "released for an older session")]
 fn known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change() {
@@ -246,10 +321,15 @@ fn two_trees() -> Feeder {
 }
 
 fn two_trees_without_a_commit() -> Feeder {
+    split_before(3)
+}
+
+fn split_before(bus: usize) -> Feeder {
     let mut feeder = Feeder::after(0);
-    let source = &mut feeder.buses[3].config.site;
+    let source = &mut feeder.buses[bus].config.site;
     (source.line, source.v_min_pu, source.v_max_pu) = (None, 1.0, 1.0);
-    switch(&mut feeder, &[(2, &[1]), (3, &[4])]);
+    let behind = Vec::from_iter((bus as u64 + 1..BUSES as u64).take(1));
+    switch(&mut feeder, &[(bus - 1, &[bus as u64 - 2]), (bus, &behind)]);
     feeder.run(1.0);
     feeder
 }
