@@ -11,6 +11,10 @@ The centre then committed the session again, with other setpoints.
 
 **Test.** `restarts::a_search_of_part_of_the_tree_does_not_let_the_centre_decide_again` in the simulator.
 
-**Left of K28: every disk lost before the time of issue.** With the client's clock 8 s ahead, a tree committed, lost all its disks 3 s later, got the forecast again, and committed other setpoints.
-To each bus that is a new fleet which started 4 s before its first forecast, and must commit it. Only sitting out every forecast of a blank tree's first 13 s would tell them apart, and that would fail ordinary first sessions.
-Test: `restarts::known_issue_a_tree_that_loses_every_disk_before_...`.
+**K28: every disk lost before the time of issue.** With the client's clock 8 s ahead, a tree committed, lost all its disks 3 s later, got the forecast again, and committed other setpoints.
+Its boots were before the time of issue, so the forecast looked new. Now no bus votes until its own reading of the tree's time has reached the time of issue. Any later boot is then after that,
+and the tree reports `in_doubt`. Every bus waits, and not the centre alone, because hosts' errors under 3 s are not corrected: a centre that is ahead would decide before the others' clocks got there.
+It costs nothing with right clocks. Otherwise the first votes wait for as long as the client is ahead of a host, 13 s at most, out of the same 60 s.
+
+It still rests on the clocks: a host whose time goes back to before the issue as it restarts sees just what a new fleet sees before its first forecast. For an uncorrected error, that takes a commit, the loss of every disk and a boot within seconds of the issue.
+Test: `restarts::a_tree_that_loses_every_disk_commits_a_session_once_...`.

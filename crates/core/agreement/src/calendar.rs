@@ -2,7 +2,7 @@
 //!
 //! The second is answered by comparing two *stamps*: the forecast's time of issue, and the boot's time by the tree's
 //! clocks. Neither changes afterwards, so a monotonic clock that stands still or jumps cannot reverse their order, as it
-//! could that of an age and an uptime.
+//! could that of an age and an uptime. No bus votes before the time of issue, so every boot after a vote is the later stamp.
 
 use crate::timing::Start;
 use feederwide_model::tolerance::DEADLINE;
@@ -61,6 +61,12 @@ impl Calendar {
     /// When it was issued by the tree's time.
     pub fn date(self, issued: UnixTime) -> Option<Start> {
         Some(self.agreed?.plus_micros(issued.as_micros()))
+    }
+
+    /// When the time of issue comes, if it is yet to. A clock that is far behind must not make the bus wait for long.
+    pub fn lies_ahead(self, issued: UnixTime, now: Instant) -> Option<Instant> {
+        let at = self.date(issued).unwrap_or(self.by_own_clock(issued)).after(Duration::ZERO);
+        (now < at && at <= now + LONGEST_LEAD + CLOCK_ERROR).then_some(at)
     }
 
     /// Whether that is not known to be in the future.

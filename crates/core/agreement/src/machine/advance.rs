@@ -181,7 +181,13 @@ impl<P: Payload> Agreement<P> {
         let spare = |port: usize| self.votes.rate.spare_time(self.slack(port), self.peers[port].link.mean);
         let is_leaf = self.topology.tallest_outer().is_none();
         let due = self.votes.due(self.session, start, is_leaf, self.inward().map(spare).unwrap_or_default());
-        due.map(|due| due.max(self.lull_ends_at(now).unwrap_or(due)))
+        let waits = [self.lull_ends_at(now), self.calendar.lies_ahead(self.issued(), now)];
+        due.map(|due| waits.into_iter().flatten().fold(due, Instant::max))
+    }
+
+    /// Of the current session, as exactly as that is known.
+    fn issued(&self) -> UnixTime {
+        self.open_sessions.issued(self.session).unwrap_or(self.session.issued())
     }
 
     fn vote(

@@ -183,10 +183,18 @@ fn a_commit_that_is_set_aside_does_not_look_passed_over() {
     assert_second_commit_is_not_disowned(&chain(4, 4), &faults);
 }
 
+/// Before the time of issue, just after it, and at the commit whenever that comes. The hosts' clocks may be a little behind.
 #[test]
-#[should_panic(expected = "has two different setpoints")]
-fn known_issue_a_tree_that_loses_every_disk_before_a_commits_time_of_issue_commits_it_again() {
+fn a_tree_that_loses_every_disk_commits_a_session_once_although_the_clients_clock_is_ahead() {
     let early = script("session = 2; who = 'all'", "'wrong_issue_time', ahead_s = 8");
-    let wipe = script("session = 2; who = 'all'; after_s = 3; for_s = 1", "'kill', disk = 'empty'");
-    passed(&crate::sunny(12, 4, 3), &Options { links: Profile::Lan, ..with_script(&(early + &wipe)) });
+    let behind = script("session = 1; who = 'all'; after_s = 100", "'wall_clock', ahead_s = -1.5");
+    let one_ahead = script("session = 1; who = 'centre'; after_s = 100", "'wall_clock', ahead_s = 2.5");
+    let case = crate::sunny(12, 4, 3);
+    for clocks in ["", &behind, &one_ahead] {
+        for when in ["after_s = 3", "after_s = 6.5", "after_s = 8.5", "on = 'apply'; after_s = 0.5"] {
+            let wipe =
+                script(&format!("session = 2; who = 'all'; {when}; for_s = 1"), "'kill', disk = 'empty'");
+            passed(&case, &Options { links: Profile::Lan, ..with_script(&format!("{early}{clocks}{wipe}")) });
+        }
+    }
 }
