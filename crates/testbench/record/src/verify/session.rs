@@ -343,7 +343,8 @@ impl SessionCheck<'_> {
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
         let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
-        let has_namesake = self.allowances.namesakes.contains(&self.session);
+        let may_be_unknown = self.allowances.faults && decided_s == NEVER;
+        let has_namesake = may_be_unknown && self.allowances.namesakes.contains(&self.session);
         let issued_s = self.faults.since_issue(self.session, 0.0).start;
         let may_have_voted = |bus: usize| {
             let has_started = |&(time_s, at, change): &(f64, usize, Change)| {
@@ -358,7 +359,7 @@ impl SessionCheck<'_> {
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
         let looks_old =
             self.have_all_restarted_by(first_s) || self.allowances.undatable.contains(&self.session);
-        if !(self.allowances.faults && decided_s == NEVER && looks_old) {
+        if !(may_be_unknown && looks_old) {
             self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
         }
     }
