@@ -178,6 +178,8 @@ impl<O: Copy> Entry<O> {
             Part::Voted => Some(self.ends_at()),
             _ if let Some(since) = self.foreign_since => Some(since + VIEWS_SETTLE_WITHIN),
             Part::Unknowable(until) => Some(until),
+            // What put it on record has passed, such as a glimpse of another tree. The answer is still owed.
+            Part::Unknown if self.forecast == Forecast::OnRecord => Some(self.ends_at()),
             Part::Unknown | Part::NoVote => None,
         }
     }

@@ -67,16 +67,16 @@ fn a_session_is_dated_rightly_although_no_forecast_was_on_record_promptly() {
     checked(&case, &options);
 }
 
+/// In the second script the bus restarts while a bundle lacks a line, so the first tree that it sees is not the session's.
 #[test]
-#[should_panic(expected = "it never reported")]
-fn known_issue_a_restarted_bus_takes_a_session_up_again_and_never_reports_it() {
-    use feederwide_record::Kind::{Converged, Forecast};
+fn a_restarted_bus_that_takes_a_session_up_again_reports_it() {
     let options = Options { links: Profile::Lan, seed: 81001185, ..Options::default() };
     let (case, options) = read("silent-after-a-restart", options);
-    let events = crate::record_of(&case, &options).events;
-    let mut own =
-        events.iter().filter(|row| row.bus.0 == 3 && row.session.is_some_and(|session| session.0 == 1));
-    assert!(own.any(|row| ![Forecast, Converged].contains(&row.kind)), "it never reported");
+    checked(&case, &options);
+    let script = include_str!("silent-after-a-restart/restart-in-the-cut.toml").parse().unwrap();
+    let record = crate::passed(&case, &Options { faults: Faults::Scripted(script), ..options }).record;
+    let mut doubts = crate::events(&record, feederwide_record::Kind::InDoubt);
+    assert!(doubts.any(|row| row.bus.0 == 3), "it never reported");
 }
 
 recovers! {
