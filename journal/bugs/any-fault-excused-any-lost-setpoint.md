@@ -19,6 +19,6 @@ Now `allowances.json` has the faults by bus and time, and the sweep's checks of 
 Two times of issue excuse doubt only at a bus that has restarted.
 Forged records showed that an excursion was excused whole if a device fell back in its last second, or got its setpoint after its first. Tests: those with `with_fault` in the record's, `a_pause_puts_a_report_off_...` and `an_excursion_is_excused_only_...`.
 
-**What a kill still excuses.** We also had a restarted bus owe a report once it puts the session on record again. Seeds 81001185 and 81001743 then failed, of 2,250 or more, so that excuse hides a bug, which is open.
-In the first, a bus votes, restarts with an old disk while a bundle lacks a line, takes the session up again, and says nothing while all others report doubt. In the second, a bus with an empty disk learns of a newer commit, and drops the session unreported.
-Both look like [a joining bus's silence](a-joining-bus-leaves-a-session-unreported.md). No fix was tried, and the sweep does not ask for that report. Test: `kept::known_issue_a_restarted_bus_...`.
+Two times of issue also came to excuse doubt before a vote in a committed session, which they had not before. They no longer do: `namesakes_excuse_no_doubt_before_...`.
+
+**A kill excused the next incarnation too.** A bus now owes a report each time that it puts the session on record, and that found [a bug](a-restarted-bus-logged-a-forecast-and-never-reported-it.md). Test: `a_bus_that_logs_a_forecast_again_...`.

@@ -386,17 +386,18 @@ impl SessionCheck<'_> {
             .all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
     }
 
-    /// Every bus said how the session stood within 60 s of taking it up, unless it was stopped.
+    /// Every bus said how the session stood within 60 s of taking it up, unless it was stopped. So did one that took it up again.
     fn check_reports(&mut self, start_s: f64) {
-        let mut began = self.first(Kind::Forecast);
-        self.own.provisional.iter().for_each(|&bus| began[bus] = start_s);
+        let forecasts = self.own.events.iter().filter(|event| event.kind == Kind::Forecast);
+        let provisional = self.own.provisional.iter().map(|&bus| (bus, start_s));
         let spoke = self.first_where(|event| {
             matches!(event.kind, Kind::Release | Kind::Apply | Kind::Failed | Kind::InDoubt)
         });
-        let is_late = |bus: usize| {
-            spoke[bus] > began[bus] + DEADLINE_S && spoke[bus] > self.report_due_s(bus, began[bus])
-        };
-        let is_silent = Vec::from_iter((0..spoke.len()).map(is_late));
+        let mut is_silent = vec![false; spoke.len()];
+        for (bus, began_s) in forecasts.map(|event| (event.bus, event.time_s)).chain(provisional) {
+            is_silent[bus] |=
+                spoke[bus] > began_s + DEADLINE_S && spoke[bus] > self.report_due_s(bus, began_s);
+        }
         self.forbid(Promise::SafeFailure, "was up and reported nothing by the deadline", |bus| {
             is_silent[bus]
         });

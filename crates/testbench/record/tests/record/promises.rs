@@ -221,6 +221,30 @@ fn namesakes_excuse_doubt_without_a_vote_only_at_a_bus_that_has_restarted() {
 }
 
 #[test]
+fn namesakes_excuse_no_doubt_before_the_vote_in_a_committed_session() {
+    let plant = |record: &mut Record| {
+        add(record, 300.1, Kind::Crash, 0);
+        add(record, 300.2, Kind::Restart, 0);
+        add(record, 300.3, Kind::InDoubt, 2);
+    };
+    let verdict = verdict_with(Allowances { namesakes: vec![Session(2)], ..with_faults() }, plant);
+    assert!(verdict.breaches.iter().any(|breach| breach.detail.contains("without having voted")));
+}
+
+#[test]
+fn a_bus_that_logs_a_forecast_again_owes_the_report_that_its_kill_had_excused() {
+    let plant = |record: &mut Record| {
+        remove(record, Failed, 3);
+        add(record, 604.0, Kind::Forecast, 3);
+        add(record, 605.0, Kind::Crash, 0);
+        add(record, 610.0, Kind::Restart, 0);
+        add(record, 611.0, Kind::Forecast, 3);
+    };
+    let verdict = verdict_with(with_faults(), plant);
+    assert!(verdict.breaches.iter().any(|breach| breach.detail.contains("reported nothing")));
+}
+
+#[test]
 fn an_excursion_is_excused_only_while_some_device_lacks_its_setpoint() {
     let source = Script::new().case.network().trees()[0].source;
     let count = |start_s: f64, duration_s: f64, fallback_s: Option<f64>| {
