@@ -107,9 +107,7 @@ The simulated driver still compares and writes in one step, and the real one can
 
 ## Open at `2b714d73`
 
-[The results](../docs/results.md) ran new seeds, and the deep searches, on one commit. None of these is mended, and no check was changed. Two jobs, `plain-0` and `unbalanced-100-1`, were stopped after over half an hour on slow machines (K19). Run again since, neither hung in its first session: that ran its whole 60 s and failed safely, and both were stopped soon after it, at 26 minutes of processor time. The plan allows under 3 a session. The later sessions were not run.
-They seem only to be dearer than the plan expects (K19), at 450 and 390 core-seconds. Each was still simulating when we stopped it after 1,000. On 300 buses `plain` takes 5.5 times the usual processor time, and
-the first session of `unbalanced-100-1` is infeasible, so it iterates until its deadline, and `solve` needs another 340 core-seconds for it.
+[The results](../docs/results.md) ran new seeds, and the deep searches, on one commit. None of these is mended, and no check was changed. [Two jobs were stopped](bugs/two-jobs-ran-far-over-their-time.md).
 
 | where | what we know |
 | --- | --- |

@@ -70,7 +70,7 @@ class Plan:
         yield row("six hours on `uniform`", self.runs("uniform", some_hours, 4, 80, sim="--links uniform"), {"share": 90})
         yield row("six hours on `radio`", self.runs("radio", some_hours, 4, 45, sim="--links radio"))
         yield row("the price moves by a factor of 10 or 60", self.runs("shock", [7, 11, 13, 18], 5, 70, change=cases.shock), {"share": 99})
-        yield row("noon with textbook ADMM, `--solver plain`", self.runs("plain", [12], 3, 150, sim="--solver plain"))
+        yield row("noon with textbook ADMM, `--solver plain`", self.runs("plain", [12], 3, 1500, sim="--solver plain"))
 
     def faults(self):
         def row(label, script, hours, sessions, share):
@@ -125,7 +125,7 @@ class Plan:
                 yield row("IEEE 8500 as shipped", shipped("8500", IEEE_8500, 1, 900))
 
     def unbalanced(self, feeders):
-        for depth, hours, session_s in [(300, [3, 12, 18], 210), (100, [12, 18], 130)]:
+        for depth, hours, session_s in [(300, [3, 12, 18], 210), (100, [12, 18], 600)]:
             jobs = self.runs(f"unbalanced-{depth}", hours, 3, session_s, f"--unbalanced --depth {depth}")
             yield Row("unbalanced", f"12,000 synthetic buses, {depth} deep", jobs)
         if not feeders:
