@@ -45,6 +45,16 @@ fn faults_cost_time_and_break_no_promise() {
 }
 
 #[test]
+fn a_forecast_that_is_kept_from_every_bus_costs_only_its_session() {
+    let bench = Bench::new(2);
+    let fault = r#"{ session = 1, who = "all", do = { kind = "forecast", delivery = "never" } }"#;
+    bench.write("faults.toml", &format!("fault = [{fault}]"));
+    bench.succeed("run case --out record --links lan --processes 2 --period-s 1 --faults faults.toml");
+    bench.succeed("verify case record");
+    assert_eq!(events(&bench, Kind::Apply).len(), 30);
+}
+
+#[test]
 fn devices_out_of_reach_fall_back_are_left_out_and_rejoin() {
     // Without caps, the inverters that are left out would break the voltage limit whatever the others did.
     let bench = Bench::generated("--buses 30 --depth 5 --sessions 3 --fallback-kw 1.5");

@@ -17,7 +17,7 @@ use crate::{Logbooks, gateway};
 use anyhow::{Context, Result, bail};
 use feederwide_faults::{Effect, ScheduledFault};
 use feederwide_grid::Case;
-use feederwide_model::Policy;
+use feederwide_model::{Policy, Session, Site};
 use feederwide_plant::Totals;
 use feederwide_provision::{Division, Host};
 use feederwide_record::{Allowances, FaultTimes};
@@ -100,11 +100,17 @@ impl<'a> Run<'a> {
         let plant = Logbooks::read(std::slice::from_ref(&dir)).and_then(|all| all.merge(case, out));
         self.options.write_into(case, out)?;
         let summary = summary.and_then(|summary| Ok(Summary { plant: plant?, ..summary }))?;
+        let fault_times = self.fault_times();
+        let is_withheld = |&session: &Session| {
+            let is_held_up = |site: &Site| fault_times.held_up.contains(&(session, site.bus));
+            case.network().trees().iter().any(|tree| case.sites()[tree.buses.clone()].iter().all(is_held_up))
+        };
         let allowances = Allowances {
+            withheld: case.sessions().filter(is_withheld).collect(),
             best_effort: self.options.policy == Policy::BestEffort,
             strict: self.options.policy == Policy::Strict,
             faults: !self.scheduled_faults.is_empty(),
-            fault_times: (!self.scheduled_faults.is_empty()).then(|| self.fault_times()),
+            fault_times: (!self.scheduled_faults.is_empty()).then_some(fault_times),
             min_delay_s: self.options.links.min_delay().as_secs_f64(),
             period_s: self.options.period.as_secs_f64(),
             ..Allowances::default()

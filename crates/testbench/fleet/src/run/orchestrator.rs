@@ -208,7 +208,9 @@ impl<'a> Orchestrator<'a> {
         let mut forecast = self.division.submission(session, buses);
         self.meters.add_readings(&mut forecast, session);
         let issued_unix_s = *self.issued.entry(session).or_insert(unix_micros() as f64 / 1e6);
-        self.post(node, forecast, issued_unix_s, until);
+        if !buses.is_empty() {
+            self.post(node, forecast, issued_unix_s, until);
+        }
     }
 
     fn post(&mut self, node: usize, mut forecast: Submission, issued_unix_s: f64, until: Instant) {
