@@ -8,3 +8,6 @@ K8 and K15. Neither was a fault of the controllers.
   Test: the search `a_lost_disk_in_two_sessions`.
 
 `deep_change_that_moves_a_bus_between_overlapping_sessions` had been eased, by giving each forecast to all buses at once. It has every order of arrival again.
+
+**Open: a forecast that is dated before the fleet's start.** With `wrong_issue_time` at -30 s in session 1, every bus rightly reports `in_doubt`, and `verify` finds doubt without a vote. Its record does not have the time that the forecast claimed.
+Random faults never date a forecast back. No fix has been tried. Test: `restarts::known_issue_verify_rejects_doubt_...`.
