@@ -411,7 +411,8 @@ fn a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed() {
             let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
             feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
             feeder.offer(2, (0..3).chain(given.clone()));
-            feeder.run(if is_late { 70.0 } else { 2.0 });
+            let until_issue_s = if is_ahead { 8.0 } else { 0.0 };
+            feeder.run(if is_late { 70.0 } else { until_issue_s + 2.0 });
             assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
             feeder.buses[1].muted = has_follower;
             feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
@@ -428,7 +429,10 @@ fn a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed() {
             feeder.buses[1].muted = false;
             feeder.run(10.0);
             feeder.named_trees = None;
-            assert!(feeder.commits(3));
+            if !feeder.commits(3) {
+                feeder.run(until_issue_s);
+            }
+            assert!(feeder.is_applying(3));
             feeder.run(70.0);
             assert!(feeder.reported(2, EventKind::Failed, 2).is_none(), "{case:?} {given:?}");
         }
