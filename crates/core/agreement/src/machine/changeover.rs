@@ -77,9 +77,12 @@ impl<P: Payload> Agreement<P> {
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
         let is_newest = watermark.hides_no_commit(&known)
             || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
-        // Another version of the tree may have made one, though, before this version came back.
-        let is_overtaken =
-            self.foretold.0 > known.committed() && watermark.may_have_voted_in(self.foretold.0);
+        // Another version of the tree may have made one, though, before this version came back. A later revision may have
+        // lacked the survivor, so that its not having voted proves nothing.
+        let (newest, _, revision) = self.foretold;
+        let is_revised = known.commit.is_some_and(|commit| revision > commit.revision);
+        let is_overtaken = newest > known.committed()
+            && watermark.may_have_voted_in(if is_revised { known.committed() } else { newest });
         is_newest && !is_overtaken && self.peers.iter().all(|peer| peer.released <= known.committed())
     }
 }

@@ -245,6 +245,30 @@ fn old_disks_apply_nothing_over_a_commit_of_a_tree_that_has_been_changed_back() 
     }
 }
 
+/// Bus 5 is cut off, but its host misses the change. So it has not voted in session 2 when some of the others come back
+/// with their disks and bundles of session 1.
+#[test]
+fn old_disks_apply_nothing_over_a_commit_that_a_survivor_had_no_part_in() {
+    for first in 1..4 {
+        let mut feeder = Feeder::after(1);
+        let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
+        switch(&mut feeder, &[(4, &[3])]);
+        let sites = feeder.buses[..5].iter().map(|bus| Fingerprint::of(&bus.config.site));
+        feeder.named_trees = Some(Vec::from_iter(sites.reduce(Fingerprint::plus)));
+        feeder.run(2.0);
+        feeder.run_session(2, 70.0);
+        for (bus, (config, disk)) in old.into_iter().enumerate().take(5).skip(first) {
+            (feeder.buses[bus].config, feeder.buses[bus].disk) = (config, disk);
+            feeder.restart(bus);
+        }
+        feeder.run(70.0);
+        let following = Vec::from_iter(feeder.buses[..5].iter().map(|bus| bus.following));
+        assert_eq!(following, [Some(Session(2)); 5], "{first}");
+        feeder.named_trees = None;
+        assert!(feeder.commits(3));
+    }
+}
+
 /// Every order of the three restarts, at every tick of a session, with several gaps between them.
 #[test]
 fn a_change_in_the_middle_of_a_session_never_has_it_committed_twice() {
