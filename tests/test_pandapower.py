@@ -110,6 +110,13 @@ def test_reactive_limits_of_next_to_nothing_make_no_device():
     assert len(feederwide.from_pandapower(net).devices) == 1
 
 
+@pytest.mark.parametrize("limits", [{"min_q_mvar": -9999, "max_q_mvar": 9999}, {"min_p_mw": 0, "max_p_mw": 9999}])
+def test_limits_of_9999_make_no_device_that_is_too_large_for_a_case(limits):
+    net = lane()
+    pp.create_sgen(net, 2, 1.0, controllable=True, **limits)
+    assert feederwide.from_pandapower(net).devices.s_max_kva.max() == 1e6
+
+
 def test_a_generator_at_full_power_has_no_more_than_its_rating():
     net = lane()
     pp.create_sgen(net, 2, 4.0, sn_mva=4, controllable=True)

@@ -14,3 +14,5 @@ The central solver cuts a range off beyond the circle, and `from_pandapower` mak
 A `v_max_pu` of 1e9 still stalls the central solver, and `verify` then says so and exits with 3.
 
 **Tests.** `each_fault_is_named`, `a_bad_bundle_is_named_with_its_value` and `a_range_that_is_far_wider_than_its_circle_stalls_nothing`.
+
+Refusing large ratings then made `from_pandapower` refuse a generator whose limits are 9999 MW or Mvar, as is usual for none. It now gives such a device the largest rating that a case takes: `test_limits_of_9999_make_no_device_that_is_too_large_for_a_case`.

@@ -19,8 +19,8 @@ SIGNS = {"load": 1, "asymmetric_load": 1, "ward": 1, "sgen": -1, "asymmetric_sge
 LOADS = ("load", "asymmetric_load", "ward")
 # pandapower writes 1e9 MW for a limit that is not there.
 NO_LIMIT_MW = 1e6
-# A case takes no smaller device.
-LEAST_KVA = 1e-3
+# A case takes no smaller device, and no larger one. Limits such as 9999 MW stand for none too.
+LEAST_KVA, MOST_KVA = 1e-3, 1e6
 
 
 @dataclass
@@ -53,7 +53,8 @@ class Customer:
         """Its rating. Without one, it gets a little room for reactive power. A fixed injection is what it is, whatever its rating."""
         if self.rating > 0:
             return self.rating if self.is_device else max(self.rating, abs(self.output))
-        return max([abs(self.output)] + [abs(limit) for limit in (self.p_min, self.p_max) if np.isfinite(limit)]) / CLEAR_SKY_SHARE
+        reaches = [min(abs(limit) / CLEAR_SKY_SHARE, MOST_KVA) for limit in (self.p_min, self.p_max) if np.isfinite(limit)]
+        return max([abs(self.output) / CLEAR_SKY_SHARE] + reaches)
 
     def confine(self, p: Any) -> Any:
         return np.minimum(np.maximum(p, self.p_min), self.p_max)
@@ -206,7 +207,7 @@ def split_reactive(unit: Customer, row: Any, name: str, tally: Tally) -> list[Cu
         return [unit]
     own = unit.own_range()
     greatest_p = max(abs(own["p_min_kw"]), abs(own["p_max_kw"]), abs(unit.confine(CLEAR_SKY_SHARE * unit.s_max)))
-    reach = min(*both_ways, np.sqrt(max(circle**2 - greatest_p**2, 0)))
+    reach = min(*both_ways, np.sqrt(max(circle**2 - greatest_p**2, 0)), MOST_KVA)
     if (unused := max(q for q in both_ways if np.isfinite(q)) - reach) > 0:
         tally.add("limits on reactive power were narrowed by {} Mvar, to be the same both ways and at any real power", name, unused)
     if reach < LEAST_KVA:
