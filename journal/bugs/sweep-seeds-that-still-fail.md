@@ -6,4 +6,4 @@ Each is shrunk to a test in the simulator's `kept`, which is named `known_issue_
 Nobody can rule out a commit of session 3, which stays in doubt, so no restarted bus applies session 2. The check was at fault: `stranded_bus` took any survivor to be enough.
 In another run, bus 2 takes the centre's proposal of session 3 and applies it, unheard by the survivor, and both come back with backups from before. Every bus then has the disk and the messages of the first run.
 Applying session 2 would take bus 2 back, or put it beside bus 2's session 3. So the check now excuses a bus that has restarted in such a session, with all on its way to the centre, and the kept test is an ordinary one.
-`a_session_in_doubt_excuses_only_a_bus_that_may_have_applied_it` forges records against that excuse.
+`a_session_in_doubt_excuses_only_a_bus_that_may_have_applied_it` forges records against that excuse, and `known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished` shows what is left.
