@@ -14,6 +14,7 @@ The test is `kept::a_session_that_only_a_joining_bus_had_is_reported_after_a_cha
 A wrong clock stretches those 4 s to any length. Enough hosts that hear each other could outvote it, but a node with an old disk must catch up before it answers.
 The bus reports `failed` once its neighbours are back, and the survivors, if there are any, report in time.
 `restarts::known_issue_a_session_that_only_joining_buses_knew_of_is_not_reported_in_time` shows it.
+A bus without its disk is silent about sessions from before its boot even beside a survivor, while another neighbour is down: the controller's `restarts::known_issue_a_bus_without_its_disk_is_silent...`.
 
 **What failed.** We had the bus report `in_doubt` as it gave the session up. But it cannot tell whether others have answered for the session, and they nearly always have:
 74 of 2,000 seeds, and 39 of 1,000 with standbys, then had doubt without a vote. It was undone.

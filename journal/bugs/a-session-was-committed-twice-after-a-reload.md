@@ -18,4 +18,4 @@ It costs nothing with right clocks. Otherwise the first votes wait for as long a
 Of 3,750 sessions in 750 sweep seeds, 2,165 were applied in time both before and after. With standbys it was 2,615 before and 2,612 after, and six more failed, which we did not trace. Random faults set clocks wrong, so some waits do occur.
 
 It still rests on the clocks: a host whose time goes back to before the issue as it restarts sees just what a new fleet sees before its first forecast. For an uncorrected error, that takes a commit, the loss of every disk and a boot within seconds of the issue.
-Test: `restarts::a_tree_that_loses_every_disk_commits_a_session_once_...`.
+Test: `restarts::a_tree_that_loses_every_disk_commits_a_session_once_...`. The controller's `wall_clocks::known_issue_a_tree_that_loses_every_disk_as_its_clocks_go_back...` shows what is left.

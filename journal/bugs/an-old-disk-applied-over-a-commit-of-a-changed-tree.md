@@ -13,4 +13,6 @@ Doubting every newer commit was tried too: a bus that restarted after a join the
 
 **Cost.** It cannot tell that commit from one of another tree that a change has just joined to its own. It then shows `local_control` until the next commit.
 
+**Open.** A newer commit whose revision is no higher, as with bundles from before a change, still goes by the survivor's vote: `known_issue_old_disks_apply_their_commit_over_one_that_was_made_with_older_bundles`. No fix has been tried.
+
 **Tests.** `old_disks_apply_nothing_over_a_commit_of_a_tree_that_has_been_changed_back` and `old_disks_apply_nothing_over_a_commit_that_a_survivor_had_no_part_in`.

@@ -15,5 +15,6 @@ A device gets no more than fit into 495 s at that rate, and the successor waits 
 **Cost.** The successor waits 500 s and not 368 s, so a site that is lost with its devices costs two five-minute sessions more often, but no more than two. Each second of holdover costs 1.4 s of that wait.
 We kept the six minutes, since a shorter holdover drops setpoints that promise 3 keeps, while a longer wait only fails sessions safely.
 Late renewals leave less room: in a holdover, a pause of 6 s can let a device revert, where it took 20 s. Devices that are slow or have short timers use their renewals up sooner.
+A device that answers at once was held for 234 s with a timer of 4 s, for 349 s with 8 s, and for over 360 s with five timers from 9 to 24 s. Slow devices were not measured.
 
-**Tests.** `pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait`, `nor_do_pauses_that_no_clock_shows`, `nor_do_a_few_long_ones` and `a_renewal_that_is_read_after_a_pause...`. `known_issue_a_pause_of_less_than_the_revert_time...` shows the cost.
+**Tests.** `pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait`, `nor_do_pauses_that_no_clock_shows`, `nor_do_a_few_long_ones` and `a_renewal_that_is_read_after_a_pause...`. `known_issue_a_pause_of_less_than_the_revert_time...` and `known_issue_a_short_revert_timer...` show the cost.

@@ -39,5 +39,6 @@ A restart with an intact disk or a takeover keeps the cap, and at night it makes
 
 **A cap from an earlier case** was still not covered, if the bus had forgotten it before the device got the new one. `change` now notes each in `sites.json`, and the limits are proved for those too
 (`a_lost_inverter_may_keep_a_lower_cap_that_only...` and `bundles_remember_each_cap...`). The status keeps its `proof_void`, since someone else may have set a cap.
+Provisioning anew starts without those notes, which is open (`known_issue_a_new_fleet_does_not_know_the_cap...`).
 
 **Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, as are `a_lost_inverter_whose_cap_is_unknown...` and `verify_does_not_take_the_votes_word_for_a_cap`. `a_limit_that_any_shortfall_breaks_is_refused` and `whatever_is_certified_keeps_the_limits_if_devices_fall_short` for the certificate, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.

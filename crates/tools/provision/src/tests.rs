@@ -125,3 +125,23 @@ fn a_bundle_tells_which_change_last_altered_each_bus() {
         transaction.commit("", &|_| Ok(())).unwrap();
     }
 }
+
+/// The bundles are put back after the first change, so the second gets the same number.
+#[test]
+#[should_panic(expected = "the second change has a higher revision")]
+fn known_issue_bundles_from_a_backup_use_a_revision_again() {
+    let (dir, case) = (tempfile::tempdir().unwrap(), case());
+    let bundles = provision(dir.path());
+    let [first, second] = [&bundles[0], &bundles[1]].map(|host| {
+        bundles.iter().for_each(|backup| backup.part.write(&backup.dir).unwrap());
+        let mut former = host.part.clone();
+        former.sites[1].v_max_pu += 0.01;
+        former.write(&host.dir).unwrap();
+        let update = Update::plan(&case, dir.path(), &BTreeMap::new(), false).unwrap();
+        let mut transaction = Transaction::begin("change", "", &[dir.path()], &|_| Ok(())).unwrap().unwrap();
+        update.write(&mut transaction).unwrap();
+        transaction.commit("", &|_| Ok(())).unwrap();
+        Part::read(&host.dir).unwrap().revisions[&former.sites[1].bus]
+    });
+    assert!(second > first, "the second change has a higher revision");
+}

@@ -112,6 +112,42 @@ fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_network_has_chang
     }
 }
 
+/// The same, but the second change takes bus 5 from the tree. That alters no site in it but bus 4's.
+#[test]
+#[should_panic(expected = "only bus 4 has changed since the commit")]
+fn known_issue_a_later_commit_on_one_disk_keeps_no_setpoints_if_the_tree_has_lost_a_bus() {
+    let mut feeder = Feeder::after(1);
+    let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    switch(&mut feeder, &REWIRED);
+    assert!(feeder.commits(2));
+    for (bus, disk) in disks.into_iter().enumerate().filter(|&(bus, _)| bus != 1) {
+        feeder.buses[bus].disk = disk;
+    }
+    feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+    rewire(&mut feeder, (4, &[0]));
+    (0..5).for_each(|bus| feeder.restart(bus));
+    feeder.run(70.0);
+    let released = [1, 2].map(|session| feeder.reporters(EventKind::Release, session)).concat();
+    assert_eq!(released, [4], "only bus 4 has changed since the commit");
+}
+
+/// Bus 2 gets a smaller device. The next revision is 4, but bundles from a backup give it one that has been used.
+#[test]
+#[should_panic(expected = "it releases with revision 3")]
+fn known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints() {
+    for revision in [4, 3] {
+        let mut feeder = Feeder::after(1);
+        switch(&mut feeder, &REWIRED);
+        assert!(feeder.commits(2));
+        feeder.buses[2].events.clear();
+        feeder.buses[2].config.site.devices[0].s_max_mva /= 2.0;
+        feeder.buses[2].config.revision = revision;
+        feeder.restart_with_empty_disk(2);
+        feeder.run(70.0);
+        assert_eq!(feeder.buses[2].following, None, "it releases with revision {revision}");
+    }
+}
+
 /// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.
 /// Their own tree has had only session 1. Returns what the devices hold, from bus 1 on.
 fn held_after_a_return(disks: &[&str]) -> Vec<Option<u32>> {
@@ -267,6 +303,32 @@ fn old_disks_apply_nothing_over_a_commit_that_a_survivor_had_no_part_in() {
         feeder.named_trees = None;
         assert!(feeder.commits(3));
     }
+}
+
+/// The same, but session 2 is committed with bus 4's bundle from before bus 5 was joined, so its revision is the lower.
+#[test]
+#[should_panic(expected = "adjacent buses hold different sessions")]
+fn known_issue_old_disks_apply_their_commit_over_one_that_was_made_with_older_bundles() {
+    let mut feeder = Feeder::after(0);
+    switch(&mut feeder, &[(4, &[3, 5]), (5, &[4])]);
+    feeder.run(2.0);
+    feeder.run_session(1, 70.0);
+    let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
+    rewire(&mut feeder, (4, &[3]));
+    feeder.buses[4].config.revision = 0;
+    feeder.restart(4);
+    let sites = feeder.buses[..5].iter().map(|bus| Fingerprint::of(&bus.config.site));
+    feeder.named_trees = Some(Vec::from_iter(sites.reduce(Fingerprint::plus)));
+    feeder.run(2.0);
+    feeder.run_session(2, 70.0);
+    assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2, 3, 4]);
+    for (bus, (config, disk)) in old.into_iter().enumerate().take(5).skip(1) {
+        (feeder.buses[bus].config, feeder.buses[bus].disk) = (config, disk);
+        feeder.restart(bus);
+    }
+    feeder.run(70.0);
+    let held = Vec::from_iter(feeder.buses[..5].iter().map(|bus| bus.following.map(|session| session.0)));
+    assert_one_session(&held, &["sound", "old", "old", "old", "old"]);
 }
 
 /// Every order of the three restarts, at every tick of a session, with several gaps between them.

@@ -66,6 +66,25 @@ fn a_tree_that_has_lost_every_disk_neither_commits_an_old_session_again_nor_diso
     }
 }
 
+/// The disks are lost 5 s after the issue, and the forecast is repeated with its time of issue.
+#[test]
+#[should_panic(expected = "committed again with clocks that are 8 s behind")]
+fn known_issue_a_tree_that_loses_every_disk_as_its_clocks_go_back_commits_a_session_again() {
+    for behind_s in [0.0, 8.0] {
+        let mut feeder = Feeder::after(0);
+        assert!(feeder.commits(1));
+        for bus in 0..BUSES {
+            feeder.buses[bus].clock.1 = -behind_s;
+            feeder.buses[bus].events.clear();
+            feeder.restart_with_empty_disk(bus);
+        }
+        feeder.run(1.0);
+        feeder.run_session(1, 70.0);
+        let deciders = feeder.reporters(EventKind::Decide, 1);
+        assert_eq!(deciders, [], "committed again with clocks that are {behind_s} s behind");
+    }
+}
+
 #[test]
 fn a_forecast_from_the_future_is_refused_even_just_after_a_boot_and_is_not_taken_when_its_time_comes() {
     for (number, restarted) in [(2, 0..0), (2, 5..6), (14, 0..BUSES)] {

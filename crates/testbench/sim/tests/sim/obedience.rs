@@ -208,6 +208,17 @@ fn a_lost_inverter_may_keep_a_lower_cap_that_only_its_bundle_remembers() {
     }
 }
 
+/// The same after provisioning anew, when no bundle remembers the former cap either.
+#[test]
+#[should_panic(expected = "under the case's caps")]
+fn known_issue_a_new_fleet_does_not_know_the_cap_that_a_lost_inverter_has_kept() {
+    let former = changed(with_capped_inverter(), 1..=3, |conditions| conditions.scale_load(2, 9.0));
+    let former = changed(former, 1..=3, |conditions| conditions.ranges[1].p_ref = -0.04);
+    let record = record_of(&former.clone().with_solar_fallback(0.049), &losing_it_and_restarting("empty"));
+    let breaches = breaches(&former, &record);
+    assert!(breaches.iter().all(|one| !one.detail.contains("under the case's caps")), "{breaches:?}");
+}
+
 /// Two inverters and wide limits, with this impedance in each line.
 fn with_room_for_either_cap(r_and_x: &str) -> Case {
     let buses = format!(

@@ -446,6 +446,17 @@ fn known_issue_a_pause_of_less_than_the_revert_time_drops_the_setpoints_of_a_hol
     assert_eq!(fleet.held([2]), [Some(1)], "the setpoints are kept");
 }
 
+#[test]
+#[should_panic(expected = "the setpoints are kept with a timer of 4 s")]
+fn known_issue_a_short_revert_timer_ends_a_holdover_early() {
+    for revert_s in [30, 4] {
+        let mut fleet = with_a_lonely_site(revert_s);
+        cut_all(&mut fleet, true);
+        fleet.run_for(355);
+        assert_eq!(fleet.held(0..5), [Some(2)], "the setpoints are kept with a timer of {revert_s} s");
+    }
+}
+
 /// The grants are in the machine's queue as it is paused, and they are the last that it gets.
 fn read_a_renewal_after_a_pause(pause_s: u64) -> Fleet {
     let mut fleet = with_a_lonely_site(120);
