@@ -19,7 +19,12 @@ A change that is undone before any host had it makes its buses release and apply
 **The buses behind it.** One with an empty disk was told that its whole side had released, and kept the other tree's session beside the moved bus. So a changed bus no longer passes that on.
 `a_bus_that_comes_back_from_another_tree_...` tries all nine pairs of sound, old and empty disks.
 
-**Still open.** Deeper in the branch no site has changed. A bus there with a disk from before the move applies the first tree's session again, beside one that keeps the other's.
-The test is `switching::known_issue_a_branch_that_comes_back_...`.
-An attempt let no restarted bus apply a commit again once any revision in its tree was higher. That mended the test, but broke two others: after any change, a bus that merely restarts no longer took up its setpoints.
-A narrower rule needs the bundle to say that a bus has changed trees.
+**Deeper in the branch** no site has changed. A bus there with a disk from before the move applied the first tree's session again, beside one that kept the other's.
+It believed a survivor of the first tree, which had voted in nothing newer. But that proves something only of buses that have been joined to the survivor all along.
+So a recovery reply now has the highest revision on its way, and a restarted bus applies no commit with a lower one. Its devices keep what they have.
+`a_branch_that_comes_back_...` tries three buses that keep running or restart with sound, old or empty disks, in all 64 mixes, before the return and after it.
+
+That costs a number in the reply. And between a change and the next commit, a bus that restarts with a rewired bus on each way to a survivor shows no setpoints. If it had yet to apply them, it never does.
+The rule is blind to a move that no bundle in the tree records, as when every one is put back to before it.
+
+An earlier attempt let no restarted bus apply a commit again once any revision in its tree was higher. It broke two tests: after any change, a bus that merely restarts no longer took up its setpoints.

@@ -26,6 +26,9 @@ use serde::{Deserialize, Serialize};
 pub struct RecoveryReply {
     /// The newest session in which this side has voted, or has had a vote from the asking bus, or cannot rule that out.
     pub voted: SessionId,
+    /// The highest [revision](crate::Boot::revision) on the way that `voted` has come. Before that change, the asking bus may
+    /// have been in another tree than the survivor, and applied sessions that it knows nothing of.
+    pub joined: u32,
     /// The newest in which it knows of a vote.
     pub seen_vote: SessionId,
     /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
@@ -57,13 +60,22 @@ impl RecoveryReply {
 
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
     pub(crate) fn relayed(saved_vote: SessionId, other: impl Iterator<Item = Self> + Clone) -> Self {
-        let from_survivor =
-            other.clone().filter(|reply| reply.unknown_up_to.is_some()).min_by_key(|reply| reply.voted);
+        let survivors = other.clone().filter(|reply| reply.unknown_up_to.is_some());
+        let from_survivor = survivors.min_by_key(|reply| (reply.voted, reply.joined));
+        let highest = other.clone().map(|reply| reply.joined).max().unwrap_or_default();
         let seen_vote = other.clone().map(|reply| reply.seen_vote).fold(saved_vote, SessionId::max);
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
-        let (voted, unknown_up_to) =
-            from_survivor.map_or((on_disks, None), |reply| (reply.voted, reply.unknown_up_to));
-        Self { voted, seen_vote, unknown_up_to, watermark: None, border: SessionId::MAX, ..Self::default() }
+        let (voted, joined, unknown_up_to) = from_survivor
+            .map_or((on_disks, highest, None), |reply| (reply.voted, reply.joined, reply.unknown_up_to));
+        Self {
+            voted,
+            joined,
+            seen_vote,
+            unknown_up_to,
+            watermark: None,
+            border: SessionId::MAX,
+            ..Self::default()
+        }
     }
 }
 
@@ -72,6 +84,8 @@ impl RecoveryReply {
 pub(crate) struct Watermark {
     /// The newest session in which, by the answers, a former incarnation's vote may count.
     voted: SessionId,
+    /// See [`RecoveryReply::joined`].
+    pub joined: u32,
     seen_vote: SessionId,
     forgettable: SessionId,
     /// See [`RecoveryReply::border`].
@@ -91,13 +105,14 @@ impl Watermark {
         border: SessionId,
         booted: UnixTime,
     ) -> Self {
-        let RecoveryReply { voted, seen_vote, unknown_up_to, .. } =
+        let RecoveryReply { voted, joined, seen_vote, unknown_up_to, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let voted = voted.min(seen_vote.max(SessionId::new(booted, Session(0))));
         let unrecalled =
             replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
         Self {
             voted,
+            joined,
             seen_vote,
             forgettable: unrecalled.min(voted),
             border: border.min(voted),
@@ -160,6 +175,7 @@ impl Watermark {
         let unknown = self.unknown_up_to.unwrap_or_default();
         RecoveryReply {
             voted: self.voted.max(voted),
+            joined: self.joined,
             seen_vote: self.seen_vote.max(voted),
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted.max(unknown)),

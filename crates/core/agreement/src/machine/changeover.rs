@@ -83,6 +83,13 @@ impl<P: Payload> Agreement<P> {
         let is_revised = known.commit.is_some_and(|commit| revision > commit.revision);
         let is_overtaken = newest > known.committed()
             && watermark.may_have_voted_in(if is_revised { known.committed() } else { newest });
-        is_newest && !is_overtaken && self.peers.iter().all(|peer| peer.released <= known.committed())
+        // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old bundles can
+        // take a revision back, and must not stop the commits that follow.
+        let joined = watermark.joined.min(self.highest_revision(None));
+        let may_have_been_away = known.commit.is_some_and(|commit| joined > commit.revision);
+        is_newest
+            && !is_overtaken
+            && !may_have_been_away
+            && self.peers.iter().all(|peer| peer.released <= known.committed())
     }
 }

@@ -152,7 +152,9 @@ impl<P: Payload> Agreement<P> {
         let own = self.outcomes.commit.zip(self.commit_record.tree);
         let own = own.map(|(commit, tree)| (commit.session, tree, commit.revision));
         let newest_commit = self.foretold.max(own.unwrap_or_default());
-        RecoveryReply { released, side_released, newest_commit, ..self.reply_on_votes(port) }
+        let reply = self.reply_on_votes(port);
+        let joined = reply.joined.max(self.revision);
+        RecoveryReply { released, side_released, newest_commit, joined, ..reply }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

@@ -150,7 +150,8 @@ fn known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints()
 
 /// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.
 /// Their own tree has had only session 1. Returns what the devices hold, from bus 1 on.
-fn held_after_a_return(disks: &[&str]) -> Vec<Option<u32>> {
+/// If it `is_back_first`, the branch gets those disks only after its return.
+fn held_after_a_return(disks: &[&str], is_back_first: bool) -> Vec<Option<u32>> {
     let (moved, before_5) = (2..2 + disks.len(), if disks.len() == 2 { &[4][..] } else { &[] });
     let mut feeder = split_before(moved.end);
     assert!(feeder.commits(1));
@@ -160,15 +161,23 @@ fn held_after_a_return(disks: &[&str]) -> Vec<Option<u32>> {
     feeder.offer(2, 2..BUSES);
     feeder.run(70.0);
     assert_eq!(feeder.reporters(EventKind::Apply, 2), [2, 3, 4, 5]);
+    let back = [(1, &[0, 2][..]), (2, &[1, 3]), (5, before_5)];
+    if is_back_first {
+        switch(&mut feeder, &back);
+        feeder.run(5.0);
+    }
     for (bus, &kind) in moved.clone().zip(disks) {
         match kind {
             "old" => feeder.buses[bus].disk = old[bus].clone(),
             "empty" => feeder.buses[bus].disk.clear(),
+            "running" => continue,
             _ => {}
         }
         feeder.restart(bus);
     }
-    switch(&mut feeder, &[(1, &[0, 2]), (2, &[1, 3]), (5, before_5)]);
+    if !is_back_first {
+        switch(&mut feeder, &back);
+    }
     feeder.run(70.0);
     let held = Vec::from_iter(feeder.buses[1..moved.end].iter().map(|bus| {
         let order =
@@ -188,17 +197,20 @@ fn assert_one_session(held: &[Option<u32>], disks: &[&str]) {
 fn a_bus_that_comes_back_from_another_tree_gives_up_that_trees_session_whatever_its_disk() {
     let kinds = ["sound", "old", "empty"];
     for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| [one, other])) {
-        let held = held_after_a_return(&disks);
+        let held = held_after_a_return(&disks, false);
         assert_ne!(held[1], Some(2), "{disks:?}");
         assert_one_session(&held, &disks);
     }
 }
 
 #[test]
-#[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_a_branch_that_comes_back_from_another_tree_with_mixed_disks_holds_two_sessions() {
-    let disks = ["empty", "empty", "old"];
-    assert_one_session(&held_after_a_return(&disks), &disks);
+fn a_branch_that_comes_back_from_another_tree_holds_one_session_whatever_its_disks() {
+    for mix in 0..4 * 4 * 4 {
+        let disks = [mix / 16, mix / 4 % 4, mix % 4].map(|kind| ["running", "sound", "old", "empty"][kind]);
+        for is_back_first in [false, true] {
+            assert_one_session(&held_after_a_return(&disks, is_back_first), &disks);
+        }
+    }
 }
 
 #[test]
