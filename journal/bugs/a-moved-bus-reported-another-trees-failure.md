@@ -25,5 +25,8 @@ since it cannot tell whether it was one of the voters. [Two more cases](a-rewire
 A wiped bus also logs `in_doubt` for a forecast from before its boot that names other buses than its bundle's tree, though it never voted. It cannot know: in another run it had the new bundle, voted in a commit,
 and came back from a backup with the old one. Its disk and its neighbours are the same, and `failed` would be untrue. See `known_issue_a_wiped_bus_doubts_a_session_for_another_network`.
 
+The search that moves a centre passed at first, and now finds a session unreported at the deadline, after a lost disk and with one link still down. The allowance of 13 s is the likely cause, which has not been confirmed.
+The search is kept unchanged as `known_issue_change_that_moves_a_centre_and_a_lost_disk`.
+
 **Tests.** Those in the controller's `switching` that have `moved` in their names. `a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed` tries 128 combinations.
-The search `change_that_moves_a_bus_and_a_lost_disk`, and two deep ones with the deadline.
+The search `change_that_moves_a_bus_and_a_lost_disk`, and a deep one with the deadline.
