@@ -9,5 +9,8 @@ K8 and K15. Neither was a fault of the controllers.
 
 `deep_change_that_moves_a_bus_between_overlapping_sessions` had been eased, by giving each forecast to all buses at once. It has every order of arrival again.
 
+**Sweep seed 77000436** had a fallback "although nothing had failed". A session left a device out, and its bus lost its disk before it had released. So the next session's ordinary release was written as the fallback,
+and `verify` looked only at that session and later ones. It now also looks at those just before, if the bus made no move in them. Test: `kept::a_release_may_be_the_first_...`.
+
 **Open: a forecast that is dated before the fleet's start.** With `wrong_issue_time` at -30 s in session 1, every bus rightly reports `in_doubt`, and `verify` finds doubt without a vote. Its record does not have the time that the forecast claimed.
 Random faults never date a forecast back. No fix has been tried. Test: `restarts::known_issue_verify_rejects_doubt_...`.

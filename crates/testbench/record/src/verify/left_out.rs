@@ -34,8 +34,8 @@ fn may_leave_out(history: &History, faults: &Faults, session: Session, device: u
     faults.hit_devices(history.device(device).1, faults.since_issue(session, DEADLINE.as_secs_f64()))
 }
 
-/// If a fallback is the device's release, the session that has left it out since. A release is put on record once the
-/// devices have confirmed it, so it may be the bus's next move.
+/// If a fallback is the device's release, the session that has left it out since, or that did so just before
+/// with no move of this bus. A release is put on record once the devices have confirmed it, so it may be the bus's next move.
 fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<Item = Session> {
     let bus = history.device(device).1;
     let mut moves = history.moves.iter().filter(move |event| event.bus == bus);
@@ -51,8 +51,12 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
         let is_told = |own: &SessionHistory| {
             own.orders.iter().any(|order| order.device == device && order.time_s.is_some())
         };
-        let mut untold = history.sessions.range(release.session..).take_while(|(_, own)| !is_told(own));
-        untold.find(|(_, own)| own.left_out.contains(&device)).map(|(&session, _)| session)
+        let has_moved =
+            |session| history.moves.iter().any(|event| event.bus == bus && event.session == session);
+        let untold = history.sessions.range(release.session..).take_while(|(_, own)| !is_told(own));
+        let before = history.sessions.range(..release.session).rev();
+        let missed = before.take_while(|&(&session, _)| !has_moved(session));
+        untold.chain(missed).find(|(_, own)| own.left_out.contains(&device)).map(|(&session, _)| session)
     })
 }
 
