@@ -12,5 +12,8 @@ K8 and K15. Neither was a fault of the controllers.
 **Sweep seed 77000436** had a fallback "although nothing had failed". A session left a device out, and its bus lost its disk before it had released. So the next session's ordinary release was written as the fallback,
 and `verify` looked only at that session and later ones. It now also looks at those just before, if the bus made no move in them. Test: `kept::a_release_may_be_the_first_...`.
 
+**In sweep seed 77004468** no bus received a forecast, because the simulator's client never offered it. While the hosts were down, a repeat of an older one with a false time had taken its place as the newest.
+A repeat now displaces nothing. Test: `kept::the_client_offers_its_newest_...`.
+
 **Open: a forecast that is dated before the fleet's start.** With `wrong_issue_time` at -30 s in session 1, every bus rightly reports `in_doubt`, and `verify` finds doubt without a vote. Its record does not have the time that the forecast claimed.
 Random faults never date a forecast back. No fix has been tried. Test: `restarts::known_issue_verify_rejects_doubt_...`.

@@ -1,13 +1,16 @@
 //! What the client knows of one bus at one machine.
 
-use feederwide_controller::{ForecastRecord, Forecasts};
+use feederwide_controller::{ForecastKind, ForecastRecord, Forecasts};
 use feederwide_faults::DiskDamage;
-use feederwide_model::UnixTime;
+use feederwide_model::{SessionId, UnixTime};
+use std::collections::BTreeSet;
 
 /// After a restart it offers a forecast again only if that was never confirmed, or the disk is damaged.
 #[derive(Default)]
 pub(super) struct Client {
     newest: Forecasts,
+    /// The real ones so far. A repeat is no news, although a false time of issue may make it look the newest.
+    sent: BTreeSet<SessionId>,
     /// Those that the host has taken, each with how many of its writes must be durable before it answers.
     taken: Vec<(ForecastRecord, u64)>,
     confirmed: Vec<ForecastRecord>,
@@ -15,6 +18,9 @@ pub(super) struct Client {
 
 impl Client {
     pub fn on_sent(&mut self, record: &ForecastRecord, time: UnixTime) {
+        if record.kind == ForecastKind::Real && !self.sent.insert(record.session()) {
+            return;
+        }
         self.newest.keep(record.clone(), time);
         self.confirmed.retain(|confirmed| self.newest.iter().any(|kept| kept == confirmed));
     }

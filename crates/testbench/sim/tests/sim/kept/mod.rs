@@ -169,4 +169,5 @@ recovers! {
     an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
     a_restarted_bus_applies_nothing_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
     a_release_may_be_the_first_since_a_device_was_left_out: "release-after-left-out", 300 s, Radio, 77000436;
+    the_client_offers_its_newest_forecast_although_a_false_one_was_repeated: "repeated-false-time", 70 s, Radio, 77004468;
 }
