@@ -28,6 +28,8 @@ Of two clocks the later counted, so the forecast was taken as an old one. The ri
 A host with standbys now also knows how far its only other clock is *behind*. And a solver gets only iterates of its own session: one of a later session waits for that forecast.
 
 **Cost.** Of two hosts with one clock behind, a forecast that comes over 60 s late is refused, unless a neighbour has had it or the clock is wrong by less than that delay. It could never be committed, but was reported as failed before.
+The hosts read the same as when the other clock is ahead and the forecast is from the future, which must leave no trace. Sweep seeds 77000594, 77004189 and 77009835 failed on this, since only a bus's own clock explained a refusal.
+Now the other's does too, in a tree of two hosts without standbys, after the deadline, and if it is behind by the whole lead. Both tests on `late-among-two-clocks` in `kept` show it.
 
 **What failed.** An iterate that had waited in vain at first still counted as the neighbour's answer, and a bus without a disk then sent reset values, in 23 of 800 seeds.
 

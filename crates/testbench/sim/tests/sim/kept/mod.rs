@@ -68,6 +68,19 @@ fn a_session_is_dated_rightly_although_no_forecast_was_on_record_promptly() {
     checked(&case, &options);
 }
 
+#[test]
+#[should_panic(expected = "it was refused, and not reported")]
+fn known_issue_of_two_hosts_one_clock_that_is_behind_has_a_late_forecast_refused() {
+    let options = Options {
+        period: Duration::from_secs(150),
+        links: Profile::Bursty,
+        seed: 77004189,
+        ..Options::default()
+    };
+    let (case, options) = read("late-among-two-clocks", options);
+    assert!(checked(&case, &options)[2].outcome != Verdict::Withheld, "it was refused, and not reported");
+}
+
 /// In the second script the bus restarts while a bundle lacks a line, so the first tree that it sees is not the session's.
 #[test]
 fn a_restarted_bus_that_takes_a_session_up_again_reports_it() {
@@ -170,4 +183,5 @@ recovers! {
     a_restarted_bus_applies_nothing_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
     a_release_may_be_the_first_since_a_device_was_left_out: "release-after-left-out", 300 s, Radio, 77000436;
     the_client_offers_its_newest_forecast_although_a_false_one_was_repeated: "repeated-false-time", 70 s, Radio, 77004468;
+    the_other_of_two_clocks_explains_the_refusal_of_a_late_forecast: "late-among-two-clocks", 150 s, Bursty, 77004189;
 }
