@@ -16,5 +16,8 @@ The bus reports `failed` once its neighbours are back, and the survivors, if the
 `restarts::known_issue_a_session_that_only_joining_buses_knew_of_is_not_reported_in_time` shows it.
 A bus without its disk is silent about sessions from before its boot even beside a survivor, while another neighbour is down: the controller's `restarts::known_issue_a_bus_without_its_disk_is_silent...`.
 
+Sweep seed 77005149 ends so: a restarted bus with an old bundle and a clock that is ahead takes a forecast while its neighbour is paused, and every disk is lost 2.7 s later. With a right clock it logs the forecast at once,
+and with the disks all buses report it once they are in touch. No fix has been tried. Test: `kept::known_issue_a_restarted_bus_whose_clock_is_ahead_...`.
+
 **What failed.** We had the bus report `in_doubt` as it gave the session up. But it cannot tell whether others have answered for the session, and they nearly always have:
 74 of 2,000 seeds, and 39 of 1,000 with standbys, then had doubt without a vote. It was undone.

@@ -81,6 +81,15 @@ fn known_issue_of_two_hosts_one_clock_that_is_behind_has_a_late_forecast_refused
     assert!(checked(&case, &options)[2].outcome != Verdict::Withheld, "it was refused, and not reported");
 }
 
+/// The bus cannot tell that the session is from after its boot, and every disk is lost before its neighbour wakes.
+#[test]
+#[should_panic(expected = "no bus received the forecast")]
+fn known_issue_a_restarted_bus_whose_clock_is_ahead_logs_no_forecast_until_it_hears_others() {
+    let options =
+        Options { period: Duration::from_secs(2), links: Profile::Lan, seed: 77005149, ..Options::default() };
+    assert_recovers("wiped-before-logging", options);
+}
+
 /// In the second script the bus restarts while a bundle lacks a line, so the first tree that it sees is not the session's.
 #[test]
 fn a_restarted_bus_that_takes_a_session_up_again_reports_it() {
