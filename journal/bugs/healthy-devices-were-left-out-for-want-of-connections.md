@@ -6,7 +6,7 @@ D12 and S1.
 
 **Cause.** A forecast has all devices visited at once, each over its own connection, and one refusal lasted the session.
 
-**Fix.** A gateway that refuses or closes a connection while it serves others is limited to those for ten minutes, and its units take turns, meters and steppers too. Units that have failed
+**Fix.** A gateway that refuses or closes a connection while it serves others is limited to those for [up to ten minutes](one-stall-made-a-gateways-devices-too-slow.md), and its units take turns, meters and steppers too. Units that have failed
 share one place, so that they cannot starve the rest. The node raises its limit of open files, and uses at most half of it for devices.
 
 One connection for each address would be simpler, but each dead unit would then hold up all the others for 2 s.

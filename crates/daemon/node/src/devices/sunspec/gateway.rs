@@ -28,8 +28,13 @@ const ATTEMPTS: u32 = 5;
 /// A gateway may take this long to notice that a connection has ended.
 const CLOSING_TIME: Duration = Duration::from_millis(50);
 
-/// The cause may pass, so after this time a gateway is offered more connections again.
-const NARROWED_FOR: Duration = Duration::from_secs(600);
+/// A stall looks like a limit, so a gateway is soon offered more connections again. Each time that it turns them away
+/// at once, the next of these applies.
+const NARROWED_FOR: [Duration; 3] =
+    [Duration::from_secs(5), Duration::from_secs(60), Duration::from_secs(600)];
+
+/// A limit shows within this time of being exceeded: two timeouts, and the wait for a sign of life.
+const TRIAL_TIME: Duration = Duration::from_secs(8);
 
 /// A unit that has answered is taken to be alive for this long, which outlasts an idle test and a timeout.
 const ALIVE_FOR: Duration = Duration::from_secs(10);
@@ -66,8 +71,7 @@ struct State {
     open: usize,
     /// Whether a unit is at the head of the queue. It may have given up since.
     is_awaited: bool,
-    /// How many connections it takes, and until when that is believed.
-    narrowed: (usize, Instant),
+    narrowed: Narrowing,
     answered_at: Instant,
     /// When it last kept a connection open until that was given up, as for a dead unit.
     held_at: Instant,
@@ -75,6 +79,17 @@ struct State {
     witness: Option<Witness>,
     drops_idle: Option<bool>,
     idle_test_due: Instant,
+}
+
+/// How many connections a gateway takes, and until when that is believed.
+#[derive(Default)]
+struct Narrowing {
+    width: usize,
+    until: Instant,
+    /// An index into [`NARROWED_FOR`].
+    confirmations: usize,
+    /// When it was first offered more, after a narrowing had run out.
+    tried_at: Option<Instant>,
 }
 
 /// The way to one unit.
@@ -139,8 +154,28 @@ impl Gateways {
 
 impl State {
     fn width(&self) -> Option<usize> {
-        let (width, until) = self.narrowed;
-        (clock::now() < until).then_some(width)
+        (clock::now() < self.narrowed.until).then_some(self.narrowed.width)
+    }
+}
+
+impl Narrowing {
+    /// A connection is opened beside `others`.
+    fn note_offer(&mut self, others: usize, now: Instant) {
+        let is_first = self.tried_at.is_none_or(|tried_at| tried_at < self.until);
+        if is_first && self.until <= now && (1..=others).contains(&self.width) {
+            self.tried_at = Some(now);
+        }
+    }
+
+    /// A connection was not served beside `others`.
+    fn narrow(&mut self, others: usize, now: Instant) {
+        let is_on_trial = self.tried_at.is_some_and(|tried_at| now < tried_at + TRIAL_TIME);
+        let has_run_out = self.until <= now;
+        if has_run_out || others < self.width {
+            let confirmations = if is_on_trial { self.confirmations + usize::from(has_run_out) } else { 0 };
+            (self.width, self.confirmations) = (others, confirmations.min(NARROWED_FOR.len() - 1));
+        }
+        self.until = now + NARROWED_FOR[self.confirmations];
     }
 }
 
@@ -298,7 +333,10 @@ impl Route {
         drop(gateway.state.subscribe().wait_for(has_room).await);
         let _file = Arc::clone(&gateway.files).acquire_owned().await.expect("it is never closed");
         let rank = gateway.state.borrow().open;
-        gateway.state.send_modify(|state| (state.open, state.is_awaited) = (state.open + 1, false));
+        gateway.state.send_modify(|state| {
+            (state.open, state.is_awaited) = (state.open + 1, false);
+            state.narrowed.note_offer(rank, clock::now());
+        });
         Place { gateway: Arc::clone(gateway), rank, _file, _doubtful }
     }
 
@@ -318,8 +356,7 @@ impl Route {
             if !is_alive {
                 state.narrowed = Default::default();
             } else if others > 0 {
-                let width = state.width().map_or(others, |width| width.min(others));
-                state.narrowed = (width, clock::now() + NARROWED_FOR);
+                state.narrowed.narrow(others, clock::now());
             }
         });
         is_alive
@@ -343,5 +380,34 @@ impl Drop for Place {
 impl Drop for Route {
     fn drop(&mut self) {
         self.gateway.state.send_modify(|state| state.units -= 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Eight connections are opened at this second, of which `served` are served. Returns the seconds of the narrowing.
+    fn crowd(narrowing: &mut Narrowing, second: u64, served: usize) -> u64 {
+        let began = Instant::default() + Duration::from_secs(second);
+        let noticed = began + 2 * DeviceTiming::ANSWER_TIME;
+        (0..8).for_each(|others| narrowing.note_offer(others, began));
+        (served..8).rev().for_each(|others| narrowing.narrow(others, noticed));
+        (narrowing.until.max(noticed) - noticed).as_secs()
+    }
+
+    #[test]
+    fn a_limit_is_believed_for_longer_each_time_but_not_a_stall_on_top_of_it() {
+        let narrowing = &mut Narrowing::default();
+        assert_eq!([0, 300, 600, 1500].map(|second| crowd(narrowing, second, 4)), [5, 60, 600, 600]);
+        assert_eq!(crowd(narrowing, 1600, 1), 5);
+    }
+
+    #[test]
+    fn stalls_do_not_add_up_if_all_are_served_between_them() {
+        let narrowing = &mut Narrowing::default();
+        for second in [0, 60, 120] {
+            assert_eq!([crowd(narrowing, second, 1), crowd(narrowing, second + 30, 8)], [5, 0]);
+        }
     }
 }

@@ -347,6 +347,23 @@ async fn a_dead_unit_that_was_first_does_not_keep_the_only_connection_that_is_se
 }
 
 #[tokio::test]
+async fn a_gateway_that_stalled_once_is_soon_trusted_again() {
+    let mut rig = Rig::new().await;
+    let units = Vec::from_iter((0..100).map(|unit| rig.unit(DEVICE, unit)));
+    // For two timeouts it gets round to only one connection.
+    rig.served().free_connections = 1;
+    rig.served().ignores_surplus = true;
+    rig.probe(4).await;
+    rig.served().free_connections += 1000;
+    let recovery = async {
+        while units[0].route.crowd() > 1.0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), recovery).await.expect("its units still count as slow");
+}
+
+#[tokio::test]
 async fn a_dead_unit_does_not_narrow_its_gateway() {
     let mut rig = Rig::new().await;
     rig.served().silent_units = 2..5;
