@@ -126,7 +126,7 @@ pub struct Failure {
 /// What made a request fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
-    /// A write ran out of time, or found another timer. Nothing is wrong with the device.
+    /// A write ran out of time or found another timer, or the driver was replaced. Nothing is wrong with the device.
     Outdated,
     /// The registers cannot express this setpoint, though they may the next.
     Inexpressible(String),
@@ -151,6 +151,11 @@ impl Failure {
     pub fn silence(request: Request) -> Self {
         let writes = if request == Request::Read { Writes::None } else { Writes::InDoubt };
         Self { cause: Cause::Faulty("no answer in time".into()), writes }
+    }
+
+    /// The driver was replaced while it served `request`, which is no fault of the device.
+    pub fn interruption(request: Request) -> Self {
+        Self { cause: Cause::Outdated, ..Self::silence(request) }
     }
 }
 

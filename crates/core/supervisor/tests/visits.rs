@@ -469,6 +469,34 @@ fn one_whose_setpoint_fails_only_as_it_is_put_in_force_is_rested() {
 }
 
 #[test]
+fn a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off() {
+    let (mut bench, mut own) = Bench::following();
+    bench.release(&mut own);
+    own.apply(2);
+    let mut cuts = 0;
+    for _ in 0..3000 {
+        let Some(request) = poll(&mut own) else {
+            (own.now, bench.now) = (own.now + TICK, bench.now + TICK);
+            continue;
+        };
+        let answer = if matches!(request, Request::Write { change: Change::Hold(..), .. }) {
+            cuts += 1;
+            Err(Failure::interruption(request))
+        } else {
+            bench.device.serve(bench.now, request).unwrap()
+        };
+        own.supervisor.on_answer(0, answer);
+        if cuts == 2 {
+            break;
+        }
+    }
+    assert_eq!(cuts, 2);
+    bench.release(&mut own);
+    bench.run(&mut own, 60.0);
+    assert!(own.is_counted_on(), "{}", own.problem());
+}
+
+#[test]
 fn a_device_that_had_lapsed_and_has_been_given_its_setpoint_again_is_really_released() {
     let (mut bench, mut own) = Bench::following();
     bench.device.cut_off(true);

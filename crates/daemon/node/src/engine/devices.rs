@@ -46,7 +46,7 @@ impl Devices {
         former
             .asked
             .into_values()
-            .map(|(asker, request, _)| (asker, Err(Failure::silence(request))))
+            .map(|(asker, request, _)| (asker, Err(Failure::interruption(request))))
             .collect()
     }
 

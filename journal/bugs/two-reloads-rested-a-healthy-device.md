@@ -1,0 +1,11 @@
+# Two reloads rested a healthy device
+
+Finding 36 of the audit, in `storm 436704 fcm`. Two reloads, 3.5 s apart, came while a device was being given its setpoint. Every later commit left it out, for the 12 minutes that the run went on.
+
+**Cause.** A reload replaces the driver, and answered its open requests as if their devices had been silent. So each write counted as refused, and two refusals rest a device for 30 minutes.
+
+**Fix.** Such a request ends as `Failure::interruption`. Its writes stay in doubt, but the device is not blamed, and is read and written again at once, as after a write that ran out of time.
+
+**Test.** `a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off`, of the supervisor. It does not run the daemon's reload.
+
+**Cost.** None is known. A third cut in a row still counts as one refusal.
