@@ -6,6 +6,9 @@ Finding 36 of the audit, in `storm 436704 fcm`. Two reloads, 3.5 s apart, came w
 
 **Fix.** Such a request ends as `Failure::interruption`. Its writes stay in doubt, but the device is not blamed, and is read and written again at once, as after a write that ran out of time.
 
-**Test.** `a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off`, of the supervisor. It does not run the daemon's reload.
+That widened an older hole. A device that had outstayed its timer still showed `lapsed` after it had been read as in force, if the next write was cut off, and a release was then confirmed unseen.
+A reading that shows a setpoint now ends that state.
+
+**Tests.** `a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off` and `a_device_that_has_outstayed_its_timer_is_not_taken_for_released_after_a_cut_write`, of the supervisor. They do not run the daemon's reload.
 
 **Cost.** None is known. A third cut in a row still counts as one refusal.

@@ -258,6 +258,9 @@ impl DeviceVisits {
         }
         if contents.is_in_force {
             self.lapse.note_in_force(asked, turn.terms);
+            if self.reporter.status.state == DeviceState::Lapsed {
+                self.reporter.status.state = DeviceState::Unconfirmed;
+            }
         }
         self.recognise(&reading, turn);
         (self.resolution, self.lacks_cap) = (reading.resolution, reading.lacks_cap);

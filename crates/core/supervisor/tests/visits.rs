@@ -497,6 +497,32 @@ fn a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off() {
 }
 
 #[test]
+fn a_device_that_has_outstayed_its_timer_is_not_taken_for_released_after_a_cut_write() {
+    let (mut bench, mut own) = Bench::following();
+    bench.device.cut_off(true);
+    // The device's time stands still, so its timer does not run out.
+    let (frozen, until) = (bench.now, own.now + Duration::from_secs(90));
+    while own.now < until || own.unanswered.is_some() {
+        bench.now = frozen;
+        bench.tick(&mut own);
+    }
+    bench.device.cut_off(false);
+    let write = loop {
+        match poll(&mut own) {
+            Some(write @ Request::Write { .. }) => break write,
+            Some(read) => own.supervisor.on_answer(0, bench.device.serve(bench.now, read).unwrap()),
+            None => (own.now, own.confirmed_at) = (own.now + TICK, own.now + TICK),
+        }
+    };
+    own.supervisor.on_answer(0, Err(Failure::interruption(write)));
+    poll(&mut own);
+    own.release();
+    poll(&mut own);
+    assert!(bench.device.serve(bench.now, Request::Read).unwrap().unwrap().contents.is_in_force);
+    assert_eq!(own.confirmed, None);
+}
+
+#[test]
 fn a_device_that_had_lapsed_and_has_been_given_its_setpoint_again_is_really_released() {
     let (mut bench, mut own) = Bench::following();
     bench.device.cut_off(true);
