@@ -227,6 +227,49 @@ def test_a_narrow_room_also_holds_for_loads_that_are_a_third_heavier(circuit):
     assert highest_after_a_swell(case, master, "batchedit load.t.* kw=67.5 kvar=270") < 1.051
 
 
+class Node:
+    """A real node that holds a whole case, whose first session is `forecast`."""
+
+    def __init__(self, address, bundle):
+        self.address, self.forecast = address, json.loads((bundle / "forecasts.jsonl").read_text())
+        self.headers = {"Authorization": f"Bearer {(bundle / 'token').read_text().strip()}", "Content-Type": "application/json"}
+        self.wait_for("status", lambda status: status["ready"])
+
+    def ask(self, path, body=None):
+        with closing(HTTPConnection(self.address, timeout=60)) as node:
+            node.request("POST" if body else "GET", f"/v1/{path}", body and json.dumps(body), self.headers)
+            return node.getresponse().read().decode()
+
+    def wait_for(self, path, holds):
+        for _ in range(600):
+            with suppress(OSError):
+                if holds(answer := json.loads(self.ask(path))):
+                    return answer
+            time.sleep(0.1)
+        raise TimeoutError(self.ask(path))
+
+    def post(self, forecast):
+        return self.ask("forecasts", forecast | {"issued_unix_s": time.time()})
+
+    def commit(self, forecast):
+        """The setpoint of the device at bus 2."""
+        assert "error" not in (answer := self.post(forecast)), answer
+        bus = self.wait_for("buses/2", lambda bus: (bus["applied"] or {}).get("session") == forecast["session"])
+        return bus["applied"]["setpoints"][0]
+
+
+@pytest.fixture
+def node_of(command, program, start, tmp_path):
+    def started(case):
+        case.write(tmp_path / "case")
+        (tmp_path / "hosts.txt").write_text(address := f"127.{random.randrange(201, 250)}.1.1:{random.randrange(10_000, 30_000)}")
+        command("provision", "case", "--hosts", "hosts.txt", "--whole-network", "--out", "bundles", cwd=tmp_path)
+        start(program, "node", bundle := tmp_path / "bundles" / address.replace(":", "-"))
+        return Node(address, bundle)
+
+    return started
+
+
 PUBLISH = "publish bundles rows.csv --session 1 --energy-price 80 --loss-price 50 --broker broker --wait-s 0".split()
 
 
@@ -275,13 +318,20 @@ def test_known_issue_a_node_refuses_loads_that_could_jump_further(circuit, comma
     raise TimeoutError("the node did not start")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither the roster nor a bundle says which batteries have a capacity")
-def test_known_issue_publish_refuses_a_battery_without_a_reading(circuit, command, tmp_path):
-    case = from_opendss(circuit("new storage.depot bus1=a kv=12.47 kva=100 kwrated=100 kwhrated=10 %stored=50 %idlingkw=0"))
-    case.write(tmp_path / "case")
-    command("provision", "case", "--out", "bundles", "--broker", "127.0.0.1:1", cwd=tmp_path)
-    case.forecast.to_csv(tmp_path / "rows.csv", index=False)
-    assert "is issued" not in command(*PUBLISH, check=False, cwd=tmp_path)
+def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_of, tmp_path):
+    case = from_opendss(circuit("new storage.depot bus1=a kv=12.47 kva=100 kwrated=100 kwhrated=10 %stored=50 %idlingkw=0"), energy_price=500.0)
+    case.forecast[["p_min_kw", "p_max_kw"]] = -100.0, 100.0
+    node = node_of(case)
+    assert abs(node.commit(node.forecast)["p_kw"]) < 0.001
+    reading = {"capacity_kwh": 10, "soc": 0.5}
+    read = [row | reading if "device" in row else row for row in node.forecast["rows"]]
+    assert node.commit(node.forecast | {"session": 2, "rows": read})["p_kw"] == pytest.approx(4.8, abs=0.1)
+
+    command("provision", "case", "--out", "brokered", "--broker", "127.0.0.1:1", cwd=tmp_path)
+    for cells, is_unread in [({}, True), (reading, False)]:
+        case.forecast.assign(**cells).to_csv(tmp_path / "rows.csv", index=False)
+        said = command("publish", "brokered", *PUBLISH[2:], check=False, cwd=tmp_path)
+        assert "is issued" in said and ("for want of a soc" in said) == is_unread
 
 
 def test_a_neutral_that_is_grounded_twice_is_refused_although_the_sun_is_not_up(circuit):

@@ -6,6 +6,6 @@
 
 **Fix.** A provisional forecast is sent with the present reading, and narrowed to three quarters of what that allows, since it can be used 15 minutes later. `verify` poses the same problem.
 
-**Cost.** A bus on its provisional forecast uses less of a battery that is short of energy or of room. A row without a reading is still taken as it is, in either kind of forecast: `test_known_issue_publish_refuses_a_battery_without_a_reading`.
+**Cost.** A bus on its provisional forecast uses less of a battery that is short of energy or of room. A row [without a reading](a-battery-without-a-reading-got-its-whole-range.md) was another bug.
 
 **Tests.** `a_bus_that_has_only_provisional_forecasts_does_not_overfill_its_batteries`, `a_provisional_forecast_counts_on_less_of_a_reading`.

@@ -154,8 +154,12 @@ impl Args {
             fleet.check(&whole)?;
             Ok(whole)
         };
-        let whole = read().with_context(|| table.display().to_string())?;
+        let mut whole = read().with_context(|| table.display().to_string())?;
         self.check_jumps(&fleet.allowed_mva, table, &whole)?;
+        if let unread @ [first, ..] = &whole.idle_unread(&fleet.batteries)[..] {
+            let (table, count) = (table.display(), unread.len());
+            say!("{table}: {count} batteries get no real power for want of a soc, such as device {first}.")?;
+        }
         Ok(whole)
     }
 

@@ -26,7 +26,7 @@ use anyhow::{Context, Result, ensure};
 use feederwide_controller::{Key, Method};
 use feederwide_failover::Group;
 use feederwide_grid::Case;
-use feederwide_model::{Fingerprint, Forecast, Policy, Session};
+use feederwide_model::{DeviceId, Fingerprint, Forecast, Policy, Session};
 use feederwide_node::{
     BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, LinksConfig, NodeConfig, Row,
     Submission,
@@ -169,6 +169,13 @@ impl<'a> Division<'a> {
             rows,
             ..Submission::default()
         }
+    }
+
+    /// The devices with a capacity at these buses.
+    fn batteries_at(&self, buses: &[usize]) -> BTreeSet<DeviceId> {
+        let network = self.case.network();
+        let devices = buses.iter().flat_map(|&bus| network.devices_at(bus));
+        devices.filter(|&at| self.case.charge(at).is_some()).map(|at| network.devices()[at].1.id).collect()
     }
 
     /// The fingerprints of the trees of these buses.

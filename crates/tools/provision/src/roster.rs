@@ -10,7 +10,7 @@
 use crate::{Division, Host};
 use anyhow::Result;
 use feederwide_grid::transaction::hold_still;
-use feederwide_model::{BusId, Fingerprint, HostId};
+use feederwide_model::{BusId, DeviceId, Fingerprint, HostId};
 use feederwide_node::files::{self, PUBLIC, SECRET};
 use feederwide_node::{Bundle, READ_TOKENS_FILE, Role, RowsWanted};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub struct Roster {
     pub buses: Vec<RowsWanted>,
     /// The other buses. Nobody wants their rows.
     pub unsupplied: BTreeSet<BusId>,
+    /// The batteries that have a capacity.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub batteries: BTreeSet<DeviceId>,
     /// In a case from OpenDSS, the loads up to which its limits surely allow for their jumps.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub allowed_mva: BTreeMap<BusId, f64>,
@@ -85,7 +88,10 @@ impl Division<'_> {
         buses.sort_by_key(|wanted| wanted.bus);
         let hosts = (0..self.hosts.len()).map(|host| self.recipient(host)).collect();
         let unsupplied = self.case.unsupplied().clone();
-        let roster = Roster { hosts, buses, unsupplied, allowed_mva: self.case.surely_allowed_mva() };
+        let all = Vec::from_iter(0..self.host_of.len());
+        let batteries = self.batteries_at(&all);
+        let roster =
+            Roster { hosts, buses, unsupplied, batteries, allowed_mva: self.case.surely_allowed_mva() };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());
@@ -97,7 +103,7 @@ impl Division<'_> {
         files::write_json(&dir.join(TOKENS_FILE), &tokens, SECRET)?;
         files::write_json(&dir.join(READ_TOKENS_FILE), &read_tokens, SECRET)?;
 
-        let trees = self.trees_of(&Vec::from_iter(0..self.host_of.len()));
+        let trees = self.trees_of(&all);
         let numbers = Vec::from_iter(trees.iter().map(|tree| tree.0.to_string()));
         Ok(files::write_text(&dir.join(TREES_FILE), &(numbers.join(",") + "\n"), PUBLIC)?)
     }

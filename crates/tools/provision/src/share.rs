@@ -114,6 +114,7 @@ impl Division<'_> {
             peers: peers.collect(),
             failover: self.failover_plan(host),
             shrunk_at,
+            batteries: self.batteries_at(buses),
         }
     }
 

@@ -16,6 +16,8 @@ pub struct Fleet {
     buses: Vec<RowsWanted>,
     unsupplied: BTreeSet<BusId>,
     /// As in the [`Roster`].
+    pub batteries: BTreeSet<DeviceId>,
+    /// Likewise.
     pub allowed_mva: BTreeMap<BusId, f64>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
@@ -32,10 +34,10 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
-        let Roster { hosts, buses, unsupplied, allowed_mva } = Roster::read(dir)?;
+        let Roster { hosts, buses, unsupplied, batteries, allowed_mva } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
-        Ok(Self { places, hosts, buses, unsupplied, allowed_mva })
+        Ok(Self { places, hosts, buses, unsupplied, batteries, allowed_mva })
     }
 
     /// What it means if the host at `place` does not answer. One whose own buses have no supply may have no power either.

@@ -80,6 +80,9 @@ pub struct Part {
     /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
+    /// Those of its batteries that have a capacity, and so need a reading with each forecast.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub batteries: BTreeSet<DeviceId>,
 }
 
 /// Shared keys, by own bus and then by neighbour, or likewise for hosts.

@@ -4,7 +4,7 @@ use super::{BadForecast, Row, Submission};
 use crate::engine::Handle;
 use crate::{FailoverPlan, Part};
 use feederwide_controller::{ForecastError, ForecastKind};
-use feederwide_model::{BusId, HostId, Site};
+use feederwide_model::{BusId, DeviceId, HostId, Site};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A forecast may take this much for each bus and device of the node, and for 64 more.
@@ -25,6 +25,7 @@ pub(crate) enum NotTaken {
 pub(crate) struct Intake {
     pub engine: Handle,
     sites: Vec<Site>,
+    batteries: BTreeSet<DeviceId>,
     /// The shard of each bus that the node only stands by for.
     standby_shards: BTreeMap<BusId, HostId>,
 }
@@ -35,7 +36,7 @@ impl Intake {
             plan.shard_of().into_iter().filter(|&(_, home)| home != plan.host).collect()
         };
         let standby_shards = part.failover.as_ref().map(of_others).unwrap_or_default();
-        Self { engine, sites: part.sites.clone(), standby_shards }
+        Self { engine, sites: part.sites.clone(), batteries: part.batteries.clone(), standby_shards }
     }
 
     /// The size of the largest forecast that is read.
@@ -56,6 +57,7 @@ impl Intake {
         kind: ForecastKind,
     ) -> Result<impl Future<Output = Result<usize, NotTaken>> + use<>, NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
+        submission.idle_unread(&self.batteries);
         let records = submission.records(kind, &self.sites)?;
         let buses = records.len();
         let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;

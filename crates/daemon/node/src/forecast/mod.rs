@@ -20,6 +20,10 @@ use std::collections::{BTreeMap, BTreeSet};
 /// In the year 5138. A later time was surely meant in milliseconds.
 const LATEST_UNIX_S: f64 = 1e11;
 
+/// What is left of the range of a battery without a reading. A range that ended at 0 would say that it is full or empty, and so
+/// that it stops by itself while it is out of reach.
+const IDLE_KW: f64 = 1e-6;
+
 /// A forecast that cannot be used. The text names the row and the value.
 #[derive(Debug, thiserror::Error)]
 #[error("{0:#}")]
@@ -198,6 +202,17 @@ impl Submission {
     pub fn kind(&self) -> ForecastKind {
         let has_prices = self.energy_price.or(self.loss_price).is_some();
         if has_prices { ForecastKind::Real } else { ForecastKind::Provisional }
+    }
+
+    /// Leaves no real power to those of these `batteries` whose rows have no reading, since each may be full or empty. Returns them.
+    pub fn idle_unread(&mut self, batteries: &BTreeSet<DeviceId>) -> Vec<DeviceId> {
+        let idle = |row: &mut Row| {
+            let device = row.device.filter(|device| row.soc.is_none() && batteries.contains(device))?;
+            let (least, most) = row.p_min_kw.zip(row.p_max_kw).filter(|(least, most)| least <= most)?;
+            [row.p_min_kw, row.p_max_kw] = [least, most].map(|kw| Some(kw.clamp(-IDLE_KW, IDLE_KW)));
+            Some(device)
+        };
+        self.rows.iter_mut().filter_map(idle).collect()
     }
 
     /// Each chosen bus's share, if this was sent as a forecast of that `kind`. One bad row refuses them all.

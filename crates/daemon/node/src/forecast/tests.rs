@@ -106,6 +106,25 @@ fn a_reading_narrows_the_range_or_is_refused() {
 }
 
 #[test]
+fn a_battery_without_a_reading_is_idle_but_not_taken_to_stop_by_itself() {
+    let battery = Device::new(DeviceId(70), DeviceKind::Battery, 0.01);
+    let range = |cells: &str, batteries: &[DeviceId]| {
+        let body = format!("bus,device,p_kw,p_min_kw,p_max_kw,capacity_kwh,soc\n5,70,{cells}\n");
+        let mut submission = Submission::from_csv(&heading(None), body.as_bytes()).unwrap();
+        submission.idle_unread(&batteries.iter().copied().collect());
+        forecasts_of(&submission, &sites()).map(|all| all[0].1.ranges[0])
+    };
+    for (cells, is_sure) in [("0,-8,8,,", true), ("-3,-8,8,,", false), ("3,2,8,,", false)] {
+        let idle = range(cells, &[battery.id]).unwrap();
+        assert!(idle.p_min.abs().max(idle.p_max.abs()) < 1e-8, "{idle:?}");
+        assert_eq!(battery.has_sure_fallback(idle), is_sure, "{cells}");
+    }
+    assert_eq!(range("0,-8,8,,", &[]).unwrap().p_max, 0.008);
+    assert_eq!(range("0,-8,8,20,0.5", &[battery.id]).unwrap().p_max, 0.008);
+    assert!(range("0,8,2,,", &[battery.id]).is_err());
+}
+
+#[test]
 fn what_is_missing_is_named() {
     let refusal = |body| from_csv(None, body).unwrap_err().to_string();
     assert_eq!(refusal(HEADER), "device 70 at bus 5 has no row");

@@ -164,7 +164,7 @@ components:
         p_min_kw: { type: number }
         p_max_kw: { type: number }
         capacity_kwh: { type: number, exclusiveMinimum: 0, description: "A battery's usable energy. With soc, it narrows the range." }
-        soc: { type: number, minimum: 0, maximum: 1, description: Its state of charge when the forecast was issued. }
+        soc: { type: number, minimum: 0, maximum: 1, description: "Its state of charge when the forecast was issued. Without it, a battery that has a capacity in the case gets no real power." }
         connection: { type: string, pattern: "^([1-9]|[1-9]{2}0?|123|1231)$", description: "Where the load is, at a bus with phases, which may have any number of load rows." }
         capacitor_kvar: { type: number, description: The switched capacitors that are in service on that connection. }
         tap_pu: { type: number, minimum: 0.7, maximum: 1.3, description: "The position of the regulator that feeds that phase, as a factor on its ratio. If the bus's tap_side is secondary, its impedance grows with the square." }
