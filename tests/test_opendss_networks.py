@@ -171,8 +171,12 @@ def town_with_a_jump(circuit, *lines):
 
 def highest_after_a_swell(case, master, *edits):
     """A passing swell makes the town jump, and under the commit it must come back."""
-    [told] = case.simulate(links="lan", threads=1).setpoints.itertuples()
-    engine, farm = dss.NewContext(), f"new load.farm bus1=a kv=12.47 kw={-told.p_kw} kvar={-told.q_kvar} vmaxpu=9"
+    [told] = case.simulate(links="lan", threads=1).setpoints.to_dict("records")
+    return highest_under(told, master, *edits)
+
+
+def highest_under(told, master, *edits):
+    engine, farm = dss.NewContext(), f"new load.farm bus1=a kv=12.47 kw={-told['p_kw']} kvar={-told['q_kvar']} vmaxpu=9"
     engine.Text.Commands([f'redirect "{master}"', "disable generator.farm", farm, *edits])
     for source_pu in (1.08, 1.045):
         engine.Text.Commands([f"edit vsource.source pu={source_pu}", "solve maxiterations=300 tolerance=1e-7"])
@@ -205,15 +209,43 @@ def test_a_limit_holds_although_a_great_jump_lies_well_outside_the_band(circuit)
     assert highest_after_a_swell(case, master) < 1.051
 
 
-def test_a_forecast_whose_loads_could_jump_further_than_the_limits_allow_for_is_refused(circuit):
+def town_with_a_large_farm(circuit):
+    master = town_with_a_jump(circuit, "edit generator.farm kw=12000 kva=12000")
+    return master, from_opendss(master, curves_and_margins=False, energy_price=2000.0)
+
+
+@pytest.mark.parametrize("factor", [1.2, 2])
+def test_a_wide_room_is_widened_for_a_session_with_heavier_loads(circuit, factor):
+    master, case = town_with_a_large_farm(circuit)
+    case.forecast["q_kvar"] *= factor
+    assert highest_after_a_swell(case, master, f"edit load.town kvar={3000 * factor}") < 1.051
+    assert case.simulate(links="lan", threads=1).verify().ok
+
+
+def test_a_load_that_is_off_hides_no_heavy_one_that_jumps(circuit):
+    master = town_with_a_jump(circuit, "edit generator.farm kw=12000 kva=12000", "new load.mill bus1=a kv=12.47 kw=4500 kvar=0")
+    case = from_opendss(master, curves_and_margins=False, energy_price=2000.0)
+    case.forecast.loc[case.forecast["p_kw"].between(4000, 5000), "p_kw"] = 0.0
+    case.forecast["q_kvar"] *= 2.5
+    assert highest_after_a_swell(case, master, "disable load.mill", "edit load.town kvar=7500") < 1.051
+
+
+def test_loads_that_are_heavy_on_one_phase_alone_count_in_full(circuit):
+    spurs = [f"new line.t{at} bus1=a.{at} bus2=t{at}.{at} phases=1 r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0" for at in (1, 2, 3)]
+    towns = [f"new load.t{at} bus1=t{at}.{at} phases=1 kv=7.2 kw=100 kvar=1000 model=4 cvrwatts=0.8 cvrvars=4" for at in (1, 2, 3)]
+    bank = "new capacitor.bank bus1=t1.1 phases=1 kv=7.2 kvar=1000"
+    master = town_with_a_jump(circuit, "disable load.town", *spurs, *towns, bank, "edit generator.farm kw=12000 kva=12000")
+    case = from_opendss(master, curves_and_margins=False, energy_price=2000.0)
+    case.forecast.loc[case.forecast["connection"] == "1", "q_kvar"] *= 1.8
+    assert highest_after_a_swell(case, master, "edit load.t1 kvar=1800") < 1.051
+
+
+def test_a_forecast_whose_loads_could_jump_through_the_whole_band_is_refused(circuit):
     case = from_opendss(town_with_a_jump(circuit))
-    imported = case.forecast.copy()
-    heavier = lambda factor: imported.assign(q_kvar=factor * imported["q_kvar"])
-    case.forecast = heavier(1.05)
-    case.check()
+    heavier = case.forecast.assign(q_kvar=20 * case.forecast["q_kvar"])
     for table in ("provisional", "forecast"):
-        setattr(case, table, heavier(1.2))
-        with pytest.raises(InputError, match="above their jump_of_kva, as at bus 2"):
+        setattr(case, table, heavier)
+        with pytest.raises(InputError, match="nothing is left of the limits of bus 2"):
             case.check()
         case.provisional = None
 
@@ -252,9 +284,12 @@ class Node:
         return self.ask("forecasts", forecast | {"issued_unix_s": time.time()})
 
     def commit(self, forecast):
-        """The setpoint of the device at bus 2."""
         assert "error" not in (answer := self.post(forecast)), answer
-        bus = self.wait_for("buses/2", lambda bus: (bus["applied"] or {}).get("session") == forecast["session"])
+        return self.setpoint_of(forecast["session"])
+
+    def setpoint_of(self, session):
+        """That of the device at bus 2."""
+        bus = self.wait_for("buses/2", lambda bus: (bus["applied"] or {}).get("session") == session)
         return bus["applied"]["setpoints"][0]
 
 
@@ -273,49 +308,39 @@ def node_of(command, program, start, tmp_path):
 PUBLISH = "publish bundles rows.csv --session 1 --energy-price 80 --loss-price 50 --broker broker --wait-s 0".split()
 
 
-def test_publish_refuses_loads_that_could_jump_further(circuit, command, tmp_path, capfd):
+def test_publish_works_out_how_heavy_the_loads_that_jump_are(circuit, command, tmp_path, capfd):
     shed = "new line.shed bus1=a bus2=b r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0\nnew load.shed bus1=b kv=12.47 kw=3 kvar=3 model=4 cvrvars=4"
     (case := from_opendss(town_with_a_jump(circuit, shed))).write(tmp_path / "case")
     from_opendss(town_with_a_jump(circuit)).write(tmp_path / "other")
     command("provision", "case", "--out", "bundles", "--broker", "127.0.0.1:1", cwd=tmp_path)
 
-    def refusal(bus, factor, *options):
+    def published(bus, factor, *options):
+        """What it says before the issue, or why there is none."""
         rows = case.forecast.copy()
-        rows.loc[rows["bus"] == bus, "q_kvar"] *= factor
+        rows.loc[(rows["bus"] == bus) & rows["device"].isna(), ["p_kw", "q_kvar"]] *= factor
         rows.to_csv(tmp_path / "rows.csv", index=False)
-        said = command(*PUBLISH, *options, check=False, cwd=tmp_path)
+        before, is_issued, _ = command(*PUBLISH, *options, check=False, cwd=tmp_path).partition("Session 1 is issued")
         error = capfd.readouterr().err
-        return "" if "is issued" in said else error
+        return before if is_issued else f"refused: {error}"
 
-    assert not refusal(2, 1.05) and not refusal(3, 3, "--case", "case")
-    assert "jump_of_kva" in refusal(2, 2) and "Give --case" in refusal(3, 3)
-    assert "jump_of_kva, as at bus 2" in refusal(2, 2, "--case", "case")
-    assert "not the case" in refusal(3, 3, "--case", "other")
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="more headroom would narrow the band until nothing fits")
-def test_known_issue_a_wide_room_takes_loads_that_are_a_fifth_heavier(circuit):
-    case = from_opendss(town_with_a_jump(circuit))
-    case.forecast["q_kvar"] *= 1.2
-    case.check()
+    assert not published(2, 1.05) and not published(3, 3, "--case", "case")
+    assert "narrowed for loads of 2.00 times" in published(2, 2) and "narrowed for loads of 2.00 times" in published(2, 2, "--case", "case")
+    assert "3.00 times their peaks. With --case" in published(3, 3)
+    assert "nothing is left" in published(2, 20, "--case", "case")
+    assert "not the case" in published(3, 3, "--case", "other")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no bundle holds the peaks, so no node can check them")
-def test_known_issue_a_node_refuses_loads_that_could_jump_further(circuit, command, program, start, tmp_path):
-    from_opendss(town_with_a_jump(circuit)).write(tmp_path / "case")
-    (tmp_path / "hosts.txt").write_text(address := f"127.{random.randrange(201, 250)}.1.1:{random.randrange(10_000, 30_000)}")
-    command("provision", "case", "--hosts", "hosts.txt", "--whole-network", "--out", "bundles", cwd=tmp_path)
-    start(program, "node", bundle := tmp_path / "bundles" / address.replace(":", "-"))
-    body = json.loads((bundle / "forecasts.jsonl").read_text())
-    body["rows"] = [row | {"q_kvar": 2 * row["q_kvar"]} if "q_kvar" in row else row for row in body["rows"]]
-    headers = {"Authorization": f"Bearer {(bundle / 'token').read_text().strip()}", "Content-Type": "application/json"}
-    for _ in range(600):
-        with suppress(OSError), closing(HTTPConnection(address, timeout=60)) as node:
-            node.request("POST", "/v1/forecasts", json.dumps(body | {"issued_unix_s": time.time()}), headers)
-            assert b"jump_of_kva" in node.getresponse().read()
-            return
-        time.sleep(0.1)
-    raise TimeoutError("the node did not start")
+def test_a_node_takes_loads_that_could_jump_further_only_with_their_factor(circuit, command, node_of, tmp_path):
+    master, case = town_with_a_large_farm(circuit)
+    node = node_of(case)
+    heavy = node.forecast | {"rows": [row | {"q_kvar": 2 * row["q_kvar"]} if "q_kvar" in row else row for row in node.forecast["rows"]]}
+    assert "jump_of_kva" in node.post(heavy)
+    assert "must be from 1" in node.post(heavy | {"jump_factor": 0.5}) and "nothing is left" in node.post(heavy | {"jump_factor": 20})
+    assert highest_under(node.commit(heavy | {"jump_factor": 2}), master, "edit load.town kvar=6000") < 1.051
+
+    case.forecast.assign(session=2, q_kvar=2 * case.forecast["q_kvar"]).to_csv(tmp_path / "rows.csv", index=False)
+    command("publish", "bundles", "rows.csv", "--session", "2", "--energy-price", "2000", "--loss-price", "50", cwd=tmp_path)
+    assert highest_under(node.setpoint_of(2), master, "edit load.town kvar=6000") < 1.051
 
 
 def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_of, tmp_path):
@@ -352,3 +377,17 @@ def test_a_rating_holds_while_a_load_is_on_another_law_inside_the_band(circuit, 
     _, record = run(case, master, tmp_path)
     plant = OpenDssPlant(master, tmp_path / "case", imported=tmp_path / "imported")
     assert 0.7 < plant.loadings(1, record)["Transformer.shop"] < 1.005
+
+
+def test_a_rating_holds_for_such_a_load_that_is_heavier_than_its_peak(circuit):
+    shop = "new load.shop bus1=b kv=0.48 kw=40 kvar=20 model=4 cvrwatts=3 cvrvars=4\nnew pvsystem.roof bus1=b kv=0.48 kva=400 pmpp=400 irradiance=0"
+    master = circuit("new transformer.shop buses=[a b] conns=[delta wye] kvs=[12.47 0.48] kvas=[100 100] xhl=6 %loadloss=3", shop, "edit vsource.source pu=1")
+    case = from_opendss(master, v_min_pu=0.9, curves_and_margins=False, energy_price=-100.0)
+    case.devices["q_per_p"] = 0.0
+    case.forecast.loc[case.forecast["device"].notna(), ["p_kw", "p_max_kw"]] = 400.0
+    case.forecast.loc[case.forecast["device"].isna(), ["p_kw", "q_kvar"]] *= 4
+    [told] = case.simulate(links="lan", threads=1).setpoints.itertuples()
+    engine, roof = dss.NewContext(), f"new load.roof bus1=b kv=0.48 kw={-told.p_kw} kvar={-told.q_kvar} vminpu=0.1 vmaxpu=9"
+    engine.Text.Commands([f'redirect "{master}"', "disable pvsystem.roof", roof, "edit load.shop kw=160 kvar=80", "solve maxiterations=300"])
+    engine.Circuit.SetActiveElement("transformer.shop")
+    assert 0.5 < max(engine.CktElement.CurrentsMagAng()[0:6:2]) / engine.CktElement.NormalAmps() < 1.005

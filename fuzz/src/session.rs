@@ -57,7 +57,7 @@ fn balanced_site(bus: usize) -> Site {
     let neighbours: Vec<_> = adjacent.into_iter().flatten().map(|other| BusId(other as u64)).collect();
     let line = (bus > 0).then_some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: Some(2.0) });
     let (v_min_pu, v_max_pu) = if bus == 0 { (1.0, 1.0) } else { (0.95, 1.05) };
-    Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, softness: Default::default(), devices: vec![battery], wiring: None }
+    Site { bus: BusId(bus as u64), line, neighbours, v_min_pu, v_max_pu, softness: Default::default(), devices: vec![battery], wiring: None, jumps: None }
 }
 
 /// Polls with an instant disk and instant devices, checking every order. Returns the actions.
@@ -99,7 +99,7 @@ pub fn forecast(bus: usize, session: u32) -> Forecast {
         return Forecast { session: Session(session), ..UNBALANCED_CASE.forecast_at(Session(1), index) };
     }
     let (energy_price, load) = (50.0 + f64::from(session), Power { p: 0.3, q: 0.1 });
-    Forecast { session: Session(session), energy_price, loss_price: 20.0, load, ranges: vec![RANGE], phase_loads: Default::default() }
+    Forecast { session: Session(session), energy_price, loss_price: 20.0, load, ranges: vec![RANGE], ..Forecast::default() }
 }
 
 fn unix_time(now: Instant) -> feederwide_model::UnixTime {

@@ -8,9 +8,11 @@ F4 and K34. A rural feeder with four regulators, at 0.966 to 1.036 pu, got the b
 and gives each room for the push of those that are left. Of any loads that jump, the one that was struck off first then comes back. That assumes nothing about where the voltages lie, so it holds for any devices, generation and lighter loads.
 The feeder's widest room is now 0.019 pu, and that at its far end 0.008 pu. If no power flow can size the room, the import is refused.
 
-No room holds for loads of any size, so `buses.csv` keeps the peaks, and reading a forecast refuses loads that could push much further (`case/jumps.rs`). A headroom of 5% alone refused ckt7 with 10% of noise on its loads, and the European LV feeder with 10% more load. So a room is for loads up to half as heavy again, as far as it stays within 0.012 pu.
-The roster has no lines, so it holds a cap for each bus that all may reach together. That refuses some harmless noise, so above a cap `publish --case` applies the full check.
-A node has neither the lines nor the whole forecast, and its bundle has no caps: `test_known_issue_a_node_refuses_loads_that_could_jump_further`.
+No room holds for loads of any size. A room is for loads up to half as heavy again as far as it stays within 0.012 pu, and always for 5% more.
+A session with heavier ones has a `jump_factor`, by which each bus widens its room for that session alone (`model/src/jumps.rs`). A rating that was lowered for a law inside the band is lowered further too: without that, a transformer reached 116%. The central solver and `verify` pose the same limits.
+Whoever has the case works the factor out from the lines (`case/jumps.rs`). The greatest ratio of any load to its peak is always enough, so `publish` needs only the roster.
+A node cannot tell one heavy house from a heavy feeder, so it refuses loads above its bus's cap unless the forecast has a factor. `publish` makes the same check with the same code.
+The first check added up a bus's loads, so a mill that was off hid a town that had doubled, and it spread the excess over all phases. Each connection and law now has its own peak, and the excess counts as if it were on one phase.
 
 A jump is now counted up to 0.03 pu outside the band, and not 0.01: a great one that lay 0.012 pu outside held itself up, at 1.079 pu. It costs only as much room as its push exceeds that distance.
 
@@ -18,9 +20,9 @@ A jump is now counted up to 0.03 pu outside the band, and not 0.01: a great one 
 a large load forecast as off (1.0518 pu against 1.05), a device enlarged after the import (1.0576 pu), and generation that only a later forecast had (1.057 pu).
 
 More headroom in wide rooms failed too. Up to 0.024 pu, ckt5 and ckt7 took 30% more load, but the rural feeder's lower limit rose to 0.971 pu. Even 0.018 pu left two test circuits without a commit.
-So those two still refuse 10% more load: `test_known_issue_a_wide_room_takes_loads_that_are_a_fifth_heavier`.
+Refusing heavier forecasts was safe, but ckt5 and ckt7 then refused 10% more load, and no node made that check.
 
-**Cost.** The room is wider than the first fix's where a few loads push themselves through their own transformer. It is still an estimate from power flows, with a margin of 5%, and no proof.
+**Cost.** The room is wider than the first fix's where a few loads push themselves through their own transformer. A client of one's own must state the factor. The room is still an estimate from power flows, with a margin of 5%, and no proof.
 
 | greatest room at the upper limit, as shipped | at first | first fix | now |
 | --- | --- | --- | --- |

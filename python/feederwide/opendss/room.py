@@ -7,7 +7,7 @@ A jump lasts only while the loads that take it push each other over their edges.
 least pushed first, and each gets room for the push of those that are not yet struck off. Of any loads that jump, the one that was struck
 off first is then short of its edge, and comes back. Every bus gets room for the push of those that are left in the end.
 This assumes nothing about where the voltages lie, so it holds for any devices, generation and lighter loads.
-`crates/tools/grid/src/case/jumps.rs` refuses heavier ones.
+A session with heavier ones gets more room from its `jump_factor`: see `crates/core/model/src/jumps.rs`.
 
 Less load on one phase raises that phase, but may lower another. So the legs that are in phase with each other are tried
 together, each such group in a power flow of its own, and only the outward movements are added up.
@@ -36,8 +36,10 @@ BATCHES, SMALL_PU = 20, 0.003
 MARGIN = 1.05
 # The room is also for all loads being the first share above their peaks, and up to the second as far as it stays this narrow.
 HEADROOMS, NARROW_PU = (0.05, 0.5), 0.012
-# A load's current grows as its voltage falls.
-CURRENT_MARGIN = 1.15
+# A load's current grows as its voltage falls. What that leaves of the margin is for loads that are this share above their peaks.
+CURRENT_MARGIN, CURRENT_HEADROOM = 1.15, 0.03
+# A further push this small fits into the part of the tolerance that a commit leaves unused.
+NEGLIGIBLE_PU = VOLTAGE_TOLERANCE_PU / 2
 
 
 def leave_room(case, tree, customers, drawn, mismatches):
@@ -56,6 +58,8 @@ def leave_room(case, tree, customers, drawn, mismatches):
     except NoPowerFlow:
         return [mismatches.add("voltages", f"{note}. Without a power flow, the limits could not allow for that")]
     case.buses["jump_headroom"] = case.buses["bus"].map(headroom)
+    pushes = (MARGIN * widest).reindex(columns=[0, 1], fill_value=0).round(9)
+    case.buses = case.buses.join(pushes.set_axis(["jump_down_pu", "jump_up_pu"], axis=1), on="bus")
     rooms = pd.DataFrame(rooms).reindex(index=bands.index, columns=LIMITS).fillna(0).round(DIGITS)
     if not rooms.any(axis=None):
         return notes
@@ -67,11 +71,24 @@ def leave_room(case, tree, customers, drawn, mismatches):
 
 def record_sizes(case, customers, drawn):
     """Notes in the finished case how great the jumps are that its room is for, and the loads that make them."""
-    if len(jumps := jumps_of(customers, drawn)):
-        loads = case.forecast[case.forecast["device"].isna() & (case.forecast["p_kw"] >= 0)]
-        load_kva = np.hypot(loads["p_kw"], loads["q_kvar"]).groupby([loads["bus"], loads["session"]]).sum().groupby("bus").max()
-        sizes = pd.DataFrame({"jump_kva": kva_at_buses(jumps), "jump_of_kva": load_kva}).dropna().round(6)
-        case.buses = case.buses.join(sizes[sizes["jump_of_kva"] > 0], on="bus")
+    if "jump_headroom" not in (buses := case.buses):
+        return
+    widest = buses[["jump_down_pu", "jump_up_pu"]].max(axis=1).clip(lower=1e-9)
+    allowed = 1 + (CURRENT_HEADROOM if "jump_i_pu" in buses else (buses["jump_headroom"] + NEGLIGIBLE_PU / widest).min())
+    sizes = pd.DataFrame({"jump_kva": kva_at_buses(jumps_of(customers, drawn)), "jump_of_kva": peaks_of(case.forecast, customers)})
+    case.buses = buses.join(sizes.dropna().assign(jump_allowed=allowed).round(6), on="bus")
+
+
+def peaks_of(forecast, customers):
+    """For each bus, a cell with the connection, the exponents and the greatest kVA of each of its rows that can jump."""
+    kinds = {(load.number, *kind) for load in customers if load.model and load.model.errors for kind in load.model.rows(1)}
+    loads, key = forecast[forecast["device"].isna() & (forecast["p_kw"] >= 0)], ["bus", "connection", "p_exponent", "q_exponent"]
+    kva = loads.assign(kva=np.hypot(loads["p_kw"], loads["q_kvar"])).groupby([*key, "session"])["kva"].sum().groupby(key).max()
+    cells = defaultdict(list)
+    for (bus, *kind), peak in kva[kva > 0].items():
+        if (bus, *kind) in kinds:
+            cells[bus].append("{} {:g} {:g} {:.9g}".format(*kind, peak))
+    return pd.Series({bus: " ".join(peaks) for bus, peaks in cells.items()}, dtype="str")
 
 
 def jumps_of(customers, drawn):
@@ -118,7 +135,8 @@ def lower_ratings(case, tree, voltages, jumps, mismatches):
     shares = (CURRENT_MARGIN * np.array(further) / limits).round(3)
     if not shares.any():
         return []
-    case.buses["i_max_pu"] *= 1 - case.buses["bus"].map(shares.clip(upper=0.5)).fillna(0)
+    case.buses["jump_i_pu"] = case.buses["bus"].map(shares.clip(upper=0.5) * limits)
+    case.buses["i_max_pu"] -= case.buses["jump_i_pu"].fillna(0)
     note = f"{tree[shares.idxmax() - 1].branch.element.name}: loads beyond it change their law inside the band, and its current by up to {shares.max():.1%} of its rating"
     if shares.max() > 0.5:
         return [mismatches.add("currents", f"{note}. Widen their Vminpu and Vmaxpu")]

@@ -3,9 +3,9 @@
 use crate::exit::{Exit, bad_input};
 use anyhow::{Context, Result, ensure};
 use feederwide_client::{Client, Transport};
+use feederwide_grid::Case;
 use feederwide_grid::planning::HighSun;
-use feederwide_grid::{Case, size_of_load};
-use feederwide_model::{BusId, DeviceRange, KW_PER_MW, Power, Session};
+use feederwide_model::{BusId, DeviceRange, Forecast, Peaks, Session};
 use feederwide_node::mqtt::Topic;
 use feederwide_node::{Heading, Row, Submission};
 use feederwide_provision::PublisherLogin;
@@ -36,7 +36,7 @@ pub struct Args {
     /// A table for the next session, which a host falls back on if the real one does not reach it.
     #[arg(long, value_name = "TABLE")]
     provisional: Option<PathBuf>,
-    /// The fleet's case, if that is from OpenDSS and some loads are well above their imported peaks.
+    /// The fleet's case, if that is from OpenDSS. Loads above their imported peaks then narrow the limits less.
     #[arg(long, value_name = "DIR")]
     case: Option<PathBuf>,
     /// Take the table's sun to be that of a clear sky, and plan each plant for its highest share of that in these readings.
@@ -102,6 +102,7 @@ impl Args {
             energy_price: Some(self.energy_price),
             loss_price: Some(self.loss_price),
             issued_unix_s: self.issued_unix_s.or(Some(0.0)),
+            jump_factor: None,
             trees: None,
             buses: None,
         };
@@ -149,13 +150,16 @@ impl Args {
     }
 
     fn read(&self, fleet: &Fleet, table: &Path, heading: &Heading) -> Result<Submission> {
-        let read = || -> Result<_> {
-            let whole = Submission::from_csv(heading, &fs::read(table)?)?;
-            fleet.check(&whole)?;
-            Ok(whole)
-        };
-        let mut whole = read().with_context(|| table.display().to_string())?;
-        self.check_jumps(&fleet.allowed_mva, table, &whole)?;
+        let name = || table.display().to_string();
+        let mut whole =
+            Submission::from_csv(heading, &fs::read(table).with_context(name)?).with_context(name)?;
+        whole.jump_factor = Some(1.0); // until the rows are known to be sound
+        let forecasts = fleet.check(&whole).with_context(name)?;
+        whole.jump_factor = self.jump_factor(fleet, table, whole.session, &forecasts)?;
+        if let Some(factor) = whole.jump_factor.filter(|&factor| factor > 1.0) {
+            let hint = if self.case.is_none() { " With --case that may be less." } else { "" };
+            say!("{}: the limits are narrowed for loads of {factor:.2} times their peaks.{hint}", name())?;
+        }
         if let unread @ [first, ..] = &whole.idle_unread(&fleet.batteries)[..] {
             let (table, count) = (table.display(), unread.len());
             say!("{table}: {count} batteries get no real power for want of a soc, such as device {first}.")?;
@@ -163,28 +167,27 @@ impl Args {
         Ok(whole)
     }
 
-    /// The roster has no lines, so only the case can tell whether lighter loads make up for one that is above its `allowed`.
-    fn check_jumps(&self, allowed: &BTreeMap<BusId, f64>, table: &Path, whole: &Submission) -> Result<()> {
-        let mut sizes = BTreeMap::<_, f64>::new();
-        for row in whole.rows.iter().filter(|row| row.device.is_none()) {
-            let kva = size_of_load(Power { p: row.p_kw, q: row.q_kvar.unwrap_or(0.0) });
-            *sizes.entry(row.bus).or_default() += kva / KW_PER_MW;
-        }
-        let mva = |bus| sizes.get(&bus).copied().unwrap_or(0.0);
-        let Some((bus, most)) = allowed.iter().find(|&(&bus, &most)| mva(bus) > most) else { return Ok(()) };
-        let folder = self.case.as_ref().with_context(|| {
-            format!(
-                "{}: the loads at bus {bus} are above {:.1} kVA, and so far above their jump_of_kva that the limits may not allow \
-                 for their jumps in OpenDSS. Give --case to have that worked out, or import again with these loads",
-                table.display(),
-                KW_PER_MW * most
-            )
-        })?;
+    /// The roster has no lines, so only the case can tell how far lighter loads make up for the heaviest.
+    fn jump_factor(
+        &self,
+        fleet: &Fleet,
+        table: &Path,
+        session: Session,
+        forecasts: &BTreeMap<BusId, Forecast>,
+    ) -> Result<Option<f64>> {
+        let (peaks, loads) = (fleet.peaks(), |bus| &forecasts[&bus].phase_loads[..]);
+        let sure = Peaks::sure_factor(peaks.iter().map(|(&bus, &own)| (own, loads(bus))));
+        let Some(folder) = self.case.as_ref().filter(|_| sure.is_some()) else { return Ok(sure) };
         let case = Case::read_without_sessions(folder)?;
-        let own = case.surely_allowed_mva();
-        let is_same = |(bus, most): (&BusId, &f64)| own.get(bus).is_some_and(|own| (own - most).abs() < 1e-9);
-        ensure!(allowed.iter().all(is_same), "{} is not the case that the roster is for", folder.display());
-        Ok(case.check_jumps_of(table, whole.session, mva)?)
+        let own = case.sites().iter().filter_map(|site| Some((site.bus, site.peaks()?)));
+        ensure!(
+            BTreeMap::from_iter(own) == peaks,
+            "{} is not the case that the roster is for",
+            folder.display()
+        );
+        let factor = case.jump_factor(|bus| loads(case.sites()[bus].bus));
+        factor.iter().try_for_each(|&factor| case.check_jump_factor(table, session, factor))?;
+        Ok(factor)
     }
 }
 

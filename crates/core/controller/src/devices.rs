@@ -257,7 +257,8 @@ impl Devices {
     }
 
     pub fn problem(&self, site: &Site, forecast: &Forecast) -> Problem {
-        let (mut site, mut forecast) = (site.clone(), forecast.clone());
+        let mut site = site.narrowed(forecast.jump_factor).expect("the forecast was validated for this site");
+        let mut forecast = forecast.clone();
         if let Some(wiring) = &mut site.wiring {
             wiring.set_positions(&forecast.phase_loads);
             for (place, stepper) in self.steppers.iter().enumerate() {

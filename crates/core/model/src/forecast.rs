@@ -59,6 +59,8 @@ pub struct Forecast {
     pub phase_loads: Vec<PhaseLoad>,
     /// One range for each of [`Site::devices`](crate::Site::devices), in the same order.
     pub ranges: Vec<DeviceRange>,
+    /// If loads that can [jump](crate::Jumps) are above what the limits allow for, how many times their peaks they count as.
+    pub jump_factor: Option<f64>,
 }
 
 impl Forecast {

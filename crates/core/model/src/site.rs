@@ -1,6 +1,6 @@
 //! The part of the network that never changes and that one controller is told about.
 
-use crate::{BusId, DeviceId, DeviceRange, Port, Power, Softness, Stepper, Wiring, tolerance};
+use crate::{BusId, DeviceId, DeviceRange, Jumps, Port, Power, Softness, Stepper, Wiring, tolerance};
 use serde::{Deserialize, Serialize};
 use std::ops::RangeInclusive;
 
@@ -25,13 +25,16 @@ pub struct Site {
     /// The circuit of its phases, if the feeder is unbalanced. The impedance in `line` is then only their mean.
     #[serde(default)]
     pub wiring: Option<Box<Wiring>>,
+    /// In a case from OpenDSS, how heavy loads narrow its limits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub jumps: Option<Box<Jumps>>,
 }
 
 impl Site {
     /// A source at 1 pu, with no lines and no devices.
     pub fn new(bus: BusId) -> Self {
-        let (neighbours, softness, devices) = Default::default();
-        Self { bus, line: None, neighbours, v_min_pu: 1.0, v_max_pu: 1.0, softness, devices, wiring: None }
+        let (neighbours, softness, devices, wiring, jumps) = Default::default();
+        Self { bus, line: None, neighbours, v_min_pu: 1.0, v_max_pu: 1.0, softness, devices, wiring, jumps }
     }
 
     /// The link towards the source, unless this is the source.

@@ -181,8 +181,7 @@ fn assemble(trees: &[Draft], bus_id: impl Fn(usize) -> u64, device_id: impl Fn(u
             loss_price,
             loads: buses.iter().map(|(_, bus)| bus.loads[session]).collect(),
             ranges: units.iter().map(|(_, unit)| unit.ranges[session]).collect(),
-            phase_loads: Default::default(),
-            positions: Default::default(),
+            ..Conditions::default()
         });
     Case::new(network, conditions.collect())
 }

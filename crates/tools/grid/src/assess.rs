@@ -172,7 +172,8 @@ impl Problem<'_> {
     /// Every limited magnitude, by bus and then by kind.
     fn limited(&self, state: &PowerFlow) -> Vec<Limited> {
         let mut all = Vec::new();
-        for (at, site) in self.sites().iter().enumerate() {
+        for at in 0..self.sites().len() {
+            let site = self.limited_site(at);
             for cost in Limit::ALL.into_iter().filter_map(|kind| site.limit_cost(kind)) {
                 let mut add = |magnitude| all.push(Limited { bus: site.bus, cost, magnitude });
                 match (state.phases.get(at), cost.kind) {

@@ -34,9 +34,7 @@ pub mod statistics;
 pub mod transaction;
 
 pub use assess::{Assessment, Excess};
-pub use case::{
-    Case, Change, Conditions, Coordinates, Draft, Fields, Switch, UnratedReactance, size_of_load,
-};
+pub use case::{Case, Change, Conditions, Coordinates, Draft, Fields, Switch, UnratedReactance};
 pub use feederwide_table as table;
 pub use flow::PowerFlow;
 pub use network::{BusSpec, Network, NetworkError, Tree};

@@ -1,7 +1,9 @@
 //! The radial network: its buses in depth-first order, and the shape of each tree.
 
 use crate::{PhaseSpec, WiringError};
-use feederwide_model::{BusId, ControlMode, Device, DeviceId, Line, Port, Site, Softness, Stepper, Wiring};
+use feederwide_model::{
+    BusId, ControlMode, Device, DeviceId, Jumps, Line, Port, Site, Softness, Stepper, Wiring,
+};
 use std::collections::HashMap;
 use std::ops::Range;
 
@@ -22,6 +24,8 @@ pub struct BusSpec {
     pub devices: Vec<Device>,
     /// Its phases, in an unbalanced tree. The line in `feed` is then [`PhaseSpec::mean_line`].
     pub phases: Option<PhaseSpec>,
+    /// In a case from OpenDSS, how heavy loads narrow its limits.
+    pub jumps: Option<Box<Jumps>>,
 }
 
 impl BusSpec {
@@ -35,6 +39,7 @@ impl BusSpec {
             softness: Softness::default(),
             devices: Vec::new(),
             phases: None,
+            jumps: None,
         }
     }
 }
@@ -153,6 +158,7 @@ impl Network {
             softness: spec.softness,
             devices,
             wiring: wiring.map(Box::new),
+            jumps: spec.jumps.clone(),
         });
         Ok(())
     }
@@ -284,6 +290,7 @@ impl Network {
             softness: site.softness,
             devices: site.devices.clone(),
             phases: phases.clone(),
+            jumps: site.jumps.clone(),
         };
         self.sites.iter().zip(&self.phase_specs).map(describe).collect()
     }

@@ -2,6 +2,7 @@
 
 use crate::{Conditions, Network, Tree};
 use feederwide_model::{Device, DeviceKind, DeviceRange, Line, PhaseLoad, Power, Site, Wiring, tolerance};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// What one session asks of one tree.
@@ -60,6 +61,13 @@ impl<'a> Problem<'a> {
     /// The buses.
     pub fn sites(&self) -> &'a [Site] {
         &self.network.sites()[self.tree.buses.clone()]
+    }
+
+    /// One of them with the limits of this session. If its jump factor leaves none, the bus refuses it, and this has the case's.
+    pub fn limited_site(&self, bus: usize) -> Cow<'a, Site> {
+        let (site, factor) =
+            (&self.sites()[bus], self.conditions.jump_factors.get(&(self.tree.buses.start + bus)));
+        factor.and_then(|&factor| site.narrowed(Some(factor)).ok()).map_or(Cow::Borrowed(site), Cow::Owned)
     }
 
     /// The fixed consumption of each bus.

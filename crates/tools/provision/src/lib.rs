@@ -157,15 +157,17 @@ impl<'a> Division<'a> {
         buses: &[usize],
         at: impl Fn(usize) -> Option<Forecast>,
     ) -> Submission {
-        let (mut covered, mut rows) = (Vec::new(), Vec::new());
+        let (mut covered, mut rows, mut jump_factor) = (Vec::new(), Vec::new(), None);
         for (site, forecast) in buses.iter().filter_map(|&bus| Some((&self.case.sites()[bus], at(bus)?))) {
             covered.push(site.bus);
+            jump_factor = forecast.jump_factor;
             rows.extend(Row::all_of(site, &forecast));
         }
         Submission {
             session,
             trees: self.trees_of(buses),
             buses: Some(covered),
+            jump_factor,
             rows,
             ..Submission::default()
         }

@@ -34,9 +34,6 @@ pub struct Roster {
     /// The batteries that have a capacity.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
-    /// In a case from OpenDSS, the loads up to which its limits surely allow for their jumps.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub allowed_mva: BTreeMap<BusId, f64>,
 }
 
 /// A host, as far as a publisher knows it.
@@ -90,8 +87,7 @@ impl Division<'_> {
         let unsupplied = self.case.unsupplied().clone();
         let all = Vec::from_iter(0..self.host_of.len());
         let batteries = self.batteries_at(&all);
-        let roster =
-            Roster { hosts, buses, unsupplied, batteries, allowed_mva: self.case.surely_allowed_mva() };
+        let roster = Roster { hosts, buses, unsupplied, batteries };
         files::write_json(&dir.join(ROSTER_FILE), &roster, PUBLIC)?;
 
         let (mut tokens, mut read_tokens) = (BTreeMap::new(), BTreeMap::new());

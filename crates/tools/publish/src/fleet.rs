@@ -2,7 +2,7 @@
 
 use crate::Outcome;
 use anyhow::Result;
-use feederwide_model::{BusId, DeviceId, HostId};
+use feederwide_model::{BusId, DeviceId, Forecast, HostId, Peaks};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission};
 use feederwide_provision::{Recipient, Roster};
@@ -17,8 +17,6 @@ pub struct Fleet {
     unsupplied: BTreeSet<BusId>,
     /// As in the [`Roster`].
     pub batteries: BTreeSet<DeviceId>,
-    /// Likewise.
-    pub allowed_mva: BTreeMap<BusId, f64>,
     /// Each host's place in `hosts`.
     places: HashMap<HostId, usize>,
 }
@@ -34,10 +32,10 @@ pub struct Batch {
 impl Fleet {
     /// Reads the roster in `dir`.
     pub fn read(dir: &Path) -> Result<Self> {
-        let Roster { hosts, buses, unsupplied, batteries, allowed_mva } = Roster::read(dir)?;
+        let Roster { hosts, buses, unsupplied, batteries } = Roster::read(dir)?;
         let hosts = Vec::from_iter(hosts.into_iter().flatten().filter(|host| !host.buses.is_empty()));
         let places = hosts.iter().map(|host| host.number).zip(0..).collect();
-        Ok(Self { places, hosts, buses, unsupplied, batteries, allowed_mva })
+        Ok(Self { places, hosts, buses, unsupplied, batteries })
     }
 
     /// What it means if the host at `place` does not answer. One whose own buses have no supply may have no power either.
@@ -68,21 +66,35 @@ impl Fleet {
         })
     }
 
+    /// The peaks of each bus whose loads can jump.
+    pub fn peaks(&self) -> BTreeMap<BusId, &Peaks> {
+        self.buses.iter().filter_map(|wanted| Some((wanted.bus, wanted.peaks.as_ref()?))).collect()
+    }
+
     /// Checks a forecast for the whole network as the nodes would, so that a bad row starts no session anywhere.
-    pub fn check(&self, whole: &Submission) -> Result<(), BadForecast> {
+    pub fn check(&self, whole: &Submission) -> Result<BTreeMap<BusId, Forecast>, BadForecast> {
         whole.check(&self.buses, &self.unsupplied)
     }
 
     /// Gives each host the rows of its buses, and the fingerprints of their trees.
     pub fn cut(&self, whole: &Submission) -> Batch {
-        let &Submission { session, issued_unix_s, energy_price, loss_price, .. } = whole;
+        let &Submission { session, issued_unix_s, energy_price, loss_price, jump_factor, .. } = whole;
         let topic = if whole.kind() == ForecastKind::Real { Topic::Forecast } else { Topic::Provisional };
         let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
         whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));
         let body = |host: &Recipient| {
             let rows = host.buses.iter().filter_map(|bus| rows_of.get(bus)).flatten().copied().collect();
             let (buses, trees) = (Some(host.buses.iter().copied().collect()), host.trees.clone());
-            let own = Submission { session, energy_price, loss_price, issued_unix_s, trees, buses, rows };
+            let own = Submission {
+                session,
+                energy_price,
+                loss_price,
+                issued_unix_s,
+                trees,
+                buses,
+                jump_factor,
+                rows,
+            };
             serde_json::to_vec(&own).expect("plain data always serialises")
         };
         Batch {

@@ -69,7 +69,7 @@ pub fn forecast(session: u32) -> Forecast {
         loss_price: 20.0,
         load: Power { p: 0.3, q: 0.1 },
         ranges: vec![DeviceRange { p_ref: 0.0, p_min: -0.15, p_max: 0.15 }],
-        phase_loads: Default::default(),
+        ..Forecast::default()
     }
 }
 

@@ -337,7 +337,10 @@ fn check_site(site: &Site) -> Result<()> {
     let of_devices = site.devices.iter().flat_map(|device| {
         [("s_max_mva", device.s_max_mva), ("cost_pp", device.cost_pp), ("cost_qq", device.cost_qq)]
     });
-    for (name, value) in of_line.chain(of_devices) {
+    let of_jumps = site.jumps.iter().flat_map(|jumps| {
+        [("pushes_pu", jumps.pushes_pu[0].min(jumps.pushes_pu[1])), ("current_pu", jumps.current_pu)]
+    });
+    for (name, value) in of_line.chain(of_devices).chain(of_jumps) {
         ensure!(value >= 0.0, "{name} is negative: {value}");
     }
     for Device { id, s_max_mva, q_per_p, .. } in &site.devices {

@@ -39,6 +39,8 @@ pub struct Heading {
     pub loss_price: Option<f64>,
     /// As in [`Submission`].
     pub issued_unix_s: Option<f64>,
+    /// As in [`Submission`].
+    pub jump_factor: Option<f64>,
     /// Separated by commas.
     pub trees: Option<String>,
     /// Likewise.
@@ -55,6 +57,7 @@ impl Submission {
             issued_unix_s: heading.issued_unix_s,
             trees: parse_list("trees", heading.trees.as_deref(), Fingerprint)?.unwrap_or_default(),
             buses: parse_list("buses", heading.buses.as_deref(), BusId)?,
+            jump_factor: heading.jump_factor,
             rows: rows(body, heading.session).map_err(BadForecast)?,
         })
     }

@@ -11,8 +11,8 @@ pub(crate) use intake::{Intake, NotTaken};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use feederwide_controller::{ForecastKind, ForecastRecord};
 use feederwide_model::{
-    BusId, Charge, Connection, DeviceId, DeviceRange, Fingerprint, Forecast, KW_PER_MW, PhaseLoad, Phases,
-    Power, Session, Site, UnixTime,
+    BusId, Charge, Connection, DeviceId, DeviceRange, Fingerprint, Forecast, KW_PER_MW, Peaks, PhaseLoad,
+    Phases, Power, Session, Site, UnixTime,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -53,6 +53,9 @@ pub struct Submission {
     /// The buses that this forecast is for; by default all of the node's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub buses: Option<Vec<BusId>>,
+    /// In a case from OpenDSS, how many times their peaks the loads that jump count as. It is required if any bus is above its `allowed_ratio`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub jump_factor: Option<f64>,
     /// The loads and devices. A bus without a load row consumes nothing; every device needs a row.
     pub rows: Vec<Row>,
 }
@@ -112,6 +115,9 @@ pub struct RowsWanted {
     pub phases: Option<Phases>,
     /// A source has no regulator.
     pub is_source: bool,
+    /// In a case from OpenDSS, the loads that it was imported for, if they can jump.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peaks: Option<Peaks>,
 }
 
 impl RowsWanted {
@@ -122,6 +128,7 @@ impl RowsWanted {
             devices: site.devices.iter().map(|device| device.id).collect(),
             phases: site.wiring.as_ref().map(|wiring| wiring.phases.clone()),
             is_source: site.line.is_none(),
+            peaks: site.peaks().cloned(),
         }
     }
 }
@@ -229,6 +236,9 @@ impl Submission {
         }
         let wanted = Vec::from_iter(sites.iter().map(RowsWanted::of));
         let mut forecasts = self.forecasts(&wanted, &BTreeSet::new()).map_err(BadForecast)?;
+        let mut chosen = sites.iter().filter(|site| forecasts.contains_key(&site.bus));
+        let has_limits = |site: &Site| site.check_jump_factor(self.jump_factor).map_err(anyhow::Error::msg);
+        chosen.try_for_each(has_limits).map_err(BadForecast)?;
         let record = |site: &Site| {
             let forecast = forecasts.remove(&site.bus)?;
             Some((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
@@ -237,9 +247,14 @@ impl Submission {
     }
 
     /// Refuses what a node with these buses would refuse, apart from missing `trees` and the rows of `ignored` buses.
-    pub fn check(&self, buses: &[RowsWanted], ignored: &BTreeSet<BusId>) -> Result<(), BadForecast> {
+    /// Returns each bus's share.
+    pub fn check(
+        &self,
+        buses: &[RowsWanted],
+        ignored: &BTreeSet<BusId>,
+    ) -> Result<BTreeMap<BusId, Forecast>, BadForecast> {
         self.check_heading(self.kind()).map_err(BadForecast)?;
-        self.forecasts(buses, ignored).map(drop).map_err(BadForecast)
+        self.forecasts(buses, ignored).map_err(BadForecast)
     }
 
     fn forecasts(
@@ -340,6 +355,14 @@ impl<'a> Draft<'a> {
         let ranges = self.wanted.devices.iter().zip(self.ranges).map(|(device, range)| {
             range.with_context(|| format!("device {device} at bus {} has no row", self.wanted.bus))
         });
+        let own = self.wanted.peaks.iter().map(|peaks| (peaks, &self.phase_loads[..]));
+        if let Some(ratio) = Peaks::sure_factor(own).filter(|_| submission.jump_factor.is_none()) {
+            bail!(
+                "jump_factor is missing, and a load of bus {} is {ratio:.2} times its peak in jump_of_kva, for which the limits do not \
+                 allow: give every node the greatest such ratio of any bus",
+                self.wanted.bus
+            );
+        }
         Ok(Forecast {
             session: submission.session,
             energy_price: submission.energy_price.unwrap_or_default(),
@@ -347,6 +370,7 @@ impl<'a> Draft<'a> {
             load: self.load.unwrap_or_else(|| PhaseLoad::total(&self.phase_loads)),
             ranges: ranges.collect::<Result<_>>()?,
             phase_loads: self.phase_loads,
+            jump_factor: submission.jump_factor,
         })
     }
 }

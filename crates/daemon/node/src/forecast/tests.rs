@@ -18,6 +18,7 @@ fn heading(buses: Option<&str>) -> Heading {
         energy_price: Some(80.0),
         loss_price: Some(5.0),
         issued_unix_s: Some(1.8e9),
+        jump_factor: None,
         trees: Some("12,34".to_owned()),
         buses: buses.map(Into::into),
     }

@@ -15,7 +15,7 @@ paths:
     post:
       operationId: postForecast
       summary: Take one session's forecast
-      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses are required.
+      description: A JSON body holds everything. With a CSV body the query string has the rest, and all but buses and jump_factor are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
@@ -24,6 +24,7 @@ paths:
         - { in: query, name: issued_unix_s, schema: { type: number } }
         - { in: query, name: trees, explode: false, schema: { type: array, items: { type: integer } } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
+        - { in: query, name: jump_factor, schema: { type: number } }
       requestBody:
         required: true
         content:
@@ -44,12 +45,13 @@ paths:
     post:
       operationId: postProvisionalForecast
       summary: Take a forecast that stands in if a session's real one does not come
-      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and all but buses are required.
+      description: It starts no session. A JSON body holds everything. With a CSV body the query string has the rest, and all but buses and jump_factor are required.
       security: [{ token: [] }]
       parameters:
         - { in: query, name: session, schema: { type: integer, minimum: 1 } }
         - { in: query, name: issued_unix_s, schema: { type: number } }
         - { in: query, name: buses, explode: false, schema: { type: array, items: { type: integer } } }
+        - { in: query, name: jump_factor, schema: { type: number } }
       requestBody:
         required: true
         content:
@@ -134,6 +136,7 @@ components:
         issued_unix_s: { type: number, minimum: 0, description: "When the session's forecast was first sent to any node, in seconds since 1970. It is the same for every node and every repeat." }
         trees: { type: array, minItems: 1, items: { type: integer, minimum: 0, maximum: 17592186044415 }, description: "The fingerprints of the trees that it is meant for, as in the file trees beside the bundles. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
+        jump_factor: { type: number, minimum: 1, description: "In a case from OpenDSS, the greatest ratio of any load to its peak in the roster. It is required if any is above its allowed_ratio, and is the same for every node. The limits are narrowed for it." }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     ProvisionalForecast:
       type: object
@@ -144,6 +147,7 @@ components:
         issued_unix_s: { type: number, minimum: 0, description: When it was first sent. It expires 15 minutes later. }
         trees: { type: array, items: { type: integer }, description: Ignored. Those of the real forecast count. }
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
+        jump_factor: { type: number, minimum: 1, description: As for a real forecast. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Taken:
       type: object

@@ -120,7 +120,7 @@ impl<'a> Weather<'a> {
             clear.scale_load(bus, std::mem::take(sum) / steps);
         }
         let readings = self.readings.iter().flat_map(|(_, readings)| readings).copied();
-        clear.for_high_sun(self.case.network(), readings)
+        self.case.with_jump_factor(clear.for_high_sun(self.case.network(), readings))
     }
 
     /// Brings `plant` and the baselines to this time, at which a session may begin.

@@ -1,74 +1,86 @@
-//! The forecasts for which the limits of a case from OpenDSS allow for the jumps of its loads.
+//! The [`jump_factor`](feederwide_model::Forecast::jump_factor) of a forecast, from the whole network.
 //!
-//! The importer sizes that room for each load's peak. A heavier load jumps further, and pushes every bus that shares a line with it.
+//! One heavy load among many adds little to what all of them can do, so this is mostly less than [`Peaks::sure_factor`].
 
 use super::read::open;
 use super::{Case, Conditions};
-use crate::Network;
 use crate::table::{Cell, InputError};
-use feederwide_model::{BusId, KW_PER_MW, Power, Session, Site, tolerance};
+use crate::{BusSpec, Network};
+use feederwide_model::{BusId, Jumps, KW_PER_MW, MOST_PHASES, Peak, Peaks, PhaseLoad, Session, Site};
 use std::collections::BTreeMap;
 use std::path::Path;
 
-/// A further push this small fits into the part of the tolerance that a commit leaves unused.
-const NEGLIGIBLE_PU: f64 = tolerance::VOLTAGE_PU / 2.0;
+const COLUMNS: [&str; 7] =
+    ["jump_headroom", "jump_down_pu", "jump_up_pu", "jump_i_pu", "jump_kva", "jump_of_kva", "jump_allowed"];
 
-/// By how much a bus's loads can jump while they draw `of_mva`.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Jump {
-    mva: f64,
-    of_mva: f64,
-    /// The share by which the bus may be pushed further than the peaks of all loads push it.
-    headroom: f64,
+/// Gives the `specs` what the `buses.csv` at `path` says of jumps.
+pub(super) fn read(path: &Path, specs: &mut [BusSpec]) -> Result<(), InputError> {
+    let mut table = open(path, &["bus"], &COLUMNS)?;
+    let mut all = BTreeMap::new();
+    while let Some([bus, headroom, down, up, current, kva, of_kva, allowed]) = table.next_row()? {
+        let Some(headroom) = headroom.optional(Cell::non_negative)? else { continue };
+        let pushes_pu = [down.non_negative()?, up.non_negative()?];
+        let current_pu = current.optional(Cell::non_negative)?.unwrap_or(0.0);
+        let mut jumps = Jumps { peaks: None, own_mva: 0.0, pushes_pu, headroom, current_pu };
+        if let Some(kva) = kva.optional(Cell::non_negative)? {
+            let peaks = Peaks { loads: read_peaks(of_kva)?, allowed_ratio: allowed.positive()? };
+            (jumps.peaks, jumps.own_mva) = (Some(peaks), kva / KW_PER_MW);
+        }
+        all.insert(BusId(bus.integer()?), Box::new(jumps));
+    }
+    specs.iter_mut().for_each(|spec| spec.jumps = all.remove(&spec.bus));
+    Ok(())
 }
 
-pub(super) fn read(path: &Path) -> Result<BTreeMap<BusId, Jump>, InputError> {
-    let mut table = open(path, &["bus"], &["jump_kva", "jump_of_kva", "jump_headroom"])?;
-    let mut jumps = BTreeMap::new();
-    while let Some([bus, kva, of_kva, headroom]) = table.next_row()? {
-        if let Some(headroom) = headroom.optional(Cell::non_negative)? {
-            let (kva, of_kva) = match kva.optional(Cell::non_negative)? {
-                Some(kva) => (kva, of_kva.positive()?),
-                None => (0.0, f64::INFINITY),
-            };
-            let jump = Jump { mva: kva / KW_PER_MW, of_mva: of_kva / KW_PER_MW, headroom };
-            jumps.insert(BusId(bus.integer()?), jump);
-        }
-    }
-    Ok(jumps)
+fn read_peaks(cell: Cell) -> Result<Vec<Peak>, InputError> {
+    let read = |words: &[&str]| {
+        let [connection, p_exponent, q_exponent, kva] = words else { return None };
+        let number = |word: &str| word.parse().ok().filter(|number: &f64| number.is_finite());
+        let (connection, mva) = (connection.parse().ok()?, number(kva).filter(|&kva| kva > 0.0)? / KW_PER_MW);
+        Some(Peak { connection, p_exponent: number(p_exponent)?, q_exponent: number(q_exponent)?, mva })
+    };
+    let peaks = Vec::from_iter(cell.text()?.split_whitespace()).chunks(4).map(read).collect::<Option<_>>();
+    peaks.ok_or_else(|| {
+        cell.error("but each peak must be a connection, two exponents and a positive number of kVA")
+    })
 }
 
 impl Case {
-    /// For each bus whose loads can jump, what they may draw in MVA while all others do the same. More may do at some.
-    pub fn surely_allowed_mva(&self) -> BTreeMap<BusId, f64> {
-        let shares = self.allowed_pushes().map(|(allowed, by_peaks)| allowed / by_peaks);
-        let factor = 1.0 + shares.fold(f64::INFINITY, f64::min);
-        let allowed = self.jumps.iter().map(|(&bus, jump)| (bus, factor * jump.of_mva));
-        allowed.filter(|(_, mva)| mva.is_finite()).collect()
+    /// The factor of a forecast in which each bus, by index, has these `loads`. None if it needs none.
+    pub fn jump_factor<'a>(&'a self, loads: impl Fn(usize) -> &'a [PhaseLoad]) -> Option<f64> {
+        let sites = self.sites().iter().enumerate();
+        let sure =
+            Peaks::sure_factor(sites.clone().filter_map(|(at, site)| Some((site.peaks()?, loads(at)))))?;
+        let at_bus = |(at, site): (usize, &Site)| {
+            let Some((jumps, peaks)) = site.jumps.as_ref().zip(site.peaks()) else { return (0.0, 0.0) };
+            // The peaks may be spread over all phases, and what comes on top lie on one.
+            (jumps.own_mva, MOST_PHASES as f64 * jumps.own_mva * (peaks.ratio(loads(at)) - 1.0).max(0.0))
+        };
+        let (by_peaks, further) = sites.clone().map(at_bus).unzip();
+        let [by_peaks, further] = [by_peaks, further].map(|mva| effects(&self.network, mva));
+        let share = |(at, site): (usize, &Site)| {
+            let (jumps, peak, more) = (site.jumps.as_ref()?, by_peaks[at], further[at]);
+            let is_pushed = more.push_pu > jumps.headroom * peak.push_pu + Jumps::NEGLIGIBLE_PU;
+            let of_voltage = if is_pushed { more.push_pu / peak.push_pu } else { 0.0 };
+            let is_loaded = jumps.current_pu > 0.0 && more.flow_mva > 0.0;
+            Some(of_voltage.max(if is_loaded { more.flow_mva / peak.flow_mva } else { 0.0 }))
+        };
+        Some(sure.min(1.0 + sites.filter_map(share).fold(0.0, f64::max)))
     }
 
-    /// Refuses the file at `path` if its loads could jump by more than the limits allow for. `mva` is the size of a bus's.
-    pub fn check_jumps_of(
-        &self,
-        path: &Path,
-        session: Session,
-        mva: impl Fn(BusId) -> f64,
-    ) -> Result<(), InputError> {
-        if self.jumps.is_empty() {
-            return Ok(());
-        }
-        let further = self.at_buses(|bus, jump| jump.mva * (mva(bus) / jump.of_mva - 1.0).max(0.0));
-        let beyond = pushes(&self.network, further.clone());
-        if self.allowed_pushes().zip(beyond).all(|((allowed, _), beyond)| beyond <= allowed) {
-            return Ok(());
-        }
-        let worst = (0..further.len()).max_by(|&a, &b| further[a].total_cmp(&further[b])).unwrap_or(0);
-        let problem = format!(
-            "session {session} has loads so far above their jump_of_kva, as at bus {}, that the limits no longer allow for \
-             their jumps in OpenDSS. Import again with a load_scale or profiles that reach these loads, or widen their Vminpu and Vmaxpu",
-            self.sites()[worst].bus
-        );
-        Err(InputError::in_file(path, problem))
+    /// The `conditions` with the factor that their loads need.
+    pub fn with_jump_factor(&self, conditions: Conditions) -> Conditions {
+        let factor = self.jump_factor(|bus| conditions.phase_loads.get(&bus).map_or(&[], Vec::as_slice));
+        let at_all_buses =
+            factor.iter().flat_map(|&factor| (0..self.sites().len()).map(move |bus| (bus, factor)));
+        Conditions { jump_factors: at_all_buses.collect(), ..conditions }
+    }
+
+    /// Refuses the file at `path` if the `factor` of a session in it leaves nothing of some bus's limits.
+    pub fn check_jump_factor(&self, path: &Path, session: Session, factor: f64) -> Result<(), InputError> {
+        let problem = self.sites().iter().find_map(|site| site.check_jump_factor(Some(factor)).err());
+        problem
+            .map_or(Ok(()), |problem| Err(InputError::in_file(path, format!("session {session}: {problem}"))))
     }
 
     /// The same for these `conditions`.
@@ -78,42 +90,31 @@ impl Case {
         session: Session,
         conditions: &Conditions,
     ) -> Result<(), InputError> {
-        self.check_jumps_of(path, session, |bus| {
-            let parts = self.network.bus_index(bus).and_then(|at| conditions.phase_loads.get(&at));
-            parts.into_iter().flatten().map(|part| size_of_load(part.load)).sum()
-        })
-    }
-
-    /// For each bus, how much further it may be pushed, and how far the peaks push it.
-    fn allowed_pushes(&self) -> impl Iterator<Item = (f64, f64)> {
-        let by_peaks = pushes(&self.network, self.at_buses(|_, jump| jump.mva));
-        self.sites().iter().zip(by_peaks).map(|(site, push)| {
-            let jump = self.jumps.get(&site.bus);
-            (jump.map_or(f64::INFINITY, |jump| jump.headroom * push + NEGLIGIBLE_PU), push)
-        })
-    }
-
-    fn at_buses(&self, of: impl Fn(BusId, &Jump) -> f64) -> Vec<f64> {
-        let of_site = |site: &Site| self.jumps.get(&site.bus).map_or(0.0, |jump| of(site.bus, jump));
-        self.sites().iter().map(of_site).collect()
+        conditions
+            .jump_factors
+            .get(&0)
+            .map_or(Ok(()), |&factor| self.check_jump_factor(path, session, factor))
     }
 }
 
-/// What a row counts for against `jump_of_kva`. Generation has no jump.
-pub fn size_of_load(load: Power) -> f64 {
-    if load.p >= 0.0 { load.p.hypot(load.q) } else { 0.0 }
+/// Roughly what further powers do at one bus.
+#[derive(Clone, Copy)]
+struct Effect {
+    /// What its line carries of them.
+    flow_mva: f64,
+    /// How far its voltage moves.
+    push_pu: f64,
 }
 
-/// Roughly how far each bus's voltage moves if the buses draw these further powers.
-fn pushes(network: &Network, mut mva: Vec<f64>) -> Vec<f64> {
+fn effects(network: &Network, mva: Vec<f64>) -> Vec<Effect> {
     let fed = (0..mva.len()).filter_map(|at| Some((at, network.parent(at)?)));
-    fed.clone().rev().for_each(|(at, parent)| mva[parent] += mva[at]);
-    let mut pushes = vec![0.0; mva.len()];
+    let mut all = Vec::from_iter(mva.iter().map(|&flow_mva| Effect { flow_mva, push_pu: 0.0 }));
+    fed.clone().rev().for_each(|(at, parent)| all[parent].flow_mva += all[at].flow_mva);
     for (at, parent) in fed {
         let site = &network.sites()[at];
         let impedance = site.line.map_or(0.0, |line| line.r_pu.hypot(line.x_pu));
         let phases = site.wiring.as_ref().map_or(1, |wiring| wiring.phases.count());
-        pushes[at] = pushes[parent] + impedance * mva[at] / phases as f64;
+        all[at].push_pu = all[parent].push_pu + impedance * all[at].flow_mva / phases as f64;
     }
-    pushes
+    all
 }

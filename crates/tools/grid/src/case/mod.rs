@@ -17,7 +17,6 @@ mod write;
 
 pub use change::{Change, Draft, Fields};
 pub use coordinates::Coordinates;
-pub use jumps::size_of_load;
 pub use reactances::UnratedReactance;
 pub use switches::Switch;
 
@@ -62,6 +61,8 @@ pub struct Conditions {
     pub ranges: Vec<DeviceRange>,
     /// Where steppers stand, unless that is where the network has them. No forecast says so: their buses choose.
     pub positions: BTreeMap<DeviceId, Position>,
+    /// By bus index, the [`Forecast::jump_factor`], if there is one. [`Case::with_jump_factor`] works it out.
+    pub jump_factors: BTreeMap<usize, f64>,
 }
 
 impl Conditions {
@@ -93,7 +94,6 @@ pub struct Case {
     coordinates: Coordinates,
     switches: Vec<Switch>,
     unsupplied: BTreeSet<BusId>,
-    jumps: BTreeMap<BusId, jumps::Jump>,
 }
 
 impl Case {
@@ -210,6 +210,7 @@ impl Case {
             load: conditions.loads[bus],
             phase_loads: conditions.phase_loads.get(&bus).cloned().unwrap_or_default(),
             ranges: conditions.ranges[self.network.devices_at(bus)].to_vec(),
+            jump_factor: conditions.jump_factors.get(&bus).copied(),
         }
     }
 

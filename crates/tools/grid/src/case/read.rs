@@ -63,8 +63,7 @@ impl Case {
             .into_iter()
             .filter_map(|(id, charge)| Some((network.device_index(id)?, charge)))
             .collect();
-        let jumps = super::jumps::read(&folder.join(BUSES.0))?;
-        let case = Self { switches, unsupplied, charges, jumps, ..Self::new(network, Vec::new()) };
+        let case = Self { switches, unsupplied, charges, ..Self::new(network, Vec::new()) };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 
@@ -92,7 +91,7 @@ impl Case {
                 )?;
             }
         }
-        Ok(sessions)
+        Ok(sessions.into_iter().map(|conditions| self.with_jump_factor(conditions)).collect())
     }
 
     /// For each bus, whether anything of it has been read into these `conditions`.
@@ -139,6 +138,7 @@ pub(super) fn read_network(folder: &Path) -> Result<(Network, Vec<(DeviceId, Cha
     let charges = read_devices(&folder.join(DEVICES.0), &mut buses, &read_referred(&folder.join(BUSES.0))?)?;
     let mut specs: Vec<_> = buses.values().map(|(_, spec)| spec.clone()).collect();
     super::limits::read(folder, &mut specs)?;
+    super::jumps::read(&path, &mut specs)?;
     super::steppers::read(folder, &mut specs)?;
     let network = Network::new(specs).map_err(|error| match error {
         NetworkError::UnknownParent(bus, _) | NetworkError::Loop(bus, _) | NetworkError::Wiring(bus, _) => {
@@ -168,6 +168,7 @@ fn read_buses(path: &Path) -> Result<Buses, InputError> {
             softness: Default::default(),
             devices: Vec::new(),
             phases,
+            jumps: None,
         };
         if spec.v_min_pu > spec.v_max_pu {
             return Err(v_min.error(format_args!("which is above v_max_pu, {}", spec.v_max_pu)));
