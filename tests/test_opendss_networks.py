@@ -8,7 +8,7 @@ from http.client import HTTPConnection
 
 import pandas as pd
 import pytest
-from feederwide import ImportMismatch, InputError, OpenDssPlant, UnsupportedElement, from_opendss
+from feederwide import Case, ImportMismatch, InputError, OpenDssPlant, UnsupportedElement, from_opendss
 from feederwide.opendss.sandbox import has_landlock
 from opendssdirect import dss
 from test_opendss_fidelity import DELTA, WIDE_BAND, circuit, error_pu, run  # noqa: F401 (a fixture)
@@ -195,6 +195,16 @@ def test_a_limit_holds_with_a_device_that_was_enlarged_after_the_import(circuit)
     case.devices["s_max_kva"] = 6000.0
     case.forecast.loc[case.forecast["device"].notna(), ["p_kw", "p_max_kw"]] = 6000.0
     assert highest_after_a_swell(case, master) < 1.051
+
+
+def test_a_limit_holds_with_a_device_that_was_added_after_the_import(circuit, command, tmp_path):
+    from_opendss(master := town_with_a_jump(circuit), curves_and_margins=False, energy_price=200.0).write(tmp_path / "case")
+    command("change", tmp_path / "case", "--add-device", "device=9,bus=2,connection=123,kind=solar,s_max_kva=6000,cost_p=0,cost_pp=1,cost_qq=1")
+    case = Case.read(tmp_path / "case")
+    case.forecast.loc[case.forecast["device"] == 9, ["p_kw", "p_max_kw"]] = 6000.0
+    told = case.simulate(links="lan", threads=1).setpoints.set_index("device")
+    assert told.at[9, "p_kw"] > 3000
+    assert highest_under(told[["p_kw", "q_kvar"]].sum(), master) < 1.051
 
 
 def test_a_limit_holds_with_generation_that_only_the_forecast_has(circuit):

@@ -391,6 +391,13 @@ def test_a_matpower_case_keeps_its_numbers_and_an_unrated_reactance_gets_a_safe_
     assert case.forecast[["p_min_kw", "p_max_kw"]].values[-1] == pytest.approx([50, 350])
 
 
+@pytest.mark.filterwarnings("error::feederwide.ImportMismatch")
+def test_a_slack_whose_limits_stand_for_none_needs_no_accepting(tmp_path):
+    scipy.io.savemat(tmp_path / "lane.mat", {"mpc": MATPOWER | {"gen": [[1, 0, 0, 1e9, -1e9, 1.03, 100, 1, 1e9, -1e9], MATPOWER["gen"][1]]}})
+    case = feederwide.from_pandapower(feederwide.read_matpower(tmp_path / "lane.mat"))
+    assert len(case.devices) == 1 and not any("sources" in note for note in case.notes)
+
+
 @pytest.mark.parametrize(
     "tables, message",
     [
