@@ -117,6 +117,14 @@ def test_limits_of_9999_make_no_device_that_is_too_large_for_a_case(limits):
     assert feederwide.from_pandapower(net).devices.s_max_kva.max() == 1e6
 
 
+def test_a_limit_of_9999_gives_a_generator_no_more_sun_than_none_does():
+    def sun_kw(most_mw):
+        pp.create_sgen(net := lane(), 2, 1.0, controllable=True, min_p_mw=0, max_p_mw=most_mw)
+        return feederwide.from_pandapower(net, sessions=2).forecast.dropna(subset="device")["p_kw"].tolist()
+
+    assert sun_kw(9999) == pytest.approx(sun_kw(1e9))
+
+
 def test_a_generator_at_full_power_has_no_more_than_its_rating():
     net = lane()
     pp.create_sgen(net, 2, 4.0, sn_mva=4, controllable=True)

@@ -16,3 +16,4 @@ A `v_max_pu` of 1e9 still stalls the central solver, and `verify` then says so a
 **Tests.** `each_fault_is_named`, `a_bad_bundle_is_named_with_its_value` and `a_range_that_is_far_wider_than_its_circle_stalls_nothing`.
 
 Refusing large ratings then made `from_pandapower` refuse a generator whose limits are 9999 MW or Mvar, as is usual for none. It now gives such a device the largest rating that a case takes: `test_limits_of_9999_make_no_device_that_is_too_large_for_a_case`.
+A synthetic day then filled that rating with sun, and forecast 263 MW for a plant of 1 MW, which is also what a session would assume of it while it was out of reach. The sun now follows its output: `test_a_limit_of_9999_gives_a_generator_no_more_sun_than_none_does`.

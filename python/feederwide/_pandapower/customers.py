@@ -56,6 +56,12 @@ class Customer:
         reaches = [min(abs(limit) / CLEAR_SKY_SHARE, MOST_KVA) for limit in (self.p_min, self.p_max) if np.isfinite(limit)]
         return max([abs(self.output) / CLEAR_SKY_SHARE] + reaches)
 
+    @property
+    def sunny_share(self) -> float:
+        """The share of its rating that the sun can fill. One that stands for no limit says nothing of the plant's size."""
+        is_stand_in = self.kind == "solar" and not self.rating > 0 and self.s_max == MOST_KVA
+        return abs(self.output) / CLEAR_SKY_SHARE / MOST_KVA if is_stand_in else 1.0
+
     def confine(self, p: Any) -> Any:
         return np.minimum(np.maximum(p, self.p_min), self.p_max)
 
