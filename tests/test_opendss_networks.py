@@ -240,14 +240,15 @@ def test_a_load_that_is_off_hides_no_heavy_one_that_jumps(circuit):
     assert highest_after_a_swell(case, master, "disable load.mill", "edit load.town kvar=7500") < 1.051
 
 
-def test_loads_that_are_heavy_on_one_phase_alone_count_in_full(circuit):
+@pytest.mark.parametrize("kvar, factor", [(1000, 2), (1000, 1.05), (500, 1.5)])
+def test_a_limit_holds_on_a_phase_that_alone_has_heavy_loads_and_a_great_export(circuit, kvar, factor):
     spurs = [f"new line.t{at} bus1=a.{at} bus2=t{at}.{at} phases=1 r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0" for at in (1, 2, 3)]
-    towns = [f"new load.t{at} bus1=t{at}.{at} phases=1 kv=7.2 kw=100 kvar=1000 model=4 cvrwatts=0.8 cvrvars=4" for at in (1, 2, 3)]
-    bank = "new capacitor.bank bus1=t1.1 phases=1 kv=7.2 kvar=1000"
-    master = town_with_a_jump(circuit, "disable load.town", *spurs, *towns, bank, "edit generator.farm kw=12000 kva=12000")
-    case = from_opendss(master, curves_and_margins=False, energy_price=2000.0)
-    case.forecast.loc[case.forecast["connection"] == "1", "q_kvar"] *= 1.8
-    assert highest_after_a_swell(case, master, "edit load.t1 kvar=1800") < 1.051
+    towns = [f"new load.t{at} bus1=t{at}.{at} phases=1 kv=7.2 kw=100 kvar={kvar} model=4 cvrwatts=0.8 cvrvars=4" for at in (1, 2, 3)]
+    place = "bus1=a.1 phases=1 kv=7.2"
+    master = town_with_a_jump(circuit, "disable load.town", *spurs, *towns, f"edit generator.farm {place} kw=4000 kva=4000")
+    case = from_opendss(master, curves_and_margins=False, energy_price=2000.0, v_min_pu=0.9)
+    case.forecast.loc[case.forecast["connection"] == "1", "q_kvar"] *= factor
+    assert highest_after_a_swell(case, master, f"edit load.t1 kvar={kvar * factor}", f"edit load.farm {place}") < 1.051
 
 
 def test_a_forecast_whose_loads_could_jump_through_the_whole_band_is_refused(circuit):

@@ -14,6 +14,8 @@ Whoever has the case works the factor out from the lines (`case/jumps.rs`). The 
 A node cannot tell one heavy house from a heavy feeder, so it refuses loads above its bus's cap unless the forecast has a factor. `publish` makes the same check with the same code.
 The first check added up a bus's loads, so a mill that was off hid a town that had doubled, and it spread the excess over all phases. Each connection and law now has its own peak, and the excess counts as if it were on one phase.
 
+A push was measured with the devices idle, and is greater while they load the lines. With 4 MW exported on one phase, loads at the end of their headroom stayed at 1.052 pu. A push now grows by as much as the devices can move a voltage.
+
 A jump is now counted up to 0.03 pu outside the band, and not 0.01: a great one that lay 0.012 pu outside held itself up, at 1.079 pu. It costs only as much room as its push exceeds that distance.
 
 **What failed.** The first fix bounded each voltage by the drop of the imported loads, and struck off the loads that could not reach their edges. Whatever undid that drop defeated it:

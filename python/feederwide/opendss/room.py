@@ -34,7 +34,9 @@ DIGITS = 4
 BATCHES, SMALL_PU = 20, 0.003
 # A load that is struck off withstands this multiple of the push, which differs a little in other states.
 MARGIN = 1.05
-# The room is also for all loads being the first share above their peaks, and up to the second as far as it stays this narrow.
+# Devices that could move a voltage further than this are curtailed first.
+MOST_STRAIN = 0.3
+# The room is also for all loads being the first share above their peaks, and up to the second as far as it stays this narrow without strain.
 HEADROOMS, NARROW_PU = (0.05, 0.5), 0.012
 # A load's current grows as its voltage falls. What that leaves of the margin is for loads that are this share above their peaks.
 CURRENT_MARGIN, CURRENT_HEADROOM = 1.15, 0.03
@@ -50,9 +52,10 @@ def leave_room(case, tree, customers, drawn, mismatches):
     bands = case.buses.set_index("bus")
     jumps["gap"] = [OUTWARDS[jump.end] * (jump.edge - bands.at[jump.bus, LIMITS[jump.end]]) for jump in jumps.itertuples()]
     try:
-        ends, push = dict(list(jumps.groupby("end"))), partial(pushed_out, case, tree, voltages := flow_of(case))
+        ends, voltages = dict(list(jumps.groupby("end"))), flow_of(case)
+        push = partial(pushed_out, case, tree, voltages, strain := strain_of(case, voltages))
         widest = pd.DataFrame({end: push(own) for end, own in ends.items()})
-        headroom = (NARROW_PU / widest.max(axis=1) - 1).clip(*HEADROOMS).round(3)
+        headroom = (NARROW_PU * (1 + strain) / widest.max(axis=1) - 1).clip(*HEADROOMS).round(3)
         rooms = {LIMITS[end]: room_for(own, push, widest[end], headroom * widest[end]) for end, own in ends.items()}
         notes = lower_ratings(case, tree, voltages, jumps[jumps["gap"] < -VOLTAGE_TOLERANCE_PU], mismatches)
     except NoPowerFlow:
@@ -147,11 +150,17 @@ class NoPowerFlow(Exception):
     pass
 
 
-def pushed_out(case, tree, voltages, jumps):
+def strain_of(case, voltages):
+    """Roughly the share by which a push grows when the devices load the lines: the most that they move a phasor at their ratings."""
+    loaded = own_voltages(case, dict(zip(case.devices["name"], case.devices["s_max_kva"])))
+    return min(max(abs(loaded[node] - idle) for node, idle in voltages.items()), MOST_STRAIN) if loaded else MOST_STRAIN
+
+
+def pushed_out(case, tree, voltages, strain, jumps):
     """How far each bus moves outwards if these loads jump, all at the same end of the band."""
     before = magnitudes(tree, voltages)
     moves = (OUTWARDS[jumps["end"].iloc[0]] * (magnitudes(tree, after) - before) for after in flows_with(case, voltages, jumps))
-    return sum((move.clip(lower=0) for move in moves), 0 * before).groupby("bus").max()
+    return (1 + strain) * sum((move.clip(lower=0) for move in moves), 0 * before).groupby("bus").max()
 
 
 def flows_with(case, voltages, jumps):
