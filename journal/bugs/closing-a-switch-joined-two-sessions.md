@@ -14,10 +14,18 @@ And a bus that loses a device in the same change shows the rest as `released` wh
 
 **Why the order is enough.** Both ends of the switch get a new neighbour, so their controllers start anew and release. Neither applies again before a commit on the new network, which needs a forecast that names it.
 
-**Why nothing else is.** Take a section that is switched out while the rest commits, and whose host is not reloaded. Its neighbour could tell it, but not if their link is down too. It then sees only a cut link, and promise 3 has it keep its setpoints.
-The rest must commit without it. So the two sides hold different sessions, and the run in which someone now closes the switch looks the same to every controller as the one in which nobody does.
+**A section that is switched out** still kept its setpoints: until its timers ran out if its host was reloaded, and for good if not. Now `sites.json` lists the buses that a host has lost that way.
+At the reload the host releases their devices, with what is left of its lease. It keeps each link to such a child on another host, only to say *farewell* on it (`host/src/parting.rs`). A bus that hears that from its parent
+releases, tells its children, and applies nothing until its parent takes it back or restarts. A release cannot break promise 2, whoever asks for it.
+Waiting out the section's timers beside the switch was not chosen: it would hold up the next session by 45 s, and a host that runs on renews them.
 
-**Tests.** `change_says_when_a_real_switch_may_be_closed` and `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`.
+**What no controller can prevent.**
+- *A section that cannot be told,* because its link is down too. It sees what it would if only the link were cut, where promise 3 has it keep its setpoints, and the rest must commit without it.
+  A feeding host that restarts does not tell it either, since its bundle no longer has the link's key.
+- *A tie between two live trees.* Each must commit on its own, so they can hold different sessions. The run in which someone closes the tie looks the same to every controller as the one in which nobody does.
+  When the hosts reload, both ends release. The buses behind them keep their setpoints, as after any change, and no two adjacent ones differ.
 
-**Cost.** Supply comes back later, by a reload and a release. A switch that is closed without the procedure, as by an automatic recloser, can still join two sessions: nothing tells the controllers of it.
-The model check shows what is left: `known_issue_a_switch_that_closes_by_itself_...`.
+**Tests.** `change_says_when_a_real_switch_may_be_closed`, `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`, `a_host_releases_the_buses_that_a_reload_switches_out`
+and `a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out`. The model check shows the tie: `known_issue_a_switch_that_closes_by_itself_...`.
+
+**Cost.** Supply comes back later, by a reload and a release. There is a new field in the bundle and a new value on lane 4. A branch beyond the section that a tie feeds anew loses its setpoints until the next commit, if the farewell reaches it first.

@@ -154,6 +154,17 @@ fn devices_of_every_model_take_each_session_s_setpoints() {
     rig.run_session(2);
 }
 
+/// Its timer outlasts the test.
+#[test]
+fn a_device_is_released_when_a_reload_switches_its_bus_out() {
+    let (rig, _) = Rig::pair(600);
+    let switches = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n";
+    rig.bench.write("case/switches.csv", switches);
+    rig.bench.succeed("change case --open 1 --bundles bundles");
+    rig.host.signal(rustix::process::Signal::HUP);
+    wait_until("it is released", || matches!(rig.inverters.look()[1], Seen { p: None, q: None, .. }));
+}
+
 #[test]
 fn setpoints_outlive_their_timer_and_a_restart_but_not_the_node() {
     let (rig, first) = Rig::pair(12);

@@ -236,6 +236,16 @@ fn without_standbys_a_section_is_switched_out_and_back_in() {
 }
 
 #[test]
+fn a_section_that_is_switched_out_drops_its_setpoints_although_its_host_keeps_the_old_bundle() {
+    let (bench, hosts) = two_running_feeders("--links lan");
+    assert_eq!(change(&bench, &hosts, "--open 1"), [2, 3]);
+    reload(&bench, &hosts, &[2]);
+    wait_until("its buses have been told", || {
+        buses(&hosts[3..4]).iter().filter(|bus| bus["phase"] == "local_control").count() == 3
+    });
+}
+
+#[test]
 fn with_standbys_a_section_is_switched_out_and_back_in() {
     a_section_is_switched_out_and_back_in("--links lan --failover");
 }

@@ -20,6 +20,8 @@ pub(crate) struct Switch {
     releasing: bool,
     /// Whether this incarnation has given one at all.
     has_released: bool,
+    /// Whether it has given one for want of supply, and applied nothing since.
+    has_abandoned: bool,
     /// This incarnation has told the devices to follow this session.
     ordered: SessionId,
     /// They have confirmed this one, or a former incarnation has applied it.
@@ -81,7 +83,20 @@ impl Switch {
 
     /// The session that this incarnation has told the devices to follow, unless they have released it.
     pub fn applying(&self) -> Option<SessionId> {
-        (self.ordered == self.released && self.ordered > SessionId(0)).then_some(self.ordered)
+        (self.ordered == self.released && self.ordered > SessionId(0) && !self.has_abandoned)
+            .then_some(self.ordered)
+    }
+
+    /// Drops whatever the devices hold, although no commit needs that.
+    pub fn abandon<P: Payload>(&mut self, out: &mut Vec<Output<P>>) {
+        if !std::mem::replace(&mut self.has_abandoned, true) && !std::mem::replace(&mut self.releasing, true)
+        {
+            out.push(Output::Command { receipt: Receipt::Released(None), order: Order::Release });
+        }
+    }
+
+    pub fn has_abandoned(&self) -> bool {
+        self.has_abandoned
     }
 
     /// Makes way for `commit`, which must be durable here. Without one, it only drops what former incarnations have left.
@@ -100,6 +115,7 @@ impl Switch {
     /// Whether `commit` is yet to be applied, and this bus and all its `neighbours` have released for it.
     pub fn is_due(&self, commit: Commit, neighbours: impl Iterator<Item = SessionId>) -> bool {
         self.ordered < commit.session
+            && !self.releasing
             && neighbours.chain([self.released]).all(|released| released == commit.session)
     }
 
@@ -113,7 +129,7 @@ impl Switch {
         let session = commit.session;
         assert_eq!(vote.session, session, "a bus applies its vote in the committed session");
         assert_eq!(self.released, session, "devices follow no session that they have not made way for");
-        self.ordered = session;
+        (self.ordered, self.has_abandoned) = (session, false);
         out.push(Output::Report(Event::Applied { commit, vote: vote.id, setpoints: vote.setpoints.clone() }));
         let order = Order::Apply { session, setpoints: vote.setpoints.clone() };
         out.push(Output::Command { receipt: Receipt::Applied(session), order });

@@ -19,6 +19,7 @@
 mod action;
 mod controller;
 mod devices;
+mod farewell;
 mod followed;
 mod forecast;
 mod forecasts;
@@ -40,9 +41,10 @@ mod voting;
 pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
 pub use devices::{DeviceCondition, OtherCap};
+pub use farewell::Farewell;
 pub use feederwide_agreement::{LONGEST_LEAD, Phase};
 pub use feederwide_link::{
-    Address, Counters, Key, LinkKeys, LinkStatus, WIRE_VERSION, addressee, version_of,
+    Address, Counters, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION, addressee, version_of,
 };
 pub use feederwide_solver::{Estimate, Message, Method, Solver};
 pub use followed::Followed;

@@ -4,6 +4,7 @@
 //! once it is overloaded, and goes on until it has had room to spare for a while. So a feeder within its ratings sends
 //! nothing. All this belongs to no session, and none of it is saved: each number is soon replaced, or expires.
 
+use crate::farewell::UNSUPPLIED;
 use crate::meter::{Meter, READING_LASTS};
 use crate::store;
 use feederwide_link::{Lane, Link, Update};
@@ -44,6 +45,9 @@ pub(crate) struct Overloads {
     heard: Option<Overload>,
     told: Option<Overload>,
     next_message: Instant,
+    /// Whether the parent says that the bus has been [switched out](crate::Farewell), and whether the children were last told so.
+    pub is_unsupplied: bool,
+    has_told_unsupplied: bool,
 }
 
 impl Overloads {
@@ -65,7 +69,12 @@ impl Overloads {
 
     /// Takes a message from the parent. Returns whether it could be read.
     pub fn hear(&mut self, update: Update, now: Instant) -> bool {
+        if update.bytes == UNSUPPLIED {
+            self.is_unsupplied = true;
+            return true;
+        }
         let Ok(Message { per_mille, age_ms }) = postcard::from_bytes(update.bytes) else { return false };
+        self.is_unsupplied = false;
         let age = update.age + Duration::from_millis(age_ms.into());
         self.heard = (age < OLDEST).then(|| Overload {
             share: (f64::from(per_mille) / 1e3).max(-Overload::MOST_ROOM),
@@ -82,6 +91,11 @@ impl Overloads {
 
     /// Tells the children any news that is due, and returns it for the bus's own devices.
     pub fn tell(&mut self, site: &Site, links: &mut [Link], now: Instant) -> Option<Overload> {
+        if std::mem::replace(&mut self.has_told_unsupplied, self.is_unsupplied) != self.is_unsupplied {
+            let no_news = store::encode(&Message { per_mille: 0, age_ms: u16::MAX }, Vec::new());
+            let bytes = if self.is_unsupplied { UNSUPPLIED } else { &no_news };
+            site.child_ports().for_each(|port| links[port].offer(OVERLOAD_LANE, bytes, Duration::ZERO, now));
+        }
         let worst = self.news(now).filter(|_| self.next_message <= now)?;
         (self.told, self.next_message) = (Some(worst), now + LEAST_INTERVAL);
         let age_ms = (now - worst.measured_at).as_millis().try_into().unwrap_or(u16::MAX);
@@ -93,6 +107,7 @@ impl Overloads {
 
     fn news(&self, now: Instant) -> Option<Overload> {
         let fresh = self.own.into_iter().chain(self.heard).filter(|overload| now < overload.expires);
+        let fresh = fresh.filter(|_| !self.is_unsupplied);
         fresh.max_by(|a, b| a.share.total_cmp(&b.share)).filter(|&worst| Some(worst) != self.told)
     }
 }

@@ -18,6 +18,8 @@ pub struct Config {
     pub buses: Vec<BusConfig>,
     /// Without standbys, the host of each other bus that is next to one of those.
     pub adjacent: BTreeMap<BusId, HostId>,
+    /// The buses that it could run, or that were next to one, until they were switched out.
+    pub unsupplied: BTreeSet<BusId>,
     /// Its number and its groups. A host that is in no group runs its buses on its own authority.
     pub failover: feederwide_failover::Config,
 }
@@ -66,7 +68,10 @@ impl<T: Tap> Host<T> {
     /// Leases are kept in the groups that are the same. Only the controllers whose sites or settings differ start anew.
     /// The others carry on, with their setpoints.
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
-        let Config { settings, mut buses, adjacent, failover } = config;
+        let Config { settings, mut buses, adjacent, unsupplied, failover } = config;
+        if !self.shards.is_empty() {
+            self.part_from(&unsupplied, now.instant, out);
+        }
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
         };

@@ -3,6 +3,7 @@
 use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
+use crate::parting::Partings;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
@@ -32,6 +33,7 @@ pub struct Host<T = ()> {
     pub(crate) failover: Failover,
     pub(crate) disk: Disk,
     pub(crate) strays: Strays,
+    pub(crate) partings: Partings,
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
     pub(crate) newly_followed: BTreeSet<BusId>,
     pub(crate) schedule: Schedule,
@@ -88,6 +90,7 @@ impl<T: Tap> Host<T> {
             failover: Failover::boot(config.failover.host, entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             strays: Strays::default(),
+            partings: Partings::default(),
             newly_followed: BTreeSet::new(),
             schedule: Schedule::default(),
             saving: Vec::new(),
@@ -115,6 +118,11 @@ impl<T: Tap> Host<T> {
             return Ok(());
         }
         let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;
+        if let Some(farewell) = self.partings.farewells.get_mut(&Address { to: from, from: to }) {
+            farewell.on_datagram(now, datagram);
+            self.review_due = self.review_due.min(farewell.wake());
+            return Ok(());
+        }
         let place = self.place_of(to).ok_or(Refusal::Stray)?;
         let Bus { config, shard, running, .. } = &mut self.buses[place];
         let port = config.site.neighbours.iter().position(|&other| other == from).ok_or(Refusal::Stray)?;
@@ -198,7 +206,12 @@ impl<T: Tap> Host<T> {
 
     /// Takes a device's answer to a request. One for a supervisor that has stopped since is dropped.
     pub fn on_answer(&mut self, asker: Asker, answer: Answer) {
-        let Some(place) = self.place_of(asker.bus) else { return };
+        let Some(place) = self.place_of(asker.bus) else {
+            if self.partings.on_answer(asker, answer) {
+                self.review_due = self.last_step.instant;
+            }
+            return;
+        };
         if self.buses[place].supervising.as_ref().is_some_and(|own| own.epoch == asker.epoch) {
             self.tell_supervisor(place, |supervisor| supervisor.on_answer(asker.position, answer));
         }

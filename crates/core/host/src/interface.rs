@@ -88,6 +88,8 @@ pub enum Output {
     Stopped(HostId),
     /// So have its supervisors. Drop their requests.
     LeftDevices(HostId),
+    /// So have those of the buses that the last reload switched out, which made requests until now.
+    LeftUnsupplied,
 }
 
 /// The supervisor that a request comes from.

@@ -12,6 +12,7 @@
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
 //! | `piece` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
+//! | `parting` | releasing the buses that a reload switches out, and telling those on other hosts |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
@@ -30,6 +31,7 @@ mod forward;
 mod holdover;
 mod host;
 mod interface;
+mod parting;
 mod piece;
 mod poll;
 mod records;

@@ -18,7 +18,8 @@ impl<T: Tap> Host<T> {
         self.save_followed(now.instant, out);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
-        self.review_due = self.failover.poll(now.instant, &mut actions);
+        self.review_due =
+            self.failover.poll(now.instant, &mut actions).min(self.partings.poll(now.instant, out));
         if self.failover.has_seen_second_copy() && !std::mem::replace(&mut self.has_seen_second_copy, true) {
             self.woke_at = Some(now.instant);
             (0..self.buses.len()).for_each(|place| self.schedule.mark(Task::Supervisor(place)));

@@ -161,6 +161,7 @@ impl<'a> Placement<'a> {
             },
             buses: plan.buses.iter().map(bus).collect(),
             adjacent: Default::default(),
+            unsupplied: Default::default(),
             failover: feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s },
         }
     }

@@ -9,7 +9,7 @@ use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, DeviceId, HostId, Site, UnixTime};
 use feederwide_node::{Bundle, Keys, NodeConfig, Part};
 use rayon::prelude::*;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
@@ -32,6 +32,12 @@ impl Share {
     pub fn into_bundle(self, dir: &Path, config: NodeConfig, token: &str) -> Bundle {
         let Self { part, keys } = self;
         Bundle { dir: dir.join(&config.name), config, part, keys, token: token.to_owned() }
+    }
+
+    /// Its buses and those next to them, with any that have been switched out.
+    fn known_buses(&self) -> BTreeSet<BusId> {
+        let Part { sites, peers, unsupplied, .. } = &self.part;
+        sites.iter().map(|site| &site.bus).chain(peers.keys()).chain(unsupplied).copied().collect()
     }
 
     /// The order of a bundle's buses follows the tree, so it can change where nothing else does.
@@ -73,6 +79,9 @@ impl Division<'_> {
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
+            let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
+            part.unsupplied =
+                self.case.unsupplied().iter().filter(|bus| known.contains(bus)).copied().collect();
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
             if let Some(plan) = part.failover.as_mut().filter(|_| self.has_standbys()) {
@@ -112,6 +121,7 @@ impl Division<'_> {
             sites: own.collect(),
             revisions: BTreeMap::new(),
             peers: peers.collect(),
+            unsupplied: BTreeSet::new(),
             failover: self.failover_plan(host),
             shrunk_at,
             batteries: self.batteries_at(buses),

@@ -11,6 +11,9 @@ use feederwide_model::{Fingerprint, SessionId};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn change_over(&mut self, out: &mut Vec<Output<P>>) {
+        if self.is_unsupplied {
+            self.switch.abandon(out);
+        }
         if !self.is_caught_up() || self.saved_commit != self.outcomes.commit {
             return;
         }
@@ -88,6 +91,7 @@ impl<P: Payload> Agreement<P> {
         let joined = watermark.joined.min(self.highest_revision(None));
         let may_have_been_away = known.commit.is_some_and(|commit| joined > commit.revision);
         is_newest
+            && !self.is_unsupplied
             && !is_overtaken
             && !may_have_been_away
             && self.peers.iter().all(|peer| peer.released <= known.committed())

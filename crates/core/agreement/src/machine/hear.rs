@@ -177,6 +177,11 @@ impl<P: Payload> Agreement<P> {
         self.dirty |= self.sole.replace(until) != Some(until);
     }
 
+    /// Says whether the bus is known to have been switched out. It then releases its devices, and applies nothing meanwhile.
+    pub fn set_unsupplied(&mut self, is_unsupplied: bool) {
+        self.dirty |= std::mem::replace(&mut self.is_unsupplied, is_unsupplied) != is_unsupplied;
+    }
+
     /// The link layer has new measurements.
     pub fn set_link(&mut self, port: Port, link: Link) {
         self.dirty |= self.peers[port].link.silent != link.silent;

@@ -53,6 +53,8 @@ pub struct Agreement<P: Payload> {
     is_refuted: bool,
     /// See [`set_sole`](Self::set_sole).
     sole: Option<Instant>,
+    /// See [`set_unsupplied`](Self::set_unsupplied).
+    is_unsupplied: bool,
 
     /// The newest session heard of, by forecast or from a neighbour.
     session: SessionId,
@@ -139,6 +141,7 @@ impl<P: Payload> Agreement<P> {
             watermark: None,
             is_refuted: false,
             sole: None,
+            is_unsupplied: false,
             session: SessionId(0),
             version: newer_vote.map(|vote| vote.tree).or(commit_record.commit.and(commit_record.tree)),
             heard_at: Start::at(now),

@@ -64,6 +64,8 @@ impl<P: Payload> Agreement<P> {
             Phase::Idle
         } else if self.switch.applying() == Some(session) {
             Phase::Applied
+        } else if self.switch.has_abandoned() && self.switch.ordered() == session {
+            Phase::LocalControl
         } else if self.switch.confirmed() == session {
             Phase::Idle
         } else if self.outcomes.committed() == session {

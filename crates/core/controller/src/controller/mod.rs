@@ -13,8 +13,8 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, Record, Voting};
 use crate::{
-    Action, DeviceCondition, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
-    Slot, Status, Ticket,
+    Action, DeviceCondition, Farewell, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured,
+    Method, Phase, Slot, Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
@@ -184,6 +184,7 @@ impl Controller {
                 self.iteration.on_new_incarnation(port);
                 self.voting.on_new_incarnation(port);
                 self.tree_wide.on_new_incarnation(port, now);
+                self.overloads.is_unsupplied &= self.site.parent_port() != Some(port);
                 return true;
             }
             Some(Received::Update(update)) if update.lane == ITERATE_LANE => {
@@ -320,6 +321,11 @@ impl Controller {
         self.links[port].inquire(now);
     }
 
+    /// For a host that stops this incarnation because the child on `port` has been switched out: what will tell it so.
+    pub fn farewell(&self, port: Port, now: Instant) -> Farewell {
+        Farewell::new(self.links[port].clone(), now)
+    }
+
     /// Replaces one link's keys, without interrupting it.
     pub fn set_keys(&mut self, port: Port, keys: LinkKeys) {
         self.links[port].set_keys(keys);
@@ -335,6 +341,7 @@ impl Controller {
         self.use_provisional_if_due(now);
         out.extend(self.iteration.take_probe().then_some(Action::ProbeDevices));
         out.extend(self.overloads.tell(&self.site, &mut self.links, now).map(Action::Shed));
+        self.voting.agreement.set_unsupplied(self.overloads.is_unsupplied);
         let wakes = [
             self.overloads.due(now),
             self.exchange_tree_wide(now),

@@ -71,6 +71,9 @@ pub struct Part {
     pub revisions: BTreeMap<BusId, u32>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
+    /// The buses that were among those or its own until they were switched out.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unsupplied: BTreeSet<BusId>,
     /// Its groups and shards. A host has none if it has no standbys, and no other host has a bus next to one of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failover: Option<FailoverPlan>,
@@ -252,7 +255,8 @@ impl Bundle {
         let adjacent = homes.filter(|_| !plan.has_standbys()).collect();
         let FailoverPlan { host, groups, revisions, .. } = plan;
         let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s };
-        Ok(feederwide_host::Config { settings, buses, adjacent, failover })
+        let unsupplied = self.part.unsupplied.clone();
+        Ok(feederwide_host::Config { settings, buses, adjacent, unsupplied, failover })
     }
 
     fn check(&self) -> Result<(), BundleError> {
@@ -310,6 +314,8 @@ impl Part {
             ensure!(own.insert(site.bus, site).is_none(), "bus {} appears twice", site.bus);
         }
         for Site { bus, neighbours, .. } in &self.sites {
+            let is_supplied = neighbours.iter().chain([bus]).all(|bus| !self.unsupplied.contains(bus));
+            ensure!(is_supplied, "bus {bus}: it or a neighbour is listed as unsupplied");
             for neighbour in neighbours {
                 let is_reachable = match own.get(neighbour) {
                     Some(other) => other.neighbours.contains(bus),

@@ -9,11 +9,23 @@ use std::task::Poll;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
+/// Stands for the shard of the buses that the last reload has switched out.
+pub(super) const UNSUPPLIED: HostId = HostId(u32::MAX);
+
 /// The driver of one incarnation of a shard. Its news ends with it, so that no successor takes an answer for its own.
 struct Running {
     requests: UnboundedSender<(DeviceId, Request, Extension)>,
     news: UnboundedReceiver<News>,
     _tasks: JoinSet<()>,
+}
+
+impl Running {
+    fn new(driver: &dyn Driver, sites: &[Site]) -> Self {
+        let ((requests, asked), (answers, news)) = (unbounded_channel(), unbounded_channel());
+        let mut tasks = JoinSet::new();
+        driver.start(sites, asked, Answers(answers), &mut tasks);
+        Self { requests, news, _tasks: tasks }
+    }
 }
 
 #[derive(Default)]
@@ -25,6 +37,8 @@ pub(super) struct Devices {
     sites: BTreeMap<HostId, Vec<Site>>,
     shard_of: HashMap<DeviceId, HostId>,
     running: BTreeMap<HostId, Option<Running>>,
+    /// The sites of [`UNSUPPLIED`] and the former bundle's driver, which is started only if one of them is asked for.
+    unsupplied: Option<(Box<dyn Driver>, Vec<Site>)>,
     asked: HashMap<DeviceId, (Asker, Request, Extension)>,
 }
 
@@ -42,6 +56,10 @@ impl Devices {
             self.sites.entry(shard_of[&site.bus]).or_default().push(site.clone());
             self.shard_of.extend(site.equipment().map(|device| (device, shard_of[&site.bus])));
         }
+        let sites = former.sites.into_values().flatten().filter(|site| part.unsupplied.contains(&site.bus));
+        let sites = Vec::from_iter(sites);
+        self.shard_of.extend(sites.iter().flat_map(Site::equipment).map(|device| (device, UNSUPPLIED)));
+        self.unsupplied = former.driver.filter(|_| !sites.is_empty()).map(|driver| (driver, sites));
         former.running.into_keys().for_each(|home| self.start(home));
         former
             .asked
@@ -52,13 +70,7 @@ impl Devices {
 
     pub fn start(&mut self, home: HostId) {
         let Some(sites) = self.sites.get(&home) else { return };
-        let start = |driver: &dyn Driver| {
-            let ((requests, asked), (answers, news)) = (unbounded_channel(), unbounded_channel());
-            let mut tasks = JoinSet::new();
-            driver.start(sites, asked, Answers(answers), &mut tasks);
-            Running { requests, news, _tasks: tasks }
-        };
-        self.running.insert(home, self.driver.as_deref().map(start));
+        self.running.insert(home, self.driver.as_deref().map(|driver| Running::new(driver, sites)));
     }
 
     /// Leaves the devices as they are.
@@ -67,7 +79,11 @@ impl Devices {
     }
 
     pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request) {
-        let running = self.running[&self.shard_of[&device]].as_ref();
+        let home = self.shard_of[&device];
+        if let Some((driver, sites)) = self.unsupplied.take_if(|_| home == UNSUPPLIED) {
+            self.running.insert(home, Some(Running::new(&*driver, &sites)));
+        }
+        let running = self.running[&home].as_ref();
         let running = running.expect("only a node with a driver has supervisors");
         let extension = Extension::new(self.has_standbys);
         running

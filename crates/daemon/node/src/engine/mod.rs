@@ -164,6 +164,7 @@ impl Engine {
                 self.note_lease(home, false);
             }
             Output::LeftDevices(home) => self.devices.stop(home),
+            Output::LeftUnsupplied => self.devices.stop(devices::UNSUPPLIED),
         }
     }
 

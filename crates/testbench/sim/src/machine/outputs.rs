@@ -71,6 +71,8 @@ impl Machine {
                     .iter_mut()
                     .for_each(|process| process.jobs.retain(|&(bus, _), _| !is_stopped(bus)));
             }
+            // No script switches a section out.
+            Output::LeftUnsupplied => {}
             Output::Extend { asker, until, .. } => self.extend(asker, until),
             Output::DeviceProblem(..) => {}
         }

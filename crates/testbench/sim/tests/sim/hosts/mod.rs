@@ -814,3 +814,55 @@ fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
     fleet.run_for(60);
     assert_eq!(fleet.held(0..4), [Some(2)]);
 }
+
+/// The bundle of a machine once the buses of a chain from `first` on have been switched out.
+fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -> Config {
+    let mut config = fleet.config(machine, has_standbys);
+    config.unsupplied = (first..fleet.homes.len() as u64).map(BusId).collect();
+    config.buses.retain(|bus| bus.site.bus.0 < first);
+    config.adjacent.retain(|bus, _| bus.0 < first);
+    for bus in config.buses.iter_mut().filter(|bus| bus.site.bus.0 == first - 1) {
+        (bus.revision, ..) = (1, bus.site.neighbours.pop(), bus.keys.pop());
+    }
+    if !has_standbys {
+        config.failover.groups.clear();
+    }
+    config
+}
+
+#[test]
+fn a_host_releases_the_buses_that_a_reload_switches_out() {
+    for has_standbys in [false, true] {
+        let mut fleet = Fleet::new(chains(&[5]), &[0, 0, 0, 1, 2], has_standbys);
+        fleet.run_session(1);
+        (0..3).for_each(|machine| fleet.reload(machine, switched_out(&fleet, machine, 2, has_standbys)));
+        fleet.run_for(1);
+        assert_eq!((fleet.held([0]), fleet.held(2..5)), (vec![Some(1)], vec![None]), "{has_standbys}");
+    }
+}
+
+/// Only machine 0 is reloaded. The section's first machine may be cut off for a while.
+#[test]
+fn a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out() {
+    for cut_s in [0, 100] {
+        let mut fleet = Fleet::new(chains(&[6]), &[0, 0, 1, 1, 2, 3], false);
+        fleet.run_session(1);
+        fleet.machines[1].is_cut = true;
+        fleet.reload(0, switched_out(&fleet, 0, 2, false));
+        fleet.run_for(cut_s);
+        assert_eq!(fleet.held(2..6), [Some(1)]);
+        fleet.machines[1].is_cut = false;
+        fleet.run_for(if cut_s == 0 { 1 } else { 40 });
+        assert_eq!((fleet.held([0]), fleet.held(2..6)), (vec![Some(1)], vec![None]), "{cut_s}");
+        for status in (1..4).flat_map(|machine| fleet.statuses(machine)) {
+            assert_eq!((status.phase, status.applied.is_some()), (Phase::LocalControl, false));
+        }
+        fleet.start(2);
+        fleet.run_for(40);
+        assert_eq!(fleet.held(2..6), [None], "{cut_s}");
+        fleet.reload(0, fleet.config(0, false));
+        fleet.run_for(30);
+        fleet.run_session(2);
+        assert_eq!(fleet.held(0..6), [Some(2)], "{cut_s}");
+    }
+}
