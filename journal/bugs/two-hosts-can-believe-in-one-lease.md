@@ -16,5 +16,8 @@ that the rest are no majority (`lease/seating.rs`). Members pass that news on, i
 **A bug of that fix.** If more members retired after a refill, too few former ones could be left to be heard. Once the group had restarted, its shard then never had a holder again, with every host up.
 Now all that are left are enough (`a_group_restarts_although_most_of_those_have_retired...`).
 
-**Cost.** The news is not saved. So after a whole group has restarted, it is as if the seat were vacant until half of its former seats are heard again (`known_issue_a_refilled_group_that_restarts_bears_fewer_failures`). Only the last refill is named, so a member must not miss two.
+**And another.** The news was not saved, so a group that restarted together bore fewer failures than it had a minute before. It stays true, so each member now saves it (`host/src/refills.rs`), and one sound disk
+is enough (`a_refilled_group_that_restarts_bears_as_many_failures_as_before`).
+
+**Cost.** A record on the disk. Until half of the former seats have once been heard, the seat is as vacant as it was before the refill: those that are missing could be the A of the run above. Only the last refill is named, so a member must not miss two.
 Without `--refill-groups` the seat stays vacant, which is safe whatever R does.

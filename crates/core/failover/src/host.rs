@@ -1,11 +1,11 @@
 //! The state machine of one host: its part in every group, and its traffic with every other member.
 
-use crate::lease::{LeaseTiming, Member, Process};
+use crate::lease::{LeaseTiming, Member, Process, RefillNews};
 use crate::peer::{Arrival, Peer};
 use crate::seat::Seat;
 use crate::wall_clock::WallClock;
 use crate::wire::{self, Body, Fitness, Forward, HostState, LeaseNews, Message, Moment};
-use crate::{Group, Lease, RecordKey};
+use crate::{Group, Lease, RecordKey, Refill};
 use feederwide_link::{Key, LinkKeys};
 use feederwide_model::{Epoch, HostId, Instant, MAX_PAYLOAD_BYTES, Train, UnixTime};
 use std::collections::BTreeMap;
@@ -152,6 +152,22 @@ impl Failover {
     pub fn is_newer_than(&self, config: &Config) -> bool {
         let mut own = config.groups.iter().filter(|group| group.rank_of(config.host).is_some());
         own.any(|group| self.seat(group.home).is_some_and(|seat| seat.revision > config.revision(group.home)))
+    }
+
+    /// The refills that are known to be in effect, with the homes of their groups.
+    pub fn refills_in_effect(&self) -> impl Iterator<Item = (HostId, &Refill)> {
+        self.seats.iter().filter_map(|seat| Some((seat.home(), seat.member.refill_in_effect()?)))
+    }
+
+    /// Takes the word of a former process that a refill `was_in_effect`, as it would another member's.
+    pub fn recall_refills(&mut self, was_in_effect: impl Fn(HostId, &Refill) -> bool) {
+        for seat in &mut self.seats {
+            let refill =
+                seat.member.group().refill.as_ref().filter(|refill| was_in_effect(seat.home(), refill));
+            if let Some(&Refill { number, .. }) = refill {
+                seat.member.on_refill_news(self.own.host, RefillNews { number, is_in_effect: true });
+            }
+        }
     }
 
     /// Since when every other host that can run a shard has been heard without a break, or `now` if one is silent.

@@ -4,6 +4,7 @@ use crate::bus::{Bus, Running};
 use crate::copies::Strays;
 use crate::disk::Disk;
 use crate::parting::Partings;
+use crate::refills;
 use crate::schedule::{Schedule, Task};
 use crate::shard::{Guard, Shard, clock_epoch};
 use crate::{Asker, BusConfig, Config, Now, Output, Record, Refusal, Settings, Tap};
@@ -36,6 +37,8 @@ pub struct Host<T = ()> {
     pub(crate) partings: Partings,
     /// The buses whose neighbours on other hosts have had new incarnations since the last review.
     pub(crate) newly_followed: BTreeSet<BusId>,
+    /// The last record of refills that this process has written, and the bus that has it.
+    pub(crate) saved_refills: Option<(BusId, Vec<u8>)>,
     pub(crate) schedule: Schedule,
     /// The places of the buses that may have writes pending.
     pub(crate) saving: Vec<usize>,
@@ -79,6 +82,7 @@ impl<T: Tap> Host<T> {
         out: &mut Vec<Output>,
     ) -> Self {
         let mut entropy = Entropy(blake3::Hasher::new_keyed(&seed).finalize_xof());
+        let refills = refills::take_saved(&mut saved);
         let bus = |bus: &BusConfig| Bus::new(bus.clone(), saved.remove(&bus.site.bus).unwrap_or_default());
         let mut host = Self {
             tap,
@@ -92,6 +96,7 @@ impl<T: Tap> Host<T> {
             strays: Strays::default(),
             partings: Partings::default(),
             newly_followed: BTreeSet::new(),
+            saved_refills: None,
             schedule: Schedule::default(),
             saving: Vec::new(),
             review_due: now.instant,
@@ -105,6 +110,7 @@ impl<T: Tap> Host<T> {
             actions: Vec::new(),
         };
         host.reload(config, now, out);
+        host.recall_refills(&refills);
         host
     }
 

@@ -15,6 +15,7 @@
 //! | `parting` | releasing the buses that a reload switches out, and telling those on other hosts |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
+//! | `refills` | likewise which refills of its groups are in effect |
 //! | `bus` | one bus's records, held forecasts, controller and supervisor |
 //! | `forward` | sending a link's datagrams round a cut, and passing on those of another host |
 //! | `copies` | which copies of another host's records it takes |
@@ -35,6 +36,7 @@ mod parting;
 mod piece;
 mod poll;
 mod records;
+mod refills;
 mod review;
 mod schedule;
 mod shard;

@@ -16,6 +16,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn review(&mut self, now: Now, out: &mut Vec<Output>) {
         out.append(&mut self.forwards);
         self.save_followed(now.instant, out);
+        self.save_refills(now.instant, out);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
         self.review_due =

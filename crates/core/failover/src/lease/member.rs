@@ -4,7 +4,7 @@ use super::claimant::Claimant;
 use super::grantor::Grantor;
 use super::seating::Seating;
 use super::{Claim, Grant, Lease, LeaseTiming, Process, RefillNews, Stage};
-use crate::{Group, Quorums};
+use crate::{Group, Quorums, Refill};
 use feederwide_model::{Epoch, HostId, Instant};
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -80,6 +80,11 @@ impl Member {
     /// What to tell the other members of the group's last refill, if it has had one.
     pub fn refill_news(&self, now: Instant) -> Option<RefillNews> {
         self.seating.news(&self.group, now)
+    }
+
+    /// That refill, if it is known to be in effect.
+    pub fn refill_in_effect(&self) -> Option<&Refill> {
+        self.group.refill.as_ref().filter(|_| self.seating.pending(&self.group).is_none())
     }
 
     /// Takes what a host says of that.

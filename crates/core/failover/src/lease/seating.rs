@@ -59,7 +59,7 @@ impl Seating {
         majority.map_or(group.quorums(), |majority| Quorums { to_gain: majority, to_keep: majority })
     }
 
-    fn pending<'a>(&self, group: &'a Group) -> Option<&'a Refill> {
+    pub fn pending<'a>(&self, group: &'a Group) -> Option<&'a Refill> {
         group.refill.as_ref().filter(|refill| refill.number > self.in_effect)
     }
 }
