@@ -130,14 +130,9 @@ impl<T: Tap> Host<T> {
                 self.buses.iter().any(|own| own.config.site.bus == *bus && own.supervising.is_some())
             };
             kept.iter_mut().for_each(|shard| shard.marked_over.retain(is_supervised));
-            let pieces = self.divide(&places, adjacent);
-            let origin = |piece| {
-                let own = places.iter().map(|&place| &self.buses[place]).filter(|bus| bus.piece == piece);
-                let origins = own.filter_map(|bus| former_pieces.get(&(home, bus.config.site.bus)));
-                let origins = BTreeSet::from_iter(origins.copied());
-                origins.first().copied().filter(|_| origins.len() == 1)
-            };
-            let pieces = (0..).zip(pieces).map(|(piece, adjacent)| (adjacent, origin(piece))).collect();
+            let has_standbys = group.is_some_and(Group::has_standbys);
+            let origin = |bus| former_pieces.get(&(home, bus)).copied().filter(|_| !has_standbys);
+            let pieces = self.divide(&places, adjacent, origin);
             self.shards.push(kept.unwrap_or_else(|| Shard::new(home)).regrouped(group, places, pieces));
         }
         for shard in former {

@@ -82,12 +82,16 @@ impl<T: Tap> Host<T> {
         }
     }
 
-    /// Divides the buses at `places` into pieces, and returns the hosts next to each. `homes` has those of other buses.
+    /// Divides the buses at `places` into pieces, and returns the hosts next to each, with the former piece that it comes from.
+    /// `homes` has the hosts of other buses, and `origins` the former pieces of these.
+    ///
+    /// Sets that a reload joins stay apart, since no one host has vouched for all of them. So each keeps its own lease.
     pub(crate) fn divide(
         &mut self,
         places: &[usize],
         homes: &BTreeMap<BusId, HostId>,
-    ) -> Vec<BTreeSet<HostId>> {
+        origins: impl Fn(BusId) -> Option<usize>,
+    ) -> Vec<(BTreeSet<HostId>, Option<usize>)> {
         let mut left =
             BTreeMap::from_iter(places.iter().map(|&place| (self.buses[place].config.site.bus, place)));
         let mut pieces = Vec::new();
@@ -99,9 +103,13 @@ impl<T: Tap> Host<T> {
                 adjacent.extend(neighbours.iter().filter_map(|other| homes.get(other)));
                 visited += 1;
             }
-            let piece = pieces.iter().position(|known| *known == adjacent).unwrap_or(pieces.len());
-            pieces.extend((piece == pieces.len()).then_some(adjacent));
-            connected.iter().for_each(|&place| self.buses[place].piece = piece);
+            let of_new_buses = connected.iter().find_map(|&place| origins(self.buses[place].config.site.bus));
+            for place in connected {
+                let own = (adjacent.clone(), origins(self.buses[place].config.site.bus).or(of_new_buses));
+                let piece = pieces.iter().position(|known| *known == own).unwrap_or(pieces.len());
+                pieces.extend((piece == pieces.len()).then_some(own));
+                self.buses[place].piece = piece;
+            }
         }
         pieces
     }

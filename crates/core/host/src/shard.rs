@@ -73,7 +73,7 @@ impl Shard {
     }
 
     /// Takes the group and the buses that it has after a reload, with the hosts next to each piece of those, and the
-    /// former piece that all its buses come from, if there is one.
+    /// former piece that its buses come from, if there is one.
     pub fn regrouped(
         mut self,
         group: Option<&Group>,
@@ -93,9 +93,12 @@ impl Shard {
                 State::Displaced { piece: same.unwrap_or(0), rival, had_caught_up }
             }
         };
-        let kept = |(adjacent, origin): (_, Option<usize>)| {
+        let kept = |(adjacent, origin): (BTreeSet<_>, Option<usize>)| {
             let same = self.pieces.iter().find(|piece| piece.adjacent == adjacent);
-            match same.or(origin.map(|origin| &self.pieces[origin])) {
+            let origin = origin.map(|origin| &self.pieces[origin]);
+            let vouches =
+                |piece: &&Piece| piece.adjacent == adjacent || !piece.adjacent.is_disjoint(&adjacent);
+            match origin.filter(vouches).or(same) {
                 Some(piece) => piece.beside(adjacent),
                 None => Piece::new(adjacent),
             }

@@ -254,6 +254,23 @@ fn a_reload_that_adds_an_adjacent_host_does_not_cost_the_lease() {
     assert!(!is_ready(&fleet));
 }
 
+/// Machine 1 has a set of buses next to machine 0, and one next to machine 2. That one is cut off, and a reload joins the sets.
+#[test]
+fn sets_of_buses_that_a_reload_joins_keep_their_leases_but_get_none_from_each_other() {
+    let mut fleet = Fleet::new(chains(&[4, 4]), &[0, 0, 1, 1, 1, 1, 2, 2], false);
+    fleet.run_session(1);
+    fleet.machines[2].is_cut = true;
+    fleet.run_for(10);
+    fleet.case = chains(&[8]);
+    fleet.reload(1, fleet.config(1, false));
+    fleet.restart_device(2);
+    fleet.run_for(10);
+    assert_eq!(fleet.held([2]), [Some(1)], "machine 0 still vouches for it");
+    fleet.restart_device(5);
+    fleet.run_for(20);
+    assert_eq!(fleet.held([5]), [None], "a second copy may have the word of machine 2");
+}
+
 /// Five machines with standbys, that have applied session 1.
 fn with_standbys() -> Fleet {
     let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 3, 4], true);
