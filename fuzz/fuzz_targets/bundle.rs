@@ -28,9 +28,10 @@ static BUNDLE: LazyLock<Folder> = LazyLock::new(|| {
     let links = sites.iter().map(|site| (site.bus, site.neighbours.iter().map(|&bus| (bus, KEY.into())).collect())).collect();
     let part = Part { sites, peers: [0, 2, 4, 6].map(|bus| (BusId(bus), "127.0.0.1:1".into())).into(), failover: serde_json::from_str(PLAN).unwrap(), ..Part::default() };
     let config = toml::from_str(CONFIG).unwrap();
-    Bundle { dir: scratch().into(), config, part, keys: Keys { links, ..Keys::default() }, token: "t".repeat(16) }.write().unwrap();
+    let hosts = part.failover.iter().map(|plan| (plan.host, plan.peers().into_iter().map(|peer| (peer, KEY.into())).collect())).collect();
+    Bundle { dir: scratch().into(), config, part, keys: Keys { links, hosts }, token: "t".repeat(16) }.write().unwrap();
     Bundle::read(scratch()).unwrap();
-    Folder::of(&["node.toml", "sites.json", "keys.json", "token"])
+    Folder::of(&["node.toml", "sites.json", "keys.json", "host-keys.json", "token"])
 });
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<TextEdit>)| {

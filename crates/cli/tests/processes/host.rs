@@ -31,7 +31,7 @@ impl Host {
         let address = self.address_ending_in(last_byte);
         let bundle = self.bench.path(&format!("bundles/{}", address.replace(':', "-")));
         fs::create_dir(&bundle).unwrap();
-        for file in ["node.toml", "sites.json", "keys.json", "token", "forecasts.jsonl"] {
+        for file in ["node.toml", "sites.json", "keys.json", "host-keys.json", "token", "forecasts.jsonl"] {
             fs::write(bundle.join(file), self.read(file)).unwrap();
         }
         let copy = Self::at(&self.bench, &address);

@@ -307,6 +307,20 @@ fn what_would_cost_a_group_its_majority_is_warned_of_or_refused() {
     bench.refuses(&format!("{change} {buses}"), "would lose its majority");
 }
 
+/// The change turns round the link between buses 8 and 9. Their hosts must go on granting leases, whichever reloads first.
+#[test]
+fn two_hosts_keep_their_key_when_their_link_gets_another() {
+    let (bench, hosts) = two_feeders("--links lan");
+    let keys = || [2, 3].map(|host| feederwide_node::Keys::read(&hosts[host].path("")).unwrap());
+    let before = keys();
+    change(&bench, &hosts, TRANSFER);
+    let (after, [ash, elm]) = (keys(), [2, 3].map(feederwide_model::HostId));
+    assert_eq!(after[0].hosts[&ash][&elm], before[0].hosts[&ash][&elm]);
+    assert_eq!(after[1].hosts[&elm][&ash], before[0].hosts[&ash][&elm]);
+    let [near, far] = [8, 9].map(feederwide_model::BusId);
+    assert_ne!(after[0].links[&near][&far], before[0].links[&near][&far]);
+}
+
 #[test]
 fn a_bad_bundle_is_not_taken() {
     let bench = Bench::new(1);

@@ -13,7 +13,7 @@ use super::{bundles_in, fresh_key};
 use anyhow::{Result, bail};
 use feederwide_controller::LinkKeys;
 use feederwide_grid::transaction::Transaction;
-use feederwide_node::{Keyring, Keys, files};
+use feederwide_node::{Keyring, Keys, Part, files};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
@@ -45,7 +45,8 @@ pub fn rotate_keys(dir: &Path, transaction: &mut Transaction) -> Result<Rotation
     let bundles = bundles_in(dir)?;
     let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
     // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
-    let has_standbys = keys.iter().any(|keys| !keys.hosts.is_empty());
+    let mut plans = bundles.iter().filter_map(|bundle| Part::read(bundle).ok()?.failover);
+    let has_standbys = plans.any(|plan| plan.has_standbys());
     if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.links)).filter(|_| !has_standbys) {
         bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
     }

@@ -84,7 +84,7 @@ impl Division<'_> {
                 self.case.unsupplied().iter().filter(|bus| known.contains(bus)).copied().collect();
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
-            if let Some(plan) = part.failover.as_mut().filter(|_| self.has_standbys()) {
+            if let Some(plan) = part.failover.as_mut() {
                 if plan.has_standbys() {
                     let counted = plan.shards.keys().map(|&home| (home, revisions[home.0 as usize]));
                     plan.revisions = counted.filter(|&(_, revision)| revision > 0).collect();

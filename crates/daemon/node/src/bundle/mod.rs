@@ -5,7 +5,7 @@
 //! | `node.toml` | the [settings](NodeConfig), with the format's version |
 //! | `sites.json` | its own buses, and the addresses of their neighbours on other nodes |
 //! | `keys.json` | the keys of its own links (secret) |
-//! | `host-keys.json` | only with standbys: the keys that it shares with the hosts of its groups (secret) |
+//! | `host-keys.json` | the keys that it shares with the hosts of its groups (secret) |
 //! | `token` | the credential for its HTTP API (secret) |
 //!
 //! A running node reads its keys again on SIGHUP, and the whole bundle if `sites.json` has changed.
@@ -96,7 +96,7 @@ pub type Keyring<Id> = BTreeMap<Id, BTreeMap<Id, LinkKeys>>;
 pub struct Keys {
     /// Those of its links.
     pub links: Keyring<BusId>,
-    /// With standbys, those that it shares with other hosts.
+    /// Those that it shares with the hosts of its groups. They outlast any change of the links between them.
     pub hosts: Keyring<HostId>,
 }
 
@@ -111,9 +111,7 @@ impl Keys {
 
     /// Replaces those of the bundle in `dir`, each file atomically.
     pub fn write(&self, dir: &Path) -> Result<(), BundleError> {
-        if !self.hosts.is_empty() {
-            files::write_json(&dir.join(HOST_KEYS_FILE), &self.hosts, files::SECRET)?;
-        }
+        files::write_json(&dir.join(HOST_KEYS_FILE), &self.hosts, files::SECRET)?;
         files::write_json(&dir.join(KEYS_FILE), &self.links, files::SECRET)
     }
 
@@ -127,18 +125,8 @@ impl Keys {
         site.neighbours.iter().map(find).collect()
     }
 
-    /// Without standbys, the other host is adjacent, and the key is that of the first link between the two.
     fn of_host(&self, plan: &FailoverPlan, host: HostId) -> Result<LinkKeys, BundleError> {
-        let found = if plan.has_standbys() {
-            self.hosts.get(&plan.host).and_then(|others| others.get(&host))
-        } else {
-            let is_there = |bus| plan.candidates.get(bus).is_some_and(|hosts| hosts.contains(&host));
-            let ends = self.links.iter().flat_map(|(own, links)| links.iter().map(move |link| (own, link)));
-            let shared = ends.filter(|&(_, (other, _))| is_there(other));
-            shared
-                .min_by_key(|&(own, (other, _))| (own.min(other), own.max(other)))
-                .map(|(_, (_, keys))| keys)
-        };
+        let found = self.hosts.get(&plan.host).and_then(|others| others.get(&host));
         found.copied().ok_or_else(|| BundleError::new(HOST_KEYS_FILE, format!("host {host} has no key")))
     }
 }
