@@ -14,6 +14,9 @@ X7 and K26.
 While it finds that mark, it now acts as if a neighbour had told it of a second copy. It reports doubt, and a whole tree needs the lease of the host's other neighbours. A device that resets its timer to just that length has the same effect, until it is marked again (`known_issue_such_a_mark_makes_a_whole_tree_wait...`).
 At first that doubt never ended: the controllers were no longer told that they were alone, and showed every later failure as `in_doubt` (`a_device_that_only_seems_to_have_a_successor_s_mark...`).
 
+That wait stays. The host finds the next mark and no setpoint, and hears no neighbour, just as when a successor has marked the device and released it for a commit. Writing is right in the first run, and breaks promise 2 in the second.
+The old bug was the worse: in a simulated whole tree that heeded no mark, the former copy put its old session back over the successor's for 59 s, and adjacent buses held both for 2 s. With the mark, neither happened.
+
 **What cannot be mended.** A neighbour that has lost its disk knows no better. And a former copy that shares no device with its successor sees just what it would if its neighbours had died. Then promise 3 wants `failed`, and a whole tree must go on committing.
 
 **Tests.** `a_neighbour_that_has_restarted_does_not_believe_a_former_copy`, `a_former_copy_that_is_cut_off_but_finds_its_successor_s_mark...`, `a_former_copy_of_a_whole_tree_stops_at_its_successor_s_mark`

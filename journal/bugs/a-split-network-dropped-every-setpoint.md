@@ -27,8 +27,13 @@ In 400 seeds with standbys, curves and meters, 1,549 sessions were applied, agai
 Marking the shard's other devices cannot end that wait. The former holder may reach just the device that the standby does not. It then sees what it would in a split in which the others have died, where it must go on renewing,
 and the standby sees what it would if that host and device were dead.
 
-**What remains.** After six minutes the devices fall back, and so they do if the host restarts. The two cases cannot be told apart, so a hold without end would stop a tree for as long as any one site is lost, which is what standbys
-are there to prevent. The report is in the status and the metrics, but is no event in the log, since the bus has no controller.
+**What cannot be mended.** After six minutes the devices fall back. A standby cannot tell a dead site from one that is cut off, and must commit at some time, or one lost site would stop its tree for good.
+A holder cannot tell being cut off alone from a split in which nobody has a majority, since one that heard every candidate would have a majority itself. So it must stop before that time in both. Without standbys there is no such limit.
+
+They also fall back if the host restarts in a split. Take a restart 20 s into it, and one just before the standby's wait ends, from a disk and with a clock that are as they were at 20 s. The device holds the same mark,
+and no other host is heard. Renewing is right in the first, and breaks promise 2 in the second. So a count on the disk does not help.
+
+The report is in the status and the metrics, but is no event in the log, since the bus has no controller.
 
 **Tests.** `in_a_split_network_every_bus_keeps_its_setpoints_and_reports_the_session`, `a_site_that_is_lost_with_its_devices_fails_sessions_until_those_have_surely_fallen_back`,
 `known_issue_a_split_of_over_six_minutes_drops_the_setpoints` and `known_issue_a_host_that_restarts_in_a_split_drops_the_setpoints`.

@@ -17,4 +17,19 @@ We kept the six minutes, since a shorter holdover drops setpoints that promise 3
 Late renewals leave less room: in a holdover, a pause of 6 s can let a device revert, where it took 20 s. Devices that are slow or have short timers use their renewals up sooner.
 A device that answers at once was held for 234 s with a timer of 4 s, for 349 s with 8 s, and for over 360 s with five timers from 9 to 24 s. Slow devices were not measured.
 
+**Why the fix stays.** The old bug was a wrong answer, and its price is only failed sessions and fallbacks. These are five simulated hosts with the default timer:
+
+| renewals | the successor waits | adjacent buses held two sessions, after 3, 20 and 30 pauses of 12 s | a split kept the setpoints for | a dead site cost two sessions and not one, of ten times of death |
+| --- | --- | --- | --- | --- |
+| early, by the clock (the bug) | 368 s | for 8, 212 and 332 s | 382 s | 1 |
+| early, and counted (tried) | 500 s | never | 142 s | 6 |
+| late, and counted (chosen) | 500 s | never | 389 s | 6 |
+
+**No rule has all three:** the six minutes, room for long pauses, and a short wait. To outlast a pause of *p* with a timer *T*, a host must renew every *T* − *p*, and so 360 / (*T* − *p*) times.
+It cannot tell that run from one in which its clocks stand still for *p* before each renewal, and which lasts 360 *T* / (*T* − *p*). The successor must wait for that long: 450 s if *p* is 6 s, and 1,080 s if it is 20 s.
+A longer `revert_s` gives more room, since the margin is a fifth of it.
+
+One write that sets the timer to six minutes would need no renewals, and outlast a restart too. It was not built, because a host that has restarted cannot know whether it made that write.
+So each ordinary restart with a device out of reach would fail sessions for six minutes, where it now fails none.
+
 **Tests.** `pauses_do_not_lengthen_a_holdover_beyond_the_successor_s_wait`, `nor_do_pauses_that_no_clock_shows`, `nor_do_a_few_long_ones` and `a_renewal_that_is_read_after_a_pause...`. `known_issue_a_pause_of_less_than_the_revert_time...` and `known_issue_a_short_revert_timer...` show the cost.
