@@ -46,6 +46,7 @@ Now the other's does too, in a tree of two hosts without standbys, after the dea
 | a whole tree that was restored in the false commit's lull applied it again | a bus saves that the lull has ended |
 | a bus that was away until after the false time kept its commit, and its neighbours erased their records without end, so that no session committed again | a bus erases them for a void commit only once |
 | a backup with a false commit took the tree along, if the survivors had voted in a later session that failed | their outcomes refute it too |
+| neighbours echo a void for good, so after one from far ahead a tree erased its right records whenever all its clocks fell behind | a void covers no session with a higher number (`an_old_void_makes_no_bus...`). Ending the echo was tried: after a rolling restart, a host that came back then made the tree report a committed session as failed (`..._takes_none_along_that_has_restarted`) |
 | a bus that had restarted just before the false time ignored its neighbours' void, and kept them from reporting | it heeds that even when it has caught up |
 
 **Cost.** One more write for each bus, 20 s after a commit that began a lull. One more byte in an announcement.

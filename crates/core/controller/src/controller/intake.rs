@@ -23,6 +23,12 @@ use std::time::Duration;
 /// the monotonic one. A shorter leap brings a report of failure forward only to when the centre has stopped deciding.
 const SURE_LEAP: Duration = Duration::from_secs(9);
 
+/// Whether `session` was published no later than the `void` one. Neighbours keep each other reminded of a void for good,
+/// so it must say nothing of the right sessions that follow it, although their times are earlier.
+fn covers(void: SessionId, session: SessionId) -> bool {
+    session <= void && session.number() <= void.number()
+}
+
 impl Controller {
     /// Gives a reading of the host's wall clock. Call it after the boot, and whenever that clock may have been set.
     ///
@@ -69,7 +75,7 @@ impl Controller {
         if record.kind == ForecastKind::Real && given > newest && given.number() < newest.number() {
             if self.tree_wide.clock().read(now).agreed.is_none() {
                 return Err(ForecastError::Undated);
-            } else if self.tree_wide.voids().any(|void| given <= void && given.number() <= void.number()) {
+            } else if self.tree_wide.voids().any(|void| covers(void, given)) {
                 return Err(ForecastError::Stale { given: given.number(), current: newest.number() });
             }
         }
@@ -156,7 +162,7 @@ impl Controller {
             if is_from_a_disk && self.tree_wide.own_void() != Some(void) {
                 Some(void)
             } else {
-                (session <= void && is_from_the_future()).then_some(session)
+                (covers(void, session) && is_from_the_future()).then_some(session)
             }
         });
     }

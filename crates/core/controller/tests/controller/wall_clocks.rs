@@ -2,7 +2,7 @@
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
 use feederwide_controller::{EventKind, ForecastError, ForecastKind};
-use feederwide_model::Session;
+use feederwide_model::{Session, SessionId};
 use std::ops::Range;
 
 const ERRORS_S: [f64; 4] = [55.0, -55.0, 3e7, -3e7];
@@ -229,4 +229,19 @@ fn survivors_refute_a_backup_from_when_all_clocks_were_ahead_after_a_failed_sess
 #[should_panic(expected = "it has gone back")]
 fn known_issue_backups_from_the_lull_of_a_session_from_the_future_come_back_at_its_time() {
     restore_from_the_future(5.0, 0..BUSES);
+}
+
+/// The void is right, and of a session that was dated a year ahead. Its bus has restarted since, so only an echo is left.
+#[test]
+fn an_old_void_makes_no_bus_give_up_a_later_session_when_all_clocks_are_behind() {
+    let mut feeder = Feeder::after(1);
+    let void = SessionId::new(wall_clock(feeder.now, 3e7), Session(2));
+    feeder.buses[0].controller.set_void(void);
+    feeder.run(100.0);
+    feeder.restart(0);
+    feeder.run(100.0);
+    assert!(feeder.commits(3));
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = -3600.0);
+    feeder.run(100.0);
+    assert!(feeder.buses.iter().all(|bus| bus.controller.misled_since().is_none()));
 }

@@ -247,3 +247,20 @@ fn the_earlier_of_two_sessions_from_the_future_is_not_taken_again_and_reported_a
         assert_eq!(events(&record, Kind::Failed).count(), 0, "{ahead_s}");
     }
 }
+
+/// Every host that has erased its records for the session has restarted since, so only their neighbours' echoes call it void.
+#[test]
+fn a_host_that_comes_back_with_a_session_from_the_future_takes_none_along_that_has_restarted() {
+    for back_s in [790, 850] {
+        let keys = format!("session = 2; after_s = 150; for_s = {}; who = {{ machine = 1 }}", back_s - 450);
+        let mut faults = all_ahead_once(500) + &script(&keys, "'kill'");
+        for machine in [0, 2, 3, 4] {
+            let keys = format!(
+                "session = 3; after_s = {}; for_s = 2; who = {{ machine = {machine} }}",
+                60 + 25 * machine
+            );
+            faults += &script(&keys, "'kill'");
+        }
+        assert_eq!(endings(&sunny(12, 4, 4), &on_machines(5, &faults)), [Applied; 4], "{back_s}");
+    }
+}
