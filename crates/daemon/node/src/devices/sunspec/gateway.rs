@@ -190,11 +190,16 @@ impl Route {
             sleep(LINGER.mul_f64(f64::from(getrandom::u32().unwrap_or_default()) / f64::from(u32::MAX)))
                 .await;
         }
-        let mut attempts = 0;
+        let (mut attempts, asked) = (0, clock::now());
         loop {
             attempts += 1;
+            let was_narrowed = self.is_narrowed();
             let place = timeout(REQUEST_TIME, self.wait_for_place()).await.map_err(|_| Fault::Busy)?;
             let (began, rank) = (clock::now(), place.rank);
+            // All that were waiting are let in at once, and need their attempts to find the width again.
+            if was_narrowed && !self.is_narrowed() && began < asked + REQUEST_TIME {
+                attempts = attempts.min(2);
+            }
             let (fault, setback) = match self.attempt(place, &read).await {
                 Ok(found) => {
                     self.has_failed = false;
