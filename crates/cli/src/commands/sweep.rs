@@ -46,6 +46,9 @@ pub struct Args {
     /// Give the inverters of each seed's small network volt-var curves.
     #[arg(long, conflicts_with = "case")]
     curves: bool,
+    /// Give them caps for when they have no setpoint.
+    #[arg(long, conflicts_with = "case")]
+    caps: bool,
     /// Give every bus a meter that reports overloads at random, and dies, freezes and goes mad.
     #[arg(long)]
     meters: bool,
@@ -106,6 +109,7 @@ impl Args {
         }
         let (case, options) = if failover { small_failover_scenario(seed) } else { small_scenario(seed) };
         let case = if self.curves { case.with_curves() } else { case };
+        let case = if self.caps { case.with_solar_fallback(0.001 * (seed % 5) as f64) } else { case };
         let case = if self.unbalanced { case.unbalanced(seed) } else { case };
         let case = if self.zip { case.with_voltage_dependent_loads(seed) } else { case };
         let case = if self.steppers { case.with_steppers(seed) } else { case };
@@ -132,6 +136,7 @@ fn keep(case: &Case, options: &Options, folder: &Path) -> Result<(), Error> {
 fn replay_command(args: &Args, seed: u64) -> String {
     let case = args.case.as_ref().map(|case| format!(" {} --links {}", case.display(), args.links));
     let curves = if args.curves { " --curves" } else { "" };
+    let caps = if args.caps { " --caps" } else { "" };
     let meters = if args.meters { " --meters" } else { "" };
     let loads = if args.zip { " --zip" } else { "" };
     let steppers = if args.steppers { " --steppers" } else { "" };
@@ -139,7 +144,7 @@ fn replay_command(args: &Args, seed: u64) -> String {
     let strained = if args.strained { " --strained" } else { "" };
     let machines = machine_flags(args.machines, args.failover) + &device_flag(args.device_request_ms.into());
     format!(
-        "  replay: feederwide sweep{}{curves}{meters}{strained}{machines} --from {seed} --seeds 1 --keep failures",
+        "  replay: feederwide sweep{}{curves}{caps}{meters}{strained}{machines} --from {seed} --seeds 1 --keep failures",
         case.unwrap_or_default()
     )
 }
