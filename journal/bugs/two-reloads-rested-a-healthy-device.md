@@ -9,6 +9,9 @@ Finding 36 of the audit, in `storm 436704 fcm`. Two reloads, 3.5 s apart, came w
 That widened an older hole. A device that had outstayed its timer still showed `lapsed` after it had been read as in force, if the next write was cut off, and a release was then confirmed unseen.
 A reading that shows a setpoint now ends that state.
 
-**Tests.** `a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off` and `a_device_that_has_outstayed_its_timer_is_not_taken_for_released_after_a_cut_write`, of the supervisor. They do not run the daemon's reload.
+At first every third cut in a row still counted as a refusal, so enough reloads rested a device all the same. An interruption is now a cause of its own, which never counts.
 
-**Cost.** None is known. A third cut in a row still counts as one refusal.
+**Tests.** `reloads_let_no_release_be_confirmed_unseen...` draws orders, outages and reloads at random. It found that last bug, and nothing else in 20,000 seeds. With it go
+`a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off` and `a_device_that_has_outstayed_its_timer_is_not_taken_for_released_after_a_cut_write`, of the supervisor. They do not run the daemon's reload.
+
+**Cost.** None is known.

@@ -486,6 +486,7 @@ impl DeviceVisits {
             }
         }
         match failure.cause {
+            Cause::Interrupted => self.stage = Stage::Resting { until: turn.now },
             Cause::Outdated if self.cuts + 1 < MOST_CUTS => {
                 (self.stage, self.cuts) = (Stage::Resting { until: turn.now }, self.cuts + 1)
             }

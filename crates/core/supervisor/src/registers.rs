@@ -126,8 +126,10 @@ pub struct Failure {
 /// What made a request fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
-    /// A write ran out of time or found another timer, or the driver was replaced. Nothing is wrong with the device.
+    /// A write ran out of time or found another timer. Nothing is wrong with the device.
     Outdated,
+    /// The driver was replaced. That says nothing of the device, however often it happens.
+    Interrupted,
     /// The registers cannot express this setpoint, though they may the next.
     Inexpressible(String),
     /// The device does not answer, or cannot be driven.
@@ -155,7 +157,7 @@ impl Failure {
 
     /// The driver was replaced while it served `request`, which is no fault of the device.
     pub fn interruption(request: Request) -> Self {
-        Self { cause: Cause::Outdated, ..Self::silence(request) }
+        Self { cause: Cause::Interrupted, ..Self::silence(request) }
     }
 }
 

@@ -135,7 +135,7 @@ impl StepperVisits {
                     self.take_reading(&reading, since, is_alone(since), turn);
                     request = self.next_step(&reading, terms, now);
                 }
-                Err(Failure { cause: Cause::Outdated, .. }) => self.needs_reading = true,
+                Err(Failure { cause: Cause::Outdated | Cause::Interrupted, .. }) => self.needs_reading = true,
                 Err(Failure { cause: Cause::Faulty(problem) | Cause::Inexpressible(problem), .. }) => {
                     self.step.iter_mut().for_each(|step| step.is_overdue |= step.due <= since);
                     self.permit.lost();

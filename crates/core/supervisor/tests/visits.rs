@@ -583,3 +583,72 @@ fn known_issue_a_write_lands_later_than_any_clock_allows_for() {
     bench.run(&mut own, 2.0);
     assert!(!bench.modes.contains(&holding(2)), "the device went back a session");
 }
+
+/// Orders, probes, outages and reloads come at random, and the timer may stand still in an outage. A request that a reload
+/// cuts off lands late or never.
+#[test]
+fn reloads_let_no_release_be_confirmed_unseen_and_leave_no_device_out() {
+    for seed in 1..=2000_u64 {
+        let mut state = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut draw = |below: u32| {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) as u32 % below
+        };
+        let (mut bench, mut own) = Bench::following();
+        let (reload_odds, outage_odds) = (2 + draw(10), 100 << draw(4));
+        let (mut session, mut is_releasing, mut is_out, mut is_frozen) = (1, false, false, false);
+        let (mut open, mut late) = (None::<(Request, Instant)>, Vec::new());
+        // From when a timer that has stood still is no longer the supervisor's fault, since it should have run out.
+        let (mut has_frozen, mut trusted_from) = (false, own.now);
+        for _ in 0..3000 {
+            (own.now, own.confirmed_at) = (own.now + TICK, own.now + TICK);
+            bench.now = if is_frozen { bench.now } else { bench.now + TICK };
+            if draw(outage_odds) == 0 {
+                (is_out, is_frozen) = (!is_out, !is_out && draw(2) == 0);
+                has_frozen |= is_frozen;
+            }
+            for (request, _) in late.extract_if(.., |&mut (_, at)| at <= own.now) {
+                bench.device.serve(bench.now, request);
+            }
+            let answer = open.and_then(|(request, since)| {
+                if draw(reload_odds) == 0 {
+                    late.extend((draw(2) == 0).then(|| (request, own.now + TICK * draw(90))));
+                    Some(Err(Failure::interruption(request)))
+                } else if is_out {
+                    (own.now >= since + DeviceTiming::ANSWER_TIME).then(|| Err(Failure::silence(request)))
+                } else {
+                    bench.device.serve(bench.now, request)
+                }
+            });
+            if let Some(answer) = answer {
+                if answer.as_ref().is_ok_and(|reading| reading.contents.is_in_force)
+                    && own.confirmed.is_none()
+                {
+                    trusted_from = own.now + TICK * 10;
+                }
+                own.supervisor.on_answer(0, answer);
+                open = None;
+            }
+            match draw(60) {
+                0 if is_releasing && own.confirmed.is_some() => {
+                    (session, is_releasing) = (session + 1, false);
+                    own.apply(session);
+                }
+                1 if !is_releasing || own.confirmed.is_some() => {
+                    is_releasing = true;
+                    own.release();
+                }
+                2 => own.supervisor.probe(),
+                _ => {}
+            }
+            open = poll(&mut own).map(|request| (request, own.now)).or(open);
+            bench.device.take_changes(bench.now);
+            let is_unseen = is_releasing && own.confirmed.is_some() && bench.device.expiry().is_some();
+            assert!(!is_unseen || (has_frozen && own.now >= trusted_from), "seed {seed}: it is not released");
+        }
+        own.unanswered = open;
+        bench.release(&mut own);
+        bench.run(&mut own, 60.0);
+        assert!(own.is_counted_on() || own.problem().contains("no answer"), "seed {seed}: {}", own.problem());
+    }
+}
