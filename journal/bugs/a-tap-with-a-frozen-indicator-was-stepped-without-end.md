@@ -9,8 +9,14 @@ No id: found by trying stuck and slow steppers on real daemons.
 **Fix.** After an accepted step that does not show, the stepper gets no other until it is seen to move, and its bus shows `proof_void`. The controller saves that, and takes the step out of the order that a restart repeats.
 A step that got no answer may only have been lost, so it is repeated twice before it counts, and the bus does not vote meanwhile. A refused one leaves the position known.
 
-**Left open.** Sessions still use the position that is shown. A jam and a frozen indicator give the same registers, and where both ends of the band bind, no setpoints suit both.
-A bus that loses its disk cannot tell such a stepper from one that was never stepped, so it tries one more step. So does one that is changed.
+That still left sessions one tap wrong for good, and one more after each lost disk. A jam and a frozen indicator give the same registers, but one *step back* puts both at the position that is shown.
+The next commit is proved there, and sends it. A bus that has forgotten its doubt tries another step and takes that back too, so nothing adds up.
+If the step back shows, the first step was only dropped or blocked, and the stepper is sent to its position again. The doubt stays, or a limit switch would void a commit after each rest.
+
+**Left open.** A step back must be sent at most once, and only the supervisor that sent the step knows that it has not been. So none follows a restart in between, nor a step without an answer.
+A control that has come to move only one way gives the same registers as a frozen indicator until the step back, and needs none. It ends a tap further off, which voids one more commit. Later ones are proved where it stands.
+That is the lesser harm, since the frozen one made every later commit wrong. A meter cannot settle it: few buses have one, and the inverters move the voltage at the same moment.
+A bus that loses its disk, or is changed, cannot tell a jammed stepper from one that was never stepped, so it voids one more commit.
 
 **What failed.** Not voting while the position is in doubt. It was built, and undone, because it keeps in force the very commit that the jam has made void. On real daemons, after a step down that does not show:
 
@@ -19,10 +25,8 @@ A bus that loses its disk cannot tell such a stepper from one that was never ste
 | no votes | every session fails, 0.007 pu over the limit for good | every session fails, at the limit |
 | the position shown | the next session cures that | one tap off, 0.006 pu inside the limit |
 
-A step back would put both at the position shown. But a control that only blocks one direction would then move a tap that no session has proved, so that was not built.
-
-**Cost.** A control that drops one accepted step stays where it is until someone moves it.
+**Cost.** A control that drops one accepted step stays where it is until someone moves it, after two more steps. For those seconds it is a tap away from its order, which the search in `steps.rs` had to be allowed.
 
 **What held.** Taps that travel for 6 s or 15 s, a jammed one, and capacitors that close at once or after 40 s: each commit was right or shown as void. So were three-phase inverters on unequal phases, with and without curves.
 
-**Tests.** `a_frozen_indicator_is_doubted` and `a_stepper_whose_step_does_not_show...`, in `crates/core/supervisor/tests/steps.rs`, `one_that_does_not_move...` on a real node, and those in `crates/core/controller/src/devices.rs`, two of which are known issues.
+**Tests.** `one_step_back_puts_a_stepper...` and those around it in `crates/core/supervisor/tests/steps.rs`, `one_that_does_not_move...` and `those_with_frozen_indicators...` on a real node, and those in `crates/core/controller/src/devices.rs`. Three are known issues.

@@ -110,11 +110,21 @@ fn one_that_does_not_move_voids_the_proof_and_is_then_solved_where_it_stands() {
     assert_eq!(rig.session(2), [[0, 1], [0, 0]]);
     assert_eq!(rig.host.bus(1)["proof_void"], "device 8 has not been found in position -1");
     assert_eq!(rig.host.bus(2)["devices"][0]["problem"], "it is not under remote control");
-    assert_eq!(rig.session(3), [[0, 1], [0, 0]]);
+    assert_eq!(rig.session(3), [[0, 2], [0, 0]]);
     let bus = rig.host.bus(1);
     assert_eq!(bus["applied"]["positions"], json!({"8": 0}));
     assert_eq!(bus["proof_void"], "device 8 has not shown a step, and may not be in position 0");
     rig.controls.set_mood(0, "raised-by-hand");
-    assert_eq!(rig.session(4), [[1, 1], [0, 0]]);
+    assert_eq!(rig.session(4), [[1, 2], [0, 0]]);
     rig.assert_proved_at(1);
+}
+
+#[test]
+fn those_with_frozen_indicators_are_stepped_back_to_where_they_are_proved() {
+    let rig = Rig::new();
+    (0..2).for_each(|index| rig.controls.set_mood(index, "frozen"));
+    assert_eq!(rig.session(2), [[-1, 1], [1, 1]]);
+    assert_eq!(rig.session(3), [[0, 2], [0, 2]]);
+    assert_eq!(rig.session(4), [[0, 2], [0, 2]]);
+    assert_eq!(rig.host.bus(1)["applied"]["positions"], json!({"8": 0}));
 }

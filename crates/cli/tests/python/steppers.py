@@ -35,6 +35,9 @@ class Control:
         if self.mood == "mute":
             await asyncio.sleep(5)
 
+    def shown(self):
+        return 0 if self.mood == "frozen" else self.position
+
     def move(self, direction):
         self.position += direction
 
@@ -46,7 +49,7 @@ class Regulator(Control):
         if code == HOLDING_REGISTERS:
             registers[0] = 1 if self.mood == "automatic" else 3
         elif code == INPUT_REGISTERS:
-            registers[1] = 17 + self.position
+            registers[1] = 17 + self.shown()
 
     def direction(self, address, value):
         return {(17, 1): 1, (17, 0xFFFF): -1}[address, value]
@@ -57,7 +60,7 @@ class Capacitor(Control):
 
     def show(self, code, registers):
         if code in (COILS, DISCRETE_INPUTS):
-            registers[0] = self.position if code == DISCRETE_INPUTS else 4 * (self.mood != "automatic")
+            registers[0] = self.shown() if code == DISCRETE_INPUTS else 4 * (self.mood != "automatic")
 
     def direction(self, address, value):
         return {(0, True): 1, (1, True): -1}[address, value]

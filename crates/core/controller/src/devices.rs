@@ -453,14 +453,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "is proved at")]
-    fn known_issue_a_frozen_indicator_is_believed() {
-        let mut devices = with_a_regulator();
-        devices.set_condition(0, DeviceCondition::Doubted(0));
-        assert!(devices.has_lost_stepper(), "after a step it is proved at 0");
-    }
-
-    #[test]
     #[should_panic(expected = "gets another step")]
     fn known_issue_a_bus_that_has_lost_its_disk_steps_a_doubted_stepper_again() {
         let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());

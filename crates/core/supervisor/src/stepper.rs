@@ -5,7 +5,8 @@
 //! pursued once: only a step that got no answer is repeated, and a move by anyone else is not undone.
 //!
 //! A step that was accepted and does not show has met a jam or a frozen indicator, and no register tells which. The
-//! position is then doubted until it is seen to change.
+//! position is then doubted until someone else is seen to change it. The next commit is for the position that is shown,
+//! and one *step back* makes that true in both cases. If that one shows, the first was only dropped, and it is sent again.
 //!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
 //! that has been found changed does.
@@ -44,6 +45,8 @@ pub(crate) struct StepperVisits {
     /// The steps that have not shown since it was last seen to move.
     misses: u8,
     doubted_at: Option<Position>,
+    /// The accepted step that has raised the doubt, until a step back has been sent.
+    unseen: Option<Step>,
     permit: Permit,
     /// The request that the driver has, and since when.
     asked: Option<(Request, Instant)>,
@@ -59,7 +62,9 @@ pub(crate) struct StepperVisits {
 
 #[derive(Clone, Copy, Debug)]
 struct Step {
+    session: Session,
     from: Position,
+    to: Position,
     /// By when it must show.
     due: Instant,
     reply: Reply,
@@ -84,6 +89,7 @@ impl StepperVisits {
             stuck_until: now,
             misses: 0,
             doubted_at: None,
+            unseen: None,
             permit: Permit::default(),
             asked: None,
             answer: None,
@@ -98,7 +104,15 @@ impl StepperVisits {
     /// A release is no `goal`: the stepper stays where it is.
     pub fn assign(&mut self, goal: Option<(Session, Position)>) {
         (self.goal, self.needs_reading) = (goal, true);
+        self.spare_if_doubted();
         self.permit.lost();
+    }
+
+    /// A doubted stepper takes only an order that a step back meets. That of the unseen step's own session is proved beyond it.
+    fn spare_if_doubted(&mut self) {
+        let is_back =
+            |(session, goal)| self.unseen.is_some_and(|step| step.session != session && step.from == goal);
+        self.goal = self.goal.filter(|&goal| self.doubted_at.is_none() || is_back(goal));
     }
 
     pub fn probe(&mut self) {
@@ -169,23 +183,31 @@ impl StepperVisits {
     }
 
     fn note_step(&mut self, asked: Request, answer: &Answer, now: Instant) {
-        let Request::Step { from, .. } = asked else { return };
+        let Request::Step { session, from, to, .. } = asked else { return };
         let reply = match answer.as_ref().map_err(|failure| failure.writes) {
             Ok(_) => Reply::Accepted,
             Err(Writes::None) => return,
             Err(Writes::Settled) => Reply::Refused,
             Err(Writes::InDoubt) => Reply::Lost,
         };
-        self.step = Some(Step { from, due: now + self.timing.write_delay, reply, is_overdue: false });
-        self.resting_at = None;
+        let due = now + self.timing.write_delay;
+        self.step = Some(Step { session, from, to, due, reply, is_overdue: false });
+        (self.resting_at, self.unseen) = (None, None);
     }
 
     /// The stepper shows `at`, and this step has shown or never can.
-    fn end_step(&mut self, Step { from, reply, .. }: Step, at: Position, now: Instant) {
+    fn end_step(&mut self, step @ Step { from, to, reply, .. }: Step, at: Position, now: Instant) {
+        if self.doubted_at.is_some() && (at == from || at == to) {
+            // The first step would fail again after each rest, so the doubt goes with it.
+            (self.doubted_at, self.goal) = (Some(at), self.goal.filter(|_| at == to));
+            return;
+        }
         let is_missed = at == from && reply != Reply::Refused;
         self.misses = if is_missed { self.misses + 1 } else { 0 };
         if is_missed && (reply == Reply::Accepted || self.misses >= MOST_MISSES) {
             (self.doubted_at, self.misses) = (Some(at), 0);
+            self.unseen = Some(step).filter(|_| reply == Reply::Accepted);
+            self.spare_if_doubted();
         }
         let is_nearer = |(_, goal): (_, Position)| goal.abs_diff(at) < goal.abs_diff(from);
         if !is_missed && (at == from || !self.goal.is_none_or(is_nearer)) {
@@ -197,20 +219,21 @@ impl StepperVisits {
     fn take_reading(&mut self, reading: &Reading, asked: Instant, is_alone: bool, turn: &mut Turn) {
         let (at, now) = (reading.contents.position, turn.now);
         self.permit.found(reading.contents, now);
-        if self.doubted_at.take_if(|doubted_at| *doubted_at != at).is_some() {
-            self.stuck_until = now + REST_AFTER_FAILURE;
-        }
         if let Some(step) = self.step.take_if(|step| step.from != at || step.due <= asked) {
             self.end_step(step, at, now);
         }
-        self.goal.take_if(|_| self.doubted_at.is_some());
+        if self.doubted_at.take_if(|doubted_at| *doubted_at != at).is_some() {
+            (self.unseen, self.stuck_until) = (None, now + REST_AFTER_FAILURE);
+        }
         self.resting_at = (is_alone && self.step.is_none()).then_some(at);
         let is_fresh = self.resting_at.is_some() && !self.needs_reading;
-        self.goal.take_if(|(_, goal)| is_fresh && (*goal == at || reading.is_local));
-        let (condition, problem) = if self.doubted_at.is_some() {
+        self.goal
+            .take_if(|(_, goal)| is_fresh && ((*goal == at && self.unseen.is_none()) || reading.is_local));
+        let is_unsure = self.misses > 0 || self.doubted_at.is_some();
+        let (condition, problem) = if self.step.is_some() || (is_unsure && self.goal.is_some()) {
+            (DeviceCondition::Unknown, self.doubted_at.map(|_| DOUBTED))
+        } else if self.doubted_at.is_some() {
             (DeviceCondition::Doubted(at), Some(DOUBTED))
-        } else if self.step.is_some() || (self.misses > 0 && self.goal.is_some()) {
-            (DeviceCondition::Unknown, None)
         } else if reading.is_local {
             (DeviceCondition::Fixed(at), Some("it is not under remote control"))
         } else if now < self.stuck_until {
@@ -228,7 +251,8 @@ impl StepperVisits {
         let wanted = self.goal.filter(|_| self.resting_at.is_some() && !self.needs_reading);
         self.awaits_lease = wanted.is_some() && !self.permit.allows_change(terms, now);
         let ((session, goal), from) = (wanted.filter(|_| !self.awaits_lease)?, reading.contents.position);
-        let to = if goal > from { from + 1 } else { from - 1 };
+        let is_up = self.unseen.map_or(goal > from, |step| step.to < from);
+        let to = if is_up { from + 1 } else { from - 1 };
         Some(Request::Step { session, from, to, until: terms.change_until })
     }
 

@@ -25,12 +25,14 @@ struct World {
     booted: Instant,
     request: Option<Request>,
     position: Position,
-    /// The steps that have been sent and not taken: the direction, and the last moment for it.
-    under_way: Vec<(Position, Instant)>,
+    /// The steps that have been sent and not taken: the direction, the last moment for it, and whether it was accepted.
+    under_way: Vec<(Position, Instant, bool)>,
     /// How far the orders have come.
     stage: usize,
     /// Where the stepper may move to: the last position ordered, until a release has been confirmed.
     licence: Option<Position>,
+    /// The direction of a step that was accepted and dropped, until another has been taken.
+    dropped: Option<Position>,
     faults: u8,
 }
 
@@ -50,6 +52,7 @@ impl World {
             under_way: Vec::new(),
             stage: 0,
             licence: None,
+            dropped: None,
             faults: FAULTS,
         }
     }
@@ -67,7 +70,7 @@ impl World {
     fn answer(&mut self, is_lost: bool) {
         let request = self.request.take().unwrap();
         if let Request::Step { from, to, .. } = request {
-            self.under_way.push((to - from, self.now + TIMING.write_delay));
+            self.under_way.push((to - from, self.now + TIMING.write_delay, !is_lost));
         }
         let contents = Contents { position: self.position, ..Contents::default() };
         let reading = Reading { contents, ..Reading::default() };
@@ -77,8 +80,15 @@ impl World {
     fn take_step(&mut self, index: usize) {
         let to = self.position + self.under_way.remove(index).0;
         let is_nearer = |goal: Position| goal.abs_diff(to) < goal.abs_diff(self.position);
-        assert!(self.licence.is_some_and(is_nearer), "a step to {to} in {self:#?}");
-        self.position = to;
+        // A frozen indicator would have given the same readings, and this step would then be the one that is nearer.
+        let is_back = self.licence == Some(self.position) && self.dropped == Some(self.position - to);
+        assert!(self.licence.is_some_and(is_nearer) || is_back, "a step to {to} in {self:#?}");
+        (self.position, self.dropped) = (to, None);
+    }
+
+    fn drop_step(&mut self, index: usize) {
+        let (direction, _, was_accepted) = self.under_way.remove(index);
+        self.dropped = was_accepted.then_some(direction);
     }
 
     /// The world after `event`, and after the poll that follows it.
@@ -111,10 +121,10 @@ impl World {
         }
         for index in 0..self.under_way.len() {
             all.push(self.after(0, |world| world.take_step(index)));
-            all.push(self.after(1, |world| _ = world.under_way.remove(index)));
+            all.push(self.after(1, |world| world.drop_step(index)));
         }
         let is_prompt =
-            self.request.is_none() && self.under_way.iter().all(|&(_, due)| self.now + TICK < due);
+            self.request.is_none() && self.under_way.iter().all(|&(_, due, _)| self.now + TICK < due);
         if is_prompt && self.now < Instant::default() + TICKS * TICK {
             all.push(self.after(0, |world| world.now = world.now + TICK));
         }
@@ -134,7 +144,7 @@ fn every_step_is_towards_the_position_in_force() {
     let (mut pending, mut seen, hasher, mut has_come_back) =
         (vec![start], HashSet::new(), RandomState::new(), false);
     while let Some(world) = pending.pop() {
-        has_come_back |= world.faults == 0 && world.under_way.iter().any(|&(direction, _)| direction < 0);
+        has_come_back |= world.faults == 0 && world.under_way.iter().any(|&(direction, ..)| direction < 0);
         pending.extend(
             world.successors().into_iter().filter(|next| seen.insert(hasher.hash_one(format!("{next:?}")))),
         );
@@ -213,4 +223,102 @@ fn a_frozen_indicator_is_doubted() {
     for (lost, steps) in [(0, 1), (1, 2), (9, 3)] {
         assert_eq!(with_frozen_indicator(lost)[0], (steps, DeviceCondition::Doubted(0)));
     }
+}
+
+/// What is wrong with a stepper.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Defect {
+    Jammed,
+    FrozenIndicator,
+    DropsOneStep,
+    GoesOnlyDown,
+}
+
+/// Runs eight sessions, of which each orders a step up if that is offered, and else the position that is shown. The node
+/// restarts at this second, and forgets all. Returns for each session how far the stepper ends from its order, and the steps sent.
+fn errors_with(defect: Defect, restart_s: Option<u32>) -> (Vec<Position>, u32) {
+    let (mut supervisor, mut booted) = (supervisor(Instant::default()), Instant::default());
+    let (mut position, mut steps, mut ordered, mut told) = (0, 0, 0, DeviceCondition::Unknown);
+    let mut errors = Vec::new();
+    for second in 0..8 * 300 {
+        let (now, mut outputs) = (Instant::default() + second * TICK, Vec::new());
+        if Some(second) == restart_s {
+            (supervisor, booted) = (self::supervisor(now), now);
+        }
+        if second % 300 == 10 {
+            ordered = match told {
+                DeviceCondition::Movable(at) => at + Position::from(second < 1000),
+                DeviceCondition::Doubted(at) | DeviceCondition::Fixed(at) => at,
+                _ => panic!("{told:?} at {second} s"),
+            };
+            let order =
+                Order::Apply { session: Session(second), setpoints: Vec::new(), positions: vec![ordered] };
+            supervisor.command(Ticket(0), &order, &[]);
+        } else if second % 300 == 40 {
+            errors.push(position - ordered);
+        }
+        let (change_until, confirmed_at, former_until) = (Instant::NEVER, Instant::NEVER, Some(booted));
+        supervisor.poll(
+            now,
+            Terms { change_until, confirmed_at, former_until, ..Terms::RENEW_ONLY },
+            &mut outputs,
+        );
+        for output in outputs {
+            if let Output::Request(_, Request::Step { from, to, .. }) = output {
+                steps += 1;
+                position += match defect {
+                    Defect::Jammed => 0,
+                    Defect::DropsOneStep if steps == 1 => 0,
+                    Defect::GoesOnlyDown => (to - from).min(0),
+                    _ => to - from,
+                };
+            }
+            let shown = if defect == Defect::FrozenIndicator { 0 } else { position };
+            let contents = Contents { position: shown, ..Contents::default() };
+            match output {
+                Output::Request(..) => {
+                    supervisor.on_answer(0, Ok(Reading { contents, ..Reading::default() }))
+                }
+                Output::Condition(_, condition) => told = condition,
+                _ => {}
+            }
+        }
+    }
+    (errors, steps)
+}
+
+#[test]
+fn one_step_back_puts_a_stepper_with_a_frozen_indicator_where_it_shows() {
+    assert_eq!(errors_with(Defect::FrozenIndicator, None), (vec![0; 8], 2));
+}
+
+#[test]
+fn a_bus_that_has_forgotten_a_frozen_indicator_does_not_let_the_stepper_drift() {
+    assert_eq!(errors_with(Defect::FrozenIndicator, Some(500)), (vec![0; 8], 4));
+}
+
+#[test]
+fn a_step_back_costs_no_commit_if_the_step_was_not_taken() {
+    let only_the_first = vec![-1, 0, 0, 0, 0, 0, 0, 0];
+    assert_eq!(errors_with(Defect::Jammed, None), (only_the_first.clone(), 2));
+    assert_eq!(errors_with(Defect::DropsOneStep, None), (only_the_first, 3));
+}
+
+#[test]
+fn a_stepper_that_goes_only_one_way_is_stepped_back_only_once() {
+    assert_eq!(errors_with(Defect::GoesOnlyDown, None), (vec![-1, -1, 0, 0, 0, 0, 0, 0], 3));
+}
+
+#[test]
+#[should_panic(expected = "away from where it is proved")]
+fn known_issue_a_stepper_that_goes_only_one_way_is_stepped_back_for_good() {
+    let (errors, _) = errors_with(Defect::GoesOnlyDown, None);
+    assert_eq!(errors[1], 0, "the step back leaves it away from where it is proved");
+}
+
+#[test]
+#[should_panic(expected = "away from where it is proved")]
+fn known_issue_a_restart_before_the_step_back_leaves_a_frozen_indicator_wrong() {
+    let (errors, _) = errors_with(Defect::FrozenIndicator, Some(100));
+    assert_eq!(errors[7], 0, "it stays away from where it is proved");
 }
