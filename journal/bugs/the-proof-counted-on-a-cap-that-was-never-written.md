@@ -34,11 +34,24 @@ One interval for all such devices would have been simpler, but its errors spoil 
 With curves, the difference must also leave every inverter in its dead band, so safe sessions failed. Once a session is late, the bus now switches its feeder's curves off until the cap is known or makes no difference
 (`an_unknown_cap_beside_a_curve...`). On eight other feeders with curves, 8, 6 and 5 second sessions are then applied, the same as without curves. The cost is that those inverters do not answer clouds meanwhile.
 An unbalanced summary has no room for an exact half, so safe sessions can still fail there (`known_issue_an_unknown_cap_on_an_unbalanced...`).
+It was tried to give the one half more room, by wider regions of voltage. On eight other unbalanced feeders, with caps of 30%, these sessions were applied:
+
+| lost inverters | as it is | 1.5 times as wide | 2.2 times | 4 times | without the caps in the proof | of those, safe under every mixture |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 4 | 5 | 4 | 0 | 8 | 7 |
+| 2 | 2 | 2 | 1 | 0 | 8 | 7 |
+| 4 | 1 | 1 | 1 | 0 | 5 | 3 |
+
+The tangents' errors grow with the square of the width, and beyond 1.5 times the residual would no longer be proved either. The fix stays, since the old bug was worse: 4 of those 21 commits could break a limit, unseen.
+
 A restart with an intact disk or a takeover keeps the cap, and at night it makes no difference. With four lost, all 24 sessions were applied after such restarts, and at night.
 `every_mixture_of_shortfalls...`, run on 100,000 trees with up to five such devices, checked 475,487 outcomes against the exact power flow and found none wrong.
 
 **A cap from an earlier case** was still not covered, if the bus had forgotten it before the device got the new one. `change` now notes each in `sites.json`, and the limits are proved for those too
 (`a_lost_inverter_may_keep_a_lower_cap_that_only...` and `bundles_remember_each_cap...`). The status keeps its `proof_void`, since someone else may have set a cap.
-Provisioning anew starts without those notes, which is open (`known_issue_a_new_fleet_does_not_know_the_cap...`).
+Provisioning anew started without those notes. `provision` now takes them, and the old caps, from the bundles that it replaces, of any version (`a_new_fleet_knows_the_caps...`). It looks in `bundles` unless `--replaces` names a folder.
+
+Without the old bundles that stays open (`known_issue_a_new_fleet_does_not_know_the_cap...`). Such a fleet looks just like a first one, so the only cure is to prove every unknown inverter down to 0.
+That was tried on eight balanced feeders without any caps. With 1, 2 and 4 lost, it applied 8, 4 and 3 sessions in place of 8, 7 and 5, so it would cost every fleet sessions for caps that it never had.
 
 **Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, as are `a_lost_inverter_whose_cap_is_unknown...` and `verify_does_not_take_the_votes_word_for_a_cap`. `a_limit_that_any_shortfall_breaks_is_refused` and `whatever_is_certified_keeps_the_limits_if_devices_fall_short` for the certificate, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.

@@ -9,20 +9,25 @@ use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
 use feederwide_node::{Endpoint, mqtt};
-use feederwide_provision::{Division, Host, Settings, provision_broker};
+use feederwide_provision::{Caps, Division, Host, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const PLANT_PORT: u16 = 8400;
+const USUAL_FOLDER: &str = "bundles";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that holds the case.
     case: PathBuf,
     /// The folder to write the bundles into, one for each host. It must be new or empty.
-    #[arg(long, value_name = "DIR", default_value = "bundles")]
+    #[arg(long, value_name = "DIR", default_value = USUAL_FOLDER)]
     out: PathBuf,
+    /// The bundles of the fleet that this one replaces, whose caps a lost inverter may still keep. By default they are
+    /// those in `bundles`, if it holds any.
+    #[arg(long, value_name = "DIR")]
+    replaces: Option<PathBuf>,
     #[command(flatten)]
     hosts: HostList,
     /// What the links are like, which sets the rate that the nodes keep to: lan, field, uniform, bursty or radio.
@@ -64,6 +69,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let case = read_case(&args.case, args.solver)?;
     let division = Division::new(&case, args.hosts.read().map_err(bad_input)?).map_err(bad_input)?;
     let division = if args.failover { division.with_standbys().map_err(bad_input)? } else { division };
+    let division = division.after(former_caps(args).map_err(bad_input)?);
     let (host, buses) = division.most_exposed();
     let is_here = host.address.parse().is_ok_and(|address: Endpoint| address.is_loopback());
     if buses == case.sites().len() && !is_here && !args.whole_network {
@@ -118,6 +124,15 @@ pub fn run(args: &Args) -> Result<Exit> {
     folders::commit(transaction, &report)?;
     warn_of_exposure(&division);
     Ok(Exit::Success)
+}
+
+fn former_caps(args: &Args) -> Result<Caps> {
+    let usual = Path::new(USUAL_FOLDER);
+    match &args.replaces {
+        Some(dir) => Caps::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
+        None if usual.is_dir() && args.out != usual => Ok(Caps::read(usual)?.unwrap_or_default()),
+        None => Ok(Caps::default()),
+    }
 }
 
 /// Says how much of the network an intruder could learn from one machine.

@@ -1,6 +1,7 @@
 //! From a case and a list of hosts to one bundle for each host.
 
 mod broker;
+mod caps;
 mod failover;
 mod hosts;
 mod partition;
@@ -16,6 +17,7 @@ pub use broker::{
     BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
     write_access_list,
 };
+pub use caps::Caps;
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
 pub use roster::{Recipient, Roster, hosts_in};
@@ -75,6 +77,8 @@ pub struct Division<'a> {
     runnable_on: Vec<Vec<usize>>,
     /// By host: the token that a new bundle of it gets.
     new_tokens: Vec<String>,
+    /// Those of the fleet that this one replaces.
+    former_caps: Caps,
 }
 
 impl<'a> Division<'a> {
@@ -98,7 +102,13 @@ impl<'a> Division<'a> {
             buses_of,
             groups: Vec::new(),
             new_tokens: (0..nodes).map(|_| fresh_key().into()).collect(),
+            former_caps: Caps::default(),
         })
+    }
+
+    /// The same in place of a fleet that has given the devices these caps.
+    pub fn after(self, former_caps: Caps) -> Self {
+        Self { former_caps, ..self }
     }
 
     /// Writes each host's bundle, with its share of the forecasts, into a folder of its name in `dir`.

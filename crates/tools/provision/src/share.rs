@@ -3,10 +3,10 @@
 //! A link keeps its key unless it is new or is now fed from its other end. So two buses that disagree about which of
 //! them feeds the other cannot talk.
 
-use crate::{Division, fresh_key};
+use crate::{Caps, Division, fresh_key};
 use anyhow::Result;
 use feederwide_controller::LinkKeys;
-use feederwide_model::{BusId, DeviceId, HostId, Site, UnixTime};
+use feederwide_model::{BusId, HostId, Site, UnixTime};
 use feederwide_node::{Bundle, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -51,26 +51,13 @@ impl Share {
     }
 }
 
-/// Each cap that these shares give a device, or say that it had before.
-fn caps_so_far(old: &Shares) -> BTreeMap<DeviceId, Vec<f64>> {
-    let mut all = BTreeMap::<DeviceId, Vec<f64>>::new();
-    for Share { part, .. } in old.values() {
-        for device in part.sites.iter().flat_map(|site| &site.devices) {
-            let caps = all.entry(device.id).or_default();
-            caps.extend(part.earlier_caps.get(&device.id).into_iter().flatten().chain(&device.fallback_mw));
-            caps.sort_by(f64::total_cmp);
-            caps.dedup();
-        }
-    }
-    all
-}
-
 impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
         let revisions = Vec::from_iter((0..self.groups.len()).map(|home| self.next_revision(old, home)));
         let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
-        let (shrunk_at, caps) = (self.shrunk_at(old), caps_so_far(old));
+        let shrunk_at = self.shrunk_at(old);
+        let caps = old.values().fold(self.former_caps.clone(), |caps, share| caps.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &caps))).collect();
@@ -97,13 +84,7 @@ impl Division<'_> {
         parts.into_iter().map(share).collect()
     }
 
-    fn part_of(
-        &self,
-        host: usize,
-        fleet: u32,
-        shrunk_at: &BTreeMap<BusId, UnixTime>,
-        caps: &BTreeMap<DeviceId, Vec<f64>>,
-    ) -> Part {
+    fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, caps: &Caps) -> Part {
         let (sites, buses) = (self.case.sites(), &self.runnable_on[host]);
         let adjacent = buses.iter().flat_map(|&bus| self.case.network().links(bus)).map(|&(other, _)| other);
         let foreign = adjacent.filter(|&other| self.host_of[other] != host);
@@ -112,7 +93,7 @@ impl Division<'_> {
         let shrunk_at = buses.iter().filter_map(|&bus| shrunk_at.get_key_value(&sites[bus].bus));
         let shrunk_at = shrunk_at.map(|(&bus, &at)| (bus, at)).collect();
         let earlier_caps = buses.iter().flat_map(|&bus| &sites[bus].devices).filter_map(|device| {
-            let others = caps.get(&device.id)?.iter().filter(|&&cap_mw| Some(cap_mw) != device.fallback_mw);
+            let others = caps.of(device.id).iter().filter(|&&cap_mw| Some(cap_mw) != device.fallback_mw);
             Some((device.id, Vec::from_iter(others.copied()))).filter(|(_, others)| !others.is_empty())
         });
         Part {

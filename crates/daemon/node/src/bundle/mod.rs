@@ -36,7 +36,8 @@ pub const BUNDLE_VERSION: u32 = 3;
 pub const CONFIG_FILE: &str = "node.toml";
 /// Beside the bundles: each node's token for reading, by its `host:port`.
 pub const READ_TOKENS_FILE: &str = "read-tokens.json";
-const SITES_FILE: &str = "sites.json";
+/// In a bundle: its [`Part`].
+pub const SITES_FILE: &str = "sites.json";
 const KEYS_FILE: &str = "keys.json";
 const HOST_KEYS_FILE: &str = "host-keys.json";
 const TOKEN_FILE: &str = "token";
