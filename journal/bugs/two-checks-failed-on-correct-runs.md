@@ -15,5 +15,6 @@ and `verify` looked only at that session and later ones. It now also looks at th
 **In sweep seed 77004468** no bus received a forecast, because the simulator's client never offered it. While the hosts were down, a repeat of an older one with a false time had taken its place as the newest.
 A repeat now displaces nothing. Test: `kept::the_client_offers_its_newest_...`.
 
-**Open: a forecast that is dated before the fleet's start.** With `wrong_issue_time` at -30 s in session 1, every bus rightly reports `in_doubt`, and `verify` finds doubt without a vote. Its record does not have the time that the forecast claimed.
-Random faults never date a forecast back. No fix has been tried. Test: `restarts::known_issue_verify_rejects_doubt_...`.
+**A forecast that is dated before the fleet's start.** With `wrong_issue_time` at -30 s in session 1, every bus rightly reported `in_doubt`, and `verify` said that they had not voted. So it did after a restart of the whole tree in those 30 s.
+It compared their starts with the true time of issue. Now `allowances.json` says when the fleet was started, and by how much a session was dated back.
+Tests: both `restarts::verify_accepts_doubt_...`. `a_false_date_excuses_doubt_...` forges a record to show that a date after some bus's start excuses nothing.

@@ -65,8 +65,10 @@ impl Circumstances {
         Ok(Allowances {
             undatable: recorded.undatable,
             namesakes: recorded.namesakes,
+            backdated_s: recorded.backdated_s,
             fault_times: recorded.fault_times.filter(|_| !self.faults),
             first_issue_s: recorded.first_issue_s,
+            started_s: recorded.started_s,
             best_effort: self.best_effort || recorded.best_effort,
             strict: recorded.strict && !self.best_effort,
             disturbed: recorded.disturbed,

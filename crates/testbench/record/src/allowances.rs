@@ -39,6 +39,9 @@ pub struct Allowances {
     /// When session 1 was issued, if that is known. It dates them all, even if none was put on record promptly.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_issue_s: Option<f64>,
+    /// When the fleet was first started, if that is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub started_s: Option<f64>,
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
     /// The sessions in which a wall clock was wrong, while takeovers had left too few hosts to outvote it, or in which a
@@ -47,6 +50,9 @@ pub struct Allowances {
     /// The sessions that had two times of issue. A bus that restarts cannot rule out that it voted for the other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub namesakes: Vec<Session>,
+    /// By how much the client dated a session too early. The buses can go only by that date.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub backdated_s: BTreeMap<Session, f64>,
     /// When clocks stood still. [`due_s`](Self::due_s) and [`has_refused`](Self::has_refused) are all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,
 }
@@ -116,9 +122,11 @@ impl Default for Allowances {
             clock_error_s: 0.0,
             period_s: 300.0,
             first_issue_s: None,
+            started_s: None,
             withheld: Vec::new(),
             undatable: Vec::new(),
             namesakes: Vec::new(),
+            backdated_s: BTreeMap::new(),
             stopped_clocks: Vec::new(),
         }
     }

@@ -146,6 +146,18 @@ impl Deliveries {
         errors_s.iter().any(|&other| are_namesakes(errors_s[0], other))
     }
 
+    /// For each session that some bus was given with too early a time of issue, the greatest error.
+    pub fn backdated_s(&self) -> BTreeMap<Session, f64> {
+        let mut errors_s = BTreeMap::new();
+        for fault in self.scheduled_faults.iter().flatten() {
+            if let Effect::WrongIssueTime { ahead_s: ahead_s @ ..0.0 } = fault.effect {
+                let error_s: &mut f64 = errors_s.entry(fault.session).or_default();
+                *error_s = error_s.max(-ahead_s);
+            }
+        }
+        errors_s
+    }
+
     fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
         let mut faults = self.scheduled_faults.iter().flatten();
         faults.any(|fault| is_such(fault.effect) && self.overlaps(fault, issued..issued + DEADLINE))

@@ -109,6 +109,8 @@ impl<'a, S: Sink> Observer<'a, S> {
                 .sessions()
                 .filter(|&session| self.deliveries.has_namesake(session))
                 .collect(),
+            started_s: run.started_s(),
+            backdated_s: self.deliveries.backdated_s(),
             fault_times: fault_times(&spells, self.case.sites(), self.has_standbys),
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,

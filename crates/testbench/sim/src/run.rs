@@ -73,6 +73,11 @@ impl<'a> Run<'a> {
         })
     }
 
+    /// When the hosts were booted.
+    pub fn started_s(&self) -> f64 {
+        -self.origin.as_secs_f64()
+    }
+
     pub fn now(&self) -> Instant {
         self.shown(self.engine.now())
     }

@@ -6,6 +6,7 @@ use feederwide_model::{Policy, Session};
 use feederwide_plant::{Score, Totals};
 use feederwide_record::{Allowances, Breach, FaultTimes, StoppedClock};
 use serde::Serialize;
+use std::collections::BTreeMap;
 
 /// What `summary.json` holds. Like the record, it depends on nothing but the case and the options.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -27,6 +28,12 @@ pub struct Summary {
     /// The sessions that had two times of issue.
     #[serde(skip)]
     pub namesakes: Vec<Session>,
+    /// When the hosts were first started, which is before the first forecast.
+    #[serde(skip)]
+    pub started_s: f64,
+    /// By how much a session was dated too early.
+    #[serde(skip)]
+    pub backdated_s: BTreeMap<Session, f64>,
     /// When faults had the clock of a running controller stand still.
     pub stopped_clocks: Vec<StoppedClock>,
     /// Each fault that came about.
@@ -54,10 +61,12 @@ impl Summary {
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
             namesakes: self.namesakes.clone(),
+            backdated_s: self.backdated_s.clone(),
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),
+            started_s: Some(self.started_s),
             undatable: self.undatable.clone(),
             withheld: withheld.map(|session| session.session).collect(),
             stopped_clocks: self.stopped_clocks.clone(),

@@ -364,12 +364,17 @@ impl SessionCheck<'_> {
         }
     }
 
-    /// Whether every bus restarted between the issue of the forecast and `until_s`.
+    /// Whether every bus started between the date on the forecast and `until_s`.
     fn have_all_restarted_by(&self, until_s: f64) -> bool {
         let Allowances { period_s, first_issue_s, clock_error_s, .. } = *self.allowances;
         let known_s =
             first_issue_s.map_or(NEVER, |first_s| first_s + period_s * (f64::from(self.session.0) - 1.0));
-        let issued_s = self.history.issued_by_s(self.session, period_s).min(known_s) - clock_error_s;
+        let backdated_s = self.allowances.backdated_s.get(&self.session).copied().unwrap_or(0.0);
+        let issued_s =
+            self.history.issued_by_s(self.session, period_s).min(known_s) - backdated_s - clock_error_s;
+        if self.allowances.started_s.is_some_and(|started_s| started_s >= issued_s) {
+            return true;
+        }
         let started = self.last_change(until_s, Change::is_start);
         let resumed = self.last_change(until_s, |change| change == Change::Resumed);
         // A bus that is paused before it has caught up stamps its boot only afterwards.

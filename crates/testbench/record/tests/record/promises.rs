@@ -220,6 +220,21 @@ fn namesakes_excuse_doubt_without_a_vote_only_at_a_bus_that_has_restarted() {
     assert_eq!([count(BUS), count(BusId(7))], [0, 1]);
 }
 
+/// Session 3 is issued at 600 s, and only one bus has restarted.
+#[test]
+fn a_false_date_excuses_doubt_without_a_vote_only_if_it_is_before_every_start() {
+    let count = |(session, backdated_s)| {
+        let plant = |record: &mut Record| {
+            add(record, 580.0, Kind::Crash, 0);
+            add(record, 590.0, Kind::Restart, 0);
+            add(record, 640.0, Kind::InDoubt, 3);
+        };
+        let (backdated_s, started_s) = ([(Session(session), backdated_s)].into(), Some(-10.0));
+        verdict_with(Allowances { backdated_s, started_s, ..with_faults() }, plant).breaches.len()
+    };
+    assert_eq!([(3, 611.0), (3, 609.0), (3, 30.0), (2, 611.0)].map(count), [0, 1, 1, 1]);
+}
+
 #[test]
 fn namesakes_excuse_no_doubt_before_the_vote_in_a_committed_session() {
     let plant = |record: &mut Record| {

@@ -199,10 +199,16 @@ fn a_tree_that_loses_every_disk_commits_a_session_once_although_the_clients_cloc
     }
 }
 
-/// The controllers are right, since the forecast says that it is older than every boot. It is `verify` that is wrong.
+/// The forecast says that it is older than every boot.
 #[test]
-#[should_panic(expected = "was in doubt without having voted")]
-fn known_issue_verify_rejects_doubt_of_a_forecast_that_is_dated_before_the_fleets_start() {
+fn verify_accepts_doubt_of_a_forecast_that_is_dated_before_the_fleets_start() {
     let backdated = script("session = 1; who = 'all'; for_s = 1", "'wrong_issue_time', ahead_s = -30");
     passed(&crate::sunny(12, 4, 2), &Options { links: Profile::Lan, ..with_script(&backdated) });
+}
+
+#[test]
+fn verify_accepts_doubt_of_a_forecast_that_is_dated_before_a_restart_of_the_whole_tree() {
+    let faults = script("session = 1; who = 'all'; after_s = 280; for_s = 5", "'kill'")
+        + &script("session = 2; who = 'all'", "'wrong_issue_time', ahead_s = -30");
+    assert_eq!(passed(&crate::sunny(12, 4, 3), &with_script(&faults)).summary.sessions[1].in_doubt, 12);
 }
