@@ -27,13 +27,14 @@ Of two clocks the later counted, so the forecast was taken as an old one. The ri
 **Fix.** The later of two clocks vouches only for a forecast that it finds current, since the client's clock then agrees with it. Any other must have been issued by the earlier.
 A host with standbys now also knows how far its only other clock is *behind*. And a solver gets only iterates of its own session: one of a later session waits for that forecast.
 
-**Cost.** Of two hosts with one clock behind, a forecast that comes over 60 s late is refused, unless a neighbour has had it or the clock is wrong by less than that delay. It could never be committed, but was reported as failed before.
-The hosts read the same as when the other clock is ahead and the forecast is from the future, which must leave no trace. Sweep seeds 77000594, 77004189 and 77009835 failed on this, since only a bus's own clock explained a refusal.
-Now the other's does too, in a tree of two hosts without standbys, after the deadline, and if it is behind by the whole lead. Both tests on `late-among-two-clocks` in `kept` show it.
+**A regression.** Of two hosts with one clock behind, a forecast that came over 60 s late was then refused, and no bus reported it: sweep seeds 77000594, 77004189 and 77009835. For a while the sweep excused that, and no longer does.
+Time does not go back, so a bus now remembers the last time that two clocks agreed on, the client's among them, and carries it on with its monotonic clock. That stands against the earlier clock. So does the session that the tree is in.
+
+[What is left](#what-cannot-be-mended) takes a start of both hosts with different clocks. The refusal stays there, since the old bug shut out right forecasts and gave a solver false iterates, while this one loses the report of a session that could never commit.
 
 **What failed.** An iterate that had waited in vain at first still counted as the neighbour's answer, and a bus without a disk then sent reset values, in 23 of 800 seeds.
 
-**Tests.** `the_later_of_two_clocks_...` and `no_solver_gets_an_iterate_...` in the controller, and the three `false-time` cases in `kept`.
+**Tests.** `the_later_of_two_clocks_...` and `no_solver_gets_an_iterate_...` in the controller, the three `false-time` cases and `late-among-two-clocks` in `kept`, and `..._leaves_no_late_forecast_unreported`.
 
 ## The way back from clocks that were all ahead
 
@@ -61,6 +62,9 @@ It erases its records once a neighbour calls the session void, but the refusal i
 **K45: of two hosts, one clock that is ahead fails every session.** Take two runs. In one, host A is right, B is 100 s ahead, and the forecast comes at once. In the other, B is right, A is 100 s behind, and the forecast comes 100 s late,
 as it does to a machine that has been paused. Both hosts read the same clocks and the same time of issue in both, so the client's clock is no third opinion. The first run should commit. The second must not, by promise 3.
 A clock that is seen to step tells no more, since it may have been put right. `known_issue_of_two_hosts_...` is the first run, and the test after it the second.
+
+**Two hosts that have started with different clocks, and a forecast that is dated between them.** In one run A is right, B is 200 s behind, and the forecast is 70 s late. In the other B is right, A is 200 s ahead, and the forecast is dated 130 s ahead.
+Clocks, disks and forecast are the same. The first session must be reported as failed. The second must leave no trace, since the client may post its number again with the right time, and have it committed. `known_issue_two_hosts_that_have_started_...` is the first run.
 
 **A whole tree that is restored from backups made in a false session or its lull.** In one run the clocks were right, and every host restarts just after the commit. In the other they were ahead, a newer session has been applied since, and
 the backups are started when the same time comes again. Disks and clocks are the same in both. The first must apply that commit, or [the changeover is stranded](a-restart-of-the-whole-tree-stranded-a-changeover.md), and the second must not.

@@ -16,8 +16,6 @@ pub(crate) struct Deliveries {
     period: Duration,
     scheduled_faults: Vec<Vec<ScheduledFault>>,
     buses: Vec<Uptime>,
-    /// The buses of each tree that has no clocks but those of two hosts.
-    two_clocks: Vec<Range<usize>>,
     /// When each session was last reported as in doubt.
     doubted: BTreeMap<Session, Instant>,
 }
@@ -39,14 +37,9 @@ const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 
 impl Deliveries {
     /// Takes the scheduled faults at each bus.
-    pub fn new(
-        period: Duration,
-        scheduled_faults: Vec<Vec<ScheduledFault>>,
-        two_clocks: Vec<Range<usize>>,
-    ) -> Self {
+    pub fn new(period: Duration, scheduled_faults: Vec<Vec<ScheduledFault>>) -> Self {
         Self {
             period,
-            two_clocks,
             buses: vec![Uptime::default(); scheduled_faults.len()],
             scheduled_faults,
             doubted: BTreeMap::new(),
@@ -59,7 +52,7 @@ impl Deliveries {
             self.scheduled_faults[entry.bus].push(ScheduledFault { on: Trigger::Start, after, ..**fault });
         }
         if let HostEvent::Refused(session, why) = &entry.what
-            && (self.explains(entry.bus, entry.at, why) || self.other_clock_explains(entry, *session, why))
+            && self.explains(entry.bus, entry.at, why)
         {
             self.buses[entry.bus].refused.push(*session);
         }
@@ -105,18 +98,6 @@ impl Deliveries {
             }
             _ => false,
         }
-    }
-
-    /// Of two clocks, the later vouches for no forecast that is past its deadline. The other must be behind by the lead.
-    fn other_clock_explains(&self, entry: &Entry, session: Session, why: &ForecastError) -> bool {
-        let ForecastError::FromTheFuture(lead) = why else { return false };
-        let is_behind = |fault: &ScheduledFault| {
-            matches!(fault.effect, Effect::WallClock { ahead_s } if -ahead_s >= lead.as_secs_f64())
-                && self.overlaps(fault, entry.at..entry.at + Duration::from_micros(1))
-        };
-        let tree = self.two_clocks.iter().find(|buses| buses.contains(&entry.bus));
-        entry.at >= self.issued(session) + DEADLINE
-            && tree.is_some_and(|buses| self.scheduled_faults[buses.clone()].iter().flatten().any(is_behind))
     }
 
     /// Whether some wall clock was wrong during the session that was `issued` then.

@@ -13,7 +13,6 @@ use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_record::{Breach, Promise, Recorder, Sink, StoppedClock};
-use std::collections::BTreeSet;
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
@@ -41,21 +40,13 @@ pub(crate) struct Observer<'a, S> {
 
 impl<'a, S: Sink> Observer<'a, S> {
     pub fn new(case: &'a Case, options: &Options, sink: S) -> Result<Self, Error> {
-        let machines = options.machine_of(case)?;
-        let trees = case.network().trees().iter().map(|tree| tree.buses.clone());
-        let two_clocks = trees
-            .filter(|buses| !options.failover && BTreeSet::from_iter(&machines[buses.clone()]).len() == 2);
         Ok(Self {
             case,
             recorder: Recorder::new(case.network(), sink),
             tally: OutcomeCounter::new(case, options),
             watch: Watch::new(case),
             takeovers: TakeoverLog::new(options.groups(case)?.len()),
-            deliveries: Deliveries::new(
-                options.period,
-                options.scheduled_faults(case)?,
-                two_clocks.collect(),
-            ),
+            deliveries: Deliveries::new(options.period, options.scheduled_faults(case)?),
             holders: vec![Holders::default(); case.sites().len()],
             stopped_clocks: Vec::new(),
             has_standbys: options.failover,

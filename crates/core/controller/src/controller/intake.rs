@@ -98,6 +98,9 @@ impl Controller {
             self.misled_by = Some(self.session());
             return Ok(());
         }
+        if record.is_current_at(self.time(arrived)) {
+            self.tree_wide.note_client_agrees();
+        }
         self.take_up(record, now)
     }
 
@@ -111,8 +114,12 @@ impl Controller {
             return if self.is_disproved_by(record, arrived) { Err(ForecastError::Undated) } else { Ok(()) };
         }
         if let Some((agreed, earliest)) = agreed.zip(clock.earliest(arrived)) {
-            let is_known = record.session() <= self.session();
-            return record.check_between(if is_known { agreed } else { earliest }, agreed);
+            // A clock that has yet to reach the session which the tree is in has been outvoted already.
+            let when_heard =
+                clock.earliest(arrived.max(self.voting.agreement.heard_at())).unwrap_or(earliest);
+            let is_settled =
+                record.session() <= self.session() || self.session().issued() - when_heard > HORIZON;
+            return record.check_between(if is_settled { agreed } else { earliest }, agreed);
         }
         record.check_not_early(self.time(arrived)).map_err(ForecastError::by_lone_clock)?;
         let is_past = clock.former(arrived).is_some_and(|time| record.check_not_early(time).is_ok());

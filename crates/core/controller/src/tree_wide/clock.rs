@@ -128,6 +128,8 @@ pub(crate) struct TreeClock {
     booted: Option<(UnixTime, usize)>,
     /// The tree's time before the reports were last voided.
     former: Option<Offset>,
+    /// The tree's time when two clocks last agreed on it, of which one may have been the client's.
+    borne_out: Option<Offset>,
     /// By port. A neighbour's last report stands while it restarts.
     heard: Vec<Option<Heard>>,
     unheard: usize,
@@ -160,6 +162,7 @@ impl TreeClock {
             booted_at: now,
             booted: None,
             former: None,
+            borne_out: None,
             heard: vec![None; ports],
             unheard: ports,
             candidates: Vec::new(),
@@ -177,6 +180,7 @@ impl TreeClock {
         let may_be_leap = has_jumped && fallen_behind <= now - before.read_at + NOTICEABLE.span();
         let leap = if may_be_leap { fallen_behind } else { Duration::ZERO };
         self.booted_at = now.min(self.booted_at + leap);
+        self.borne_out = self.borne_out.map(|time| time.minus(Offset::by(leap)));
         // A step takes the boot with it. What was too small to notice before it, such as a short pause, still does not.
         let after_last_jump = match (has_jumped, latest.is_within(NOTICEABLE, before.latest)) {
             (false, _) => before.after_last_jump,
@@ -224,6 +228,15 @@ impl TreeClock {
         };
         if self.booted.is_none_or(is_better) {
             self.booted = Some((stamp, clocks));
+        }
+    }
+
+    /// Notes the tree's time if more than one host's clock shows it, or if the client's `is_with_it`.
+    pub(super) fn note_if_borne_out(&mut self, is_with_it: bool) {
+        let is_shared =
+            |sample: Sample| sample.len() > 2 || matches!(sample[..], [(_, one), (_, other)] if one == other);
+        if is_with_it || self.sample(None).is_some_and(is_shared) {
+            self.borne_out = self.agreed().or(self.borne_out);
         }
     }
 
@@ -288,14 +301,16 @@ impl TreeClock {
         Clocks { own: own.reading(now), agreed, has_majority, booted: self.booted.map(|(stamp, _)| stamp) }
     }
 
-    /// The earliest that the time may be: the tree's, unless only two clocks went into that.
+    /// The earliest that the time may be: the tree's, unless only two clocks went into that. Time does not go back, so
+    /// what has been borne out stands against the earlier of them.
     pub fn earliest(&self, now: Instant) -> Option<UnixTime> {
         let least = match self.sample(None)?[..] {
             [_] => Offset(0).minus(Offset::by(self.other_behind)),
             [(_, one), (_, other)] => one.min(other),
             _ => self.correction()?,
         };
-        Some(self.own?.latest.plus(least).reading(now))
+        let least = Some(self.own?.latest.plus(least)).max(self.borne_out).min(self.agreed());
+        Some(least?.reading(now))
     }
 
     /// The tree's time as it was last known. It is behind if the monotonic clock has stood still since.

@@ -4,7 +4,7 @@ use crate::{at_bus, endings, events, on_machines, passed, script, sunny, uncheck
 use feederwide_model::Session;
 use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Failed, Withheld};
-use feederwide_sim::{Options, Summary};
+use feederwide_sim::{Options, Summary, Verdict};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -136,6 +136,31 @@ fn of_two_hosts_one_clock_that_is_behind_gets_no_late_forecast_committed() {
     let behind = at_bus(0, "session = 1; after_s = 100; for_s = 1000", "'wall_clock', ahead_s = -100");
     let late = script("session = 2; for_s = 100; who = 'all'", "'forecast', delivery = 'late'");
     assert_eq!(endings(&sunny(2, 1, 3), &with_script(&(behind + &late))), [Applied, Failed, Applied]);
+}
+
+/// One clock of two is behind from session 1 on, and `session` comes 70 s late. Both hosts may restart at `restart_s`.
+fn late_among_two_clocks(behind_s: u32, session: usize, restart_s: Option<u32>) -> Verdict {
+    let behind = format!("'wall_clock', ahead_s = -{behind_s}");
+    let mut faults = at_bus(0, "session = 1; after_s = 5; for_s = 1000", &behind)
+        + &script(&format!("session = {session}; for_s = 70; who = 'all'"), "'forecast', delivery = 'late'");
+    if let Some(after_s) = restart_s {
+        faults += &script(&format!("session = 1; after_s = {after_s}; for_s = 1; who = 'all'"), "'kill'");
+    }
+    unchecked(&sunny(2, 1, 4), &with_script(&faults)).1.sessions[session - 1].outcome
+}
+
+#[test]
+fn of_two_hosts_one_clock_that_is_behind_leaves_no_late_forecast_unreported() {
+    assert_eq!(late_among_two_clocks(200, 1, None), Failed, "both clocks had agreed");
+    assert_eq!(late_among_two_clocks(200, 3, Some(100)), Failed, "the client's has agreed with the later");
+    assert_eq!(late_among_two_clocks(2000, 3, Some(400)), Failed, "the earlier is before the last session");
+}
+
+/// To both hosts this looks just like a forecast from the future, and a clock that is further ahead still.
+#[test]
+#[should_panic(expected = "it was refused, and not reported")]
+fn known_issue_two_hosts_that_have_started_with_different_clocks_refuse_a_late_forecast() {
+    assert!(late_among_two_clocks(200, 3, Some(400)) == Failed, "it was refused, and not reported");
 }
 
 #[test]

@@ -69,8 +69,7 @@ fn a_session_is_dated_rightly_although_no_forecast_was_on_record_promptly() {
 }
 
 #[test]
-#[should_panic(expected = "it was refused, and not reported")]
-fn known_issue_of_two_hosts_one_clock_that_is_behind_has_a_late_forecast_refused() {
+fn of_two_hosts_one_clock_that_is_behind_has_no_late_forecast_refused() {
     let options = Options {
         period: Duration::from_secs(150),
         links: Profile::Bursty,
@@ -201,5 +200,5 @@ recovers! {
     a_restarted_bus_applies_nothing_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
     a_release_may_be_the_first_since_a_device_was_left_out: "release-after-left-out", 300 s, Radio, 77000436;
     the_client_offers_its_newest_forecast_although_a_false_one_was_repeated: "repeated-false-time", 70 s, Radio, 77004468;
-    the_other_of_two_clocks_explains_the_refusal_of_a_late_forecast: "late-among-two-clocks", 150 s, Bursty, 77004189;
+    a_late_forecast_among_two_clocks_costs_no_later_session: "late-among-two-clocks", 150 s, Bursty, 77004189;
 }
