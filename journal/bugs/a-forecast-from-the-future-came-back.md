@@ -49,13 +49,11 @@ Time does not go back, so a bus now remembers the last time that two clocks agre
 | a backup with a false commit took the tree along, if the survivors had voted in a later session that failed | their outcomes refute it too |
 | neighbours echo a void for good, so after one from far ahead a tree erased its right records whenever all its clocks fell behind | a void covers no session with a higher number (`an_old_void_makes_no_bus...`). Ending the echo was tried: after a rolling restart, a host that came back then made the tree report a committed session as failed (`..._takes_none_along_that_has_restarted`) |
 | a bus that had restarted just before the false time ignored its neighbours' void, and kept them from reporting | it heeds that even when it has caught up |
+| such a bus did not know how long it had had the false session, and answered 409 for a right forecast that was issued just before that time | a session from the disk that is still 3 s ahead is void, since a right one can have no vote yet. Otherwise the host answers 503 and keeps the forecast, and takes it once a neighbour tells of the void |
 
-**Cost.** One more write for each bus, 20 s after a commit that began a lull. One more byte in an announcement.
+**Cost.** One more write for each bus, 20 s after a commit that began a lull. One more byte in an announcement. A host that has restarted since its last forecast answers 503 and not 409 for an older one with a higher number, until that one is 60 s old.
 
 **Tests.** Those after `all_ahead_once` in `client_mistakes`, and `a_tree_that_is_restored_...` and both `survivors_refute_...` in the controller.
-
-**Still open.** A bus that has restarted under 20 s before a false time does not know how long it has had that session. So it refuses a right forecast that is issued in between, as it must where a client's clock was only seconds ahead.
-It erases its records once a neighbour calls the session void, but the refusal is final. Saving when each session came would tell the two apart. `known_issue_a_bus_that_restarts_just_before_...` shows it.
 
 ## What cannot be mended
 
@@ -65,6 +63,10 @@ A clock that is seen to step tells no more, since it may have been put right. `k
 
 **Two hosts that have started with different clocks, and a forecast that is dated between them.** In one run A is right, B is 200 s behind, and the forecast is 70 s late. In the other B is right, A is 200 s ahead, and the forecast is dated 130 s ahead.
 Clocks, disks and forecast are the same. The first session must be reported as failed. The second must leave no trace, since the client may post its number again with the right time, and have it committed. `known_issue_two_hosts_that_have_started_...` is the first run.
+
+**A whole tree that has restarted, and a forecast that comes at the false time.** In one run session 2 was committed five minutes ago with a false time, which comes just now, and session 3 was issued 2 s before it.
+In the other session 2 is right and has just been committed, and the forecast is the one before it again, with a mistyped number. After the restart the disks, the clocks and the forecast are the same. The first should commit, and the second must not go back.
+`known_issue_a_whole_tree_that_restarts_misses_...` is the first run.
 
 **A whole tree that is restored from backups made in a false session or its lull.** In one run the clocks were right, and every host restarts just after the commit. In the other they were ahead, a newer session has been applied since, and
 the backups are started when the same time comes again. Disks and clocks are the same in both. The first must apply that commit, or [the changeover is stranded](a-restart-of-the-whole-tree-stranded-a-changeover.md), and the second must not.

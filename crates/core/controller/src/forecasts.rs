@@ -15,6 +15,10 @@ const PROVISIONAL_LIFETIME: Duration = Duration::from_secs(15 * 60);
 /// How far ahead a session can be: as far as a client may, and as much again for a bus whose idea of the time differs.
 pub(crate) const HORIZON: Duration = LONGEST_LEAD.saturating_mul(2);
 
+/// A session from the disk counts as having come this long ago. So it is [disproved](ForecastRecord::disproves) if it is still
+/// 3 s ahead. That harms no right one, since no bus votes before the time of issue.
+const SINCE_SAVED: Duration = HORIZON.saturating_sub(Duration::from_secs(3));
+
 const UNRECORDED_MAX: usize = 4;
 
 /// What a forecast is for.
@@ -90,14 +94,28 @@ impl ForecastRecord {
         !self.is_early_at(time) && time - self.issued < DEADLINE
     }
 
-    /// Whether it shows at this `time` that `session`, which came this long `since`, was from the future.
+    /// Whether it shows at this `time` that `session` was from the future. That came this long `since`, or earlier if it
+    /// `is_from_the_disk`.
     ///
     /// One whose time has nearly come could also be right, and seem to have come early through a jump of the monotonic clock.
     /// So the client's numbers must then gainsay its times as well.
-    pub fn disproves(&self, session: SessionId, since: Duration, time: UnixTime) -> bool {
-        let is_out_of_order = self.session() < session && self.forecast.session > session.number();
-        let judged_at = if is_out_of_order { time - since } else { time };
+    pub fn disproves(
+        &self,
+        session: SessionId,
+        since: Duration,
+        is_from_the_disk: bool,
+        time: UnixTime,
+    ) -> bool {
+        let since = if is_from_the_disk { since.max(SINCE_SAVED) } else { since };
+        let judged_at = if self.gainsays(session) { time - since } else { time };
         session.issued() - judged_at > HORIZON && self.is_current_at(time)
+    }
+
+    /// Whether it comes after `session` by its number, but before it by its time of issue.
+    pub fn gainsays(&self, session: SessionId) -> bool {
+        self.kind == ForecastKind::Real
+            && self.session() < session
+            && self.forecast.session > session.number()
     }
 
     /// The same with a range for each device that `site` has now, in their order, if it is valid there.

@@ -211,12 +211,18 @@ impl Bus {
         let came = self.first_came(record).unwrap_or(now.instant);
         let time = now.wall - (now.instant - came);
         let newest = self.held.newest(ForecastKind::Real);
-        let since = if self.last_kept.0 == newest { came - self.last_kept.1 } else { Duration::ZERO };
-        if is_compared && record.kind == ForecastKind::Real && record.disproves(newest, since, time) {
+        let is_from_the_disk = self.last_kept.0 != newest;
+        let since = if is_from_the_disk { Duration::ZERO } else { came - self.last_kept.1 };
+        let is_real = record.kind == ForecastKind::Real;
+        if is_compared && is_real && record.disproves(newest, since, is_from_the_disk, time) {
             self.held.drop_void(newest, record.session());
         }
-        let checked = self.held.check(record, time - other_behind, time);
-        let checked = checked.map_err(|why| if is_compared { why } else { why.by_lone_clock() });
+        let may_be_void = is_from_the_disk && record.gainsays(newest) && record.is_current_at(now.wall);
+        let checked = self.held.check(record, time - other_behind, time).map_err(|why| match why {
+            ForecastError::Stale { current, .. } if may_be_void => ForecastError::SeemsStale(current),
+            why if is_compared => why,
+            why => why.by_lone_clock(),
+        });
         checked.inspect_err(|why| self.note_answer(record, came, why))
     }
 
@@ -251,8 +257,9 @@ impl Bus {
                 *arrived = now.instant;
             }
             // To a clock that has gone ahead, one from the future looks old.
+            let is_current = record.is_current_at(controller.time(*arrived));
             controller.check_not_early(record, *arrived).is_ok()
-                && (record.is_current_at(controller.time(*arrived))
+                && ((is_current && !controller.is_misdated(record, now.instant))
                     || self.held.iter().any(|held| held == record))
         };
         for (record, arrived) in Vec::from_iter(self.early.extract_if(.., was_in_time)) {

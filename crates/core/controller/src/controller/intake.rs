@@ -53,14 +53,23 @@ impl Controller {
     /// The controller does not save it. Its host keeps the [`Forecasts`](crate::Forecasts) that were not refused, and
     /// [gives them again](Self::on_held_forecast) after each boot.
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
-        let (given, newest) = (record.session(), self.session());
-        // The client may yet publish that number with the right time, so it must not be reported as failed.
-        let is_misdated =
-            given < newest && given.number() > newest.number() && !self.is_disproved_by(&record, now);
-        if record.kind == ForecastKind::Real && is_misdated {
-            return Err(ForecastError::Stale { given: given.number(), current: newest.number() });
+        if !self.is_misdated(&record, now) {
+            return self.take_forecast(now, now, record);
         }
-        self.take_forecast(now, now, record)
+        let (given, current) = (record.forecast.session, self.session().number());
+        // Only the neighbours know when a session from the disk has come, and they will tell if it is void.
+        let may_be_void = self.session() == self.resumed && record.is_current_at(self.time(now));
+        Err(if may_be_void {
+            ForecastError::SeemsStale(current)
+        } else {
+            ForecastError::Stale { given, current }
+        })
+    }
+
+    /// Whether a forecast's number shows that it is dated too early. The client may yet publish that number with the right
+    /// time, so it must not be taken and reported as failed.
+    pub fn is_misdated(&self, record: &ForecastRecord, now: Instant) -> bool {
+        record.gainsays(self.session()) && !self.is_disproved_by(record, now)
     }
 
     /// Takes a forecast that `arrived` at the host earlier. One that [awaits the clocks](ForecastError::awaits_clocks) is to be given again.
@@ -146,7 +155,7 @@ impl Controller {
     fn is_disproved_by(&self, record: &ForecastRecord, arrived: Instant) -> bool {
         let Clocks { own, agreed, .. } = self.tree_wide.clock().read(arrived);
         let since = arrived - self.voting.agreement.heard_at();
-        record.disproves(self.session(), since, agreed.unwrap_or(own))
+        record.disproves(self.session(), since, self.session() == self.resumed, agreed.unwrap_or(own))
     }
 
     /// Just after the boot: names the session that has [misled](Self::misled_since) the former incarnation.

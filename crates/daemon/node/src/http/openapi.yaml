@@ -40,7 +40,7 @@ paths:
         "413": { $ref: "#/components/responses/Problem", description: The body is over the limit. }
         "415": { $ref: "#/components/responses/Problem", description: The content type is neither of the two. }
         "422": { $ref: "#/components/responses/Problem", description: "A row or a field is wrong or missing, or the time of issue is in the future." }
-        "503": { $ref: "#/components/responses/Problem", description: "The time of issue seems to be in the future, but the node has yet to compare its clock. It may still take the forecast. Post it again." }
+        "503": { $ref: "#/components/responses/Problem", description: "The node cannot tell yet whether the time of issue is right, since it has just started or has yet to compare its clock. It may still take the forecast. Post it again." }
   /v1/provisional-forecasts:
     post:
       operationId: postProvisionalForecast

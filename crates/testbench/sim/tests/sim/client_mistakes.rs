@@ -248,10 +248,40 @@ fn a_bus_that_restarts_just_before_a_false_time_keeps_no_other_from_reporting() 
 }
 
 #[test]
-#[should_panic(expected = "the right forecast is refused")]
-fn known_issue_a_bus_that_restarts_just_before_a_false_time_refuses_the_right_forecast() {
+fn a_bus_that_restarts_just_before_a_false_time_takes_the_right_forecast() {
     let (_, summary) = restart_just_before_a_false_time();
     assert!(verdicts(&summary.sessions)[2] == Applied, "the right forecast is refused");
+}
+
+/// The false time is this far `ahead_s` of session 3. The hosts are killed 7 s before that one.
+fn outage_before_a_false_time(ahead_s: i32, who: &str, for_s: u32) -> String {
+    all_ahead_once(300 + ahead_s)
+        + &script(&format!("session = 2; after_s = 293; for_s = {for_s}; who = {who}"), "'kill'")
+}
+
+#[test]
+fn a_host_that_is_back_just_before_or_after_a_false_time_takes_the_right_forecast() {
+    for (ahead_s, for_s) in [(1, 2), (15, 8), (15, 25)] {
+        let faults = outage_before_a_false_time(ahead_s, "{ machine = 1 }", for_s);
+        for options in [with_script(&faults), on_machines(5, &faults)] {
+            assert_eq!(endings(&sunny(12, 4, 4), &options)[2], Applied, "{faults}");
+        }
+    }
+}
+
+#[test]
+fn so_does_a_whole_tree_that_restarts_just_before_a_false_time() {
+    let faults = outage_before_a_false_time(10, "'all'", 2);
+    assert_eq!(endings(&sunny(12, 4, 4), &with_script(&faults))[2], Applied);
+}
+
+/// To every bus this looks just like a right session, and then an older forecast with a mistyped number.
+#[test]
+#[should_panic(expected = "the right forecast is not taken")]
+fn known_issue_a_whole_tree_that_restarts_misses_a_forecast_that_comes_at_a_false_time() {
+    let faults = outage_before_a_false_time(2, "'all'", 2);
+    let (_, summary) = unchecked(&sunny(12, 4, 4), &with_script(&faults));
+    assert!(verdicts(&summary.sessions)[2] == Applied, "the right forecast is not taken");
 }
 
 #[test]
