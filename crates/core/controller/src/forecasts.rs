@@ -201,6 +201,16 @@ impl Forecasts {
         self.unrecorded.retain(|&session| stays(session));
     }
 
+    /// Drops the provisional one that would stand in for a real one which is `refused`. Its rows are known to be outdated.
+    /// Returns whether there was one.
+    pub fn withdraw_for(&mut self, refused: &ForecastRecord) -> bool {
+        let before = self.records.len();
+        if refused.kind == ForecastKind::Real {
+            self.records.retain(|kept| !kept.stands_in_for(refused.forecast.session, refused.issued));
+        }
+        self.records.len() < before
+    }
+
     fn newest_real(&self) -> Option<&ForecastRecord> {
         self.iter().find(|kept| kept.kind == ForecastKind::Real)
     }

@@ -171,8 +171,8 @@ impl<T: Tap> Host<T> {
         if shard.is_displaced() {
             self.review_due = now.instant;
         }
-        if shard.may_act(now.instant) && bus.running.is_some() {
-            bus.give(&record, None, &self.settings, now, &mut self.tap)?;
+        let taken = if shard.may_act(now.instant) && bus.running.is_some() {
+            bus.give(&record, None, &self.settings, now, &mut self.tap)
         } else {
             let is_borne_out = self.failover.second_opinion().is_some_and(|ahead| ahead.is_zero());
             bus.check(
@@ -180,8 +180,12 @@ impl<T: Tap> Host<T> {
                 is_borne_out && shard.guard == Guard::Standbys,
                 self.failover.other_clock_behind(),
                 now,
-            )?;
+            )
+        };
+        if taken.is_err() && bus.held.withdraw_for(&record) {
+            bus.write_held(&mut self.disk, now.instant, out);
         }
+        taken?;
         // If no controller has it, whichever starts next must report it, even after newer ones have come.
         let has_holder =
             self.failover.holder(shard.home, now.instant).is_some_and(|host| host != self.number);

@@ -53,8 +53,14 @@ impl Controller {
     /// The controller does not save it. Its host keeps the [`Forecasts`](crate::Forecasts) that were not refused, and
     /// [gives them again](Self::on_held_forecast) after each boot.
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
-        if !self.is_misdated(&record, now) {
-            return self.take_forecast(now, now, record);
+        let taken =
+            self.check_order(&record, now).and_then(|()| self.take_forecast(now, now, record.clone()));
+        taken.inspect_err(|_| _ = self.forecasts.withdraw_for(&record))
+    }
+
+    fn check_order(&self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {
+        if !self.is_misdated(record, now) {
+            return Ok(());
         }
         let (given, current) = (record.forecast.session, self.session().number());
         // Only the neighbours know when a session from the disk has come, and they will tell if it is void.
@@ -117,6 +123,10 @@ impl Controller {
     ///
     /// The host's own clock may be ahead by any amount, so it vouches only for a forecast that it finds current.
     pub fn check_not_early(&self, record: &ForecastRecord, arrived: Instant) -> Result<(), ForecastError> {
+        // Refusing it would only leave the provisional rows in its place.
+        if self.is_provisional() && record.session() == self.iteration.session() {
+            return Ok(());
+        }
         let clock = self.tree_wide.clock();
         let Clocks { own, agreed, .. } = clock.read(arrived);
         if agreed.is_none() && record.session() <= self.session() {

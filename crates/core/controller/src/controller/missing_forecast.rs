@@ -4,6 +4,8 @@
 //! may have sent a *provisional* forecast for this very session, one period early. After [`WAIT`] the bus solves on that,
 //! with the prices and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
 //!
+//! A bus that has refused the real forecast knows better, and drops the provisional one.
+//!
 //! If the real forecast still comes, it replaces the provisional one at once. A vote that is on its way to the centre
 //! stays valid, so it is the committed vote that tells which of the two the setpoints rest on.
 

@@ -127,3 +127,12 @@ fn it_does_not_stand_in_for_a_real_one_with_another_time_of_issue() {
     feeder.run(60.0);
     assert_eq!(feeder.reporters(EventKind::Failed, 2).len(), BUSES);
 }
+
+#[test]
+fn it_does_not_stand_in_for_a_real_one_that_the_bus_has_refused() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    let early = wall_clock(feeder.now, 100.0);
+    feeder.give_issued(BUS, ForecastKind::Real, forecast(2), early).unwrap_err();
+    assert_fails_for_want_of_a_forecast(&mut feeder, 2);
+}

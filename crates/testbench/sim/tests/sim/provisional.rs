@@ -67,3 +67,18 @@ fn the_record_is_right_whenever_the_real_forecast_comes() {
         assert!(late_s < 30.0 || sessions[1].provisional == 12, "{late_s}");
     }
 }
+
+/// The bus wakes with its clocks 40 s behind, and has the forecast before it has heard any neighbour.
+#[test]
+fn a_bus_that_has_refused_the_real_forecast_does_not_solve_on_the_provisional_one() {
+    let at_leaf = |keys: &str, kind| crate::at_bus(39, &format!("session = 1; {keys}"), kind);
+    let woken = at_leaf("after_s = 259; for_s = 40", "'pause'")
+        + &at_leaf("after_s = 259; for_s = 40", "'clock_step', by_s = -40")
+        + &at_leaf("after_s = 259; for_s = 200", "'wall_clock', ahead_s = -40")
+        + &at_leaf("after_s = 250; for_s = 52", "'cut'");
+    for restart in [String::new(), at_leaf("after_s = 301; for_s = 1", "'kill'")] {
+        let sessions = checked(&case(), &with_script(&(woken.clone() + &restart)));
+        assert_eq!(provisional(&sessions), [0; 3], "{restart}");
+        assert_eq!(sessions[2].outcome, Applied);
+    }
+}
