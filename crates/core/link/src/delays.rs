@@ -149,6 +149,7 @@ impl Delays {
     }
 
     fn track_least(&mut self, lag: Stamp, now: Instant) {
+        let before = self.least_lag();
         if now >= self.span_ends {
             (self.least_lags, self.span_ends) = ([lag, self.least_lags[0]], now + SPAN);
         }
@@ -157,6 +158,8 @@ impl Delays {
             self.has_seen_jump |= self.round_trip_ms() < -NOTABLE_JUMP_MS;
             (self.least_lags, self.spell) = ([lag; 2], None);
         }
+        // The neighbour's clock may have stood still, and it may know of only part of that, or none. Ages are then too low.
+        self.has_seen_jump |= self.least_lag().ms_above(before) > NOTABLE_JUMP_MS;
     }
 
     /// Forgets the timings of an outage once it is over. They would otherwise inflate the variance for many sessions.
@@ -284,6 +287,21 @@ mod tests {
             delays.observe_one_way_delay(excess);
         }
         delays.one_way_delay().variance_s2 == 0.0
+    }
+
+    /// The neighbour's clock stands still for 25 s. It may then read a datagram that has waited for it for a moment.
+    #[test]
+    fn no_age_leaves_out_a_neighbours_pause_unless_a_jump_is_seen() {
+        let at = |second| Instant::default() + Duration::from_secs(second);
+        for noticed_ms in [0_u32, 500, 25_000] {
+            let mut delays = Delays::new(Stamp(0), Stamp(0), at(0));
+            let least_lag = Stamp(noticed_ms.wrapping_neg());
+            delays.hear(Report { least_lag, jitter_ms: 0, mean_excess_ms: 0 }, 1);
+            for second in 25..300 {
+                let age = delays.observe(Stamp::at(at(second - 25)), 1, at(second)) + delays.round_trip() / 2;
+                assert!(delays.has_seen_jump || age.as_secs() == 25, "{age:?} at {second} s, {noticed_ms}");
+            }
+        }
     }
 
     #[test]

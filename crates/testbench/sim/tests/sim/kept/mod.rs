@@ -90,12 +90,12 @@ fn known_issue_a_restarted_bus_whose_clock_is_ahead_logs_no_forecast_until_it_he
 }
 
 #[test]
-#[should_panic(expected = "solved on its provisional forecast, although the real one was not held up")]
-fn known_issue_a_centre_that_wakes_and_dies_makes_a_healthy_bus_miss_its_forecast() {
+fn a_centre_that_wakes_and_dies_makes_no_healthy_bus_miss_its_forecast() {
     let options =
         Options { period: Duration::from_secs(300), links: Profile::Bursty, seed: 24, ..Options::default() };
     let (case, options) = read("woken-then-killed", options);
-    checked(&case, &options);
+    let second = &checked(&case, &options)[1];
+    assert_eq!((second.outcome, second.provisional), (Verdict::Applied, 0));
 }
 
 /// In the second script the bus restarts while a bundle lacks a line, so the first tree that it sees is not the session's.
