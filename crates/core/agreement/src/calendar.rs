@@ -79,6 +79,11 @@ impl Calendar {
         self.booted.is_some_and(|booted| issued - booted < LONGEST_LEAD + CLOCK_ERROR)
     }
 
+    /// Whether a session that was known of at `start` cannot have been issued by then, unless the tree's time is behind.
+    pub fn is_before_issue(self, start: Start, issued: UnixTime) -> bool {
+        self.date(issued - (LONGEST_LEAD + CLOCK_ERROR)).is_some_and(|earliest| start < earliest)
+    }
+
     /// Whether it is known to have been after the boot.
     pub fn is_fresh(self, issued: UnixTime, now: Instant) -> bool {
         self.booted.is_some_and(|booted| booted <= issued) && self.is_credible(issued, now)

@@ -18,6 +18,7 @@
 //! an answer, it is never passed back to the side that it came from.
 
 use crate::Outcomes;
+use crate::timing::Start;
 use feederwide_model::{Fingerprint, Instant, Session, SessionId, UnixTime};
 use serde::{Deserialize, Serialize};
 
@@ -196,6 +197,8 @@ pub(crate) struct Past {
     pub oldest_boot: Option<UnixTime>,
     /// The tree as the bus sees it, if it has heard of every boot in that.
     pub surveyed: Option<Fingerprint>,
+    /// When this incarnation began.
+    pub booted_at: Start,
     /// Whether its disk had no vote to tell which tree it had been in.
     pub was_blank: bool,
     /// Before its first commit: the last tree that it or a former incarnation saw, unless its neighbours are of another.

@@ -317,6 +317,7 @@ impl<P: Payload> Agreement<P> {
         let answers_so_far = || RecoveryReply::relayed(self.votes.session(), replies);
         Past {
             watermark: self.watermark,
+            booted_at: self.booted_at,
             was_blank: self.was_blank,
             saved_view: self.saved_view(),
             is_revised: self.highest_revision(None) > 0,

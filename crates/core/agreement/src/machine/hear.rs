@@ -58,7 +58,9 @@ impl<P: Payload> Agreement<P> {
         self.dirty = true;
         let told = self.peers.iter_mut().map(|peer| &mut peer.start);
         let starts = told.chain([&mut self.own_start, &mut self.start]).flatten();
-        for start in starts.chain([&mut self.heard_at]).chain(self.open_sessions.starts_mut()) {
+        for start in
+            starts.chain([&mut self.heard_at, &mut self.booted_at]).chain(self.open_sessions.starts_mut())
+        {
             *start = start.plus_micros(leap.as_micros().try_into().unwrap_or(i64::MAX)).min(Start::at(now));
         }
     }

@@ -43,6 +43,7 @@ pub struct Agreement<P: Payload> {
     revision: u32,
     machine: Option<MachineId>,
     calendar: Calendar,
+    booted_at: Start,
     /// The newest session that the bus heard of before it first knew the tree's time.
     heard_undated: SessionId,
     /// Whether the disk had no vote, so that all it says of the trees that the bus has been in may be hearsay.
@@ -136,6 +137,7 @@ impl<P: Payload> Agreement<P> {
             revision: boot.revision,
             machine: None,
             calendar: Calendar::new(Clocks::default(), now),
+            booted_at: Start::at(now),
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
             watermark: None,

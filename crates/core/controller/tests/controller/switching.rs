@@ -537,6 +537,52 @@ fn a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed() {
     }
 }
 
+/// The clocks of the new tree go 100 s back before bus 2 is moved there and loses its disk. They may be put right soon.
+#[test]
+fn a_moved_bus_without_a_disk_fails_no_commit_although_its_new_trees_clocks_are_behind() {
+    for bits in 0..1 << 6 {
+        let case @ [has_forecast, is_own_behind, is_put_right, is_first, is_late, all_restart] =
+            std::array::from_fn(|bit| bits & 1 << bit != 0);
+        for given in [3..4, 4..6] {
+            let mut feeder = if is_first { two_trees_without_a_commit() } else { two_trees() };
+            let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+            feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+            feeder.offer(2, (0..3).chain(given.clone()));
+            feeder.run(if is_late { 70.0 } else { 2.0 });
+            assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
+            feeder.buses[if is_own_behind { 2 } else { 3 }..].iter_mut().for_each(|bus| bus.clock.1 = -100.0);
+            feeder.buses[2].disk.retain(|&slot, _| has_forecast && slot == Forecasts::SLOT);
+            switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+            (3..5).filter(|_| all_restart).for_each(|bus| feeder.restart(bus));
+            feeder.run(if is_put_right { 5.0 } else { 200.0 });
+            feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+            feeder.run(70.0);
+            feeder.named_trees = None;
+            assert!(feeder.commits(3));
+            feeder.run(70.0);
+            assert!(feeder.reported(2, EventKind::Failed, 2).is_none(), "{case:?} {given:?}");
+        }
+    }
+}
+
+/// The new tree has never had that forecast, and the client repeats it when its time has come again.
+#[test]
+#[should_panic(expected = "its old tree has applied that session")]
+fn known_issue_a_moved_bus_that_loses_its_disk_as_the_clocks_go_back_fails_a_repeated_forecast() {
+    let mut feeder = two_trees();
+    feeder.named_trees = Some(vec![feeder.status(2).tree.unwrap()]);
+    feeder.offer(2, 0..3);
+    feeder.run(70.0);
+    assert!(feeder.reported(2, EventKind::Apply, 2).is_some());
+    feeder.buses[2..].iter_mut().for_each(|bus| bus.clock.1 = -100.0);
+    feeder.buses[2].disk.clear();
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.run(35.0);
+    feeder.offer(2, [2]);
+    feeder.run(100.0);
+    assert!(feeder.reported(2, EventKind::Failed, 2).is_none(), "its old tree has applied that session");
+}
+
 #[test]
 fn neither_news_of_the_tree_nor_iterates_go_round_a_ring_for_ever() {
     let mut feeder = Feeder::after(1);
