@@ -30,7 +30,8 @@ A host with standbys now also knows how far its only other clock is *behind*. An
 **A regression.** Of two hosts with one clock behind, a forecast that came over 60 s late was then refused, and no bus reported it: sweep seeds 77000594, 77004189 and 77009835. For a while the sweep excused that, and no longer does.
 Time does not go back, so a bus now remembers the last time that two clocks agreed on, the client's among them, and carries it on with its monotonic clock. That stands against the earlier clock. So does the session that the tree is in.
 
-[What is left](#what-cannot-be-mended) takes a start of both hosts with different clocks. The refusal stays there, since the old bug shut out right forecasts and gave a solver false iterates, while this one loses the report of a session that could never commit.
+[What is left](#what-cannot-be-mended) takes a start of both hosts with different clocks. They then answer 503, and take the forecast as soon as two clocks agree that it had been issued, as in seed 83001679.
+The fix stays, since the old bug shut out right forecasts and gave a solver false iterates, while this one delays the report of a session that could never commit.
 
 **What failed.** An iterate that had waited in vain at first still counted as the neighbour's answer, and a bus without a disk then sent reset values, in 23 of 800 seeds.
 
@@ -62,7 +63,7 @@ as it does to a machine that has been paused. Both hosts read the same clocks an
 A clock that is seen to step tells no more, since it may have been put right. `known_issue_of_two_hosts_...` is the first run, and the test after it the second.
 
 **Two hosts that have started with different clocks, and a forecast that is dated between them.** In one run A is right, B is 200 s behind, and the forecast is 70 s late. In the other B is right, A is 200 s ahead, and the forecast is dated 130 s ahead.
-Clocks, disks and forecast are the same. The first session must be reported as failed. The second must leave no trace, since the client may post its number again with the right time, and have it committed. `known_issue_two_hosts_that_have_started_...` is the first run.
+Clocks, disks and forecast are the same. The first session must be reported as failed at once. The second must leave no trace, since the client may post its number again with the right time, and have it committed. `known_issue_two_hosts_that_have_started_...` is the first run.
 
 **A whole tree that has restarted, and a forecast that comes at the false time.** In one run session 2 was committed five minutes ago with a false time, which comes just now, and session 3 was issued 2 s before it.
 In the other session 2 is right and has just been committed, and the forecast is the one before it again, with a mistyped number. After the restart the disks, the clocks and the forecast are the same. The first should commit, and the second must not go back.

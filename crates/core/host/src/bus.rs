@@ -257,9 +257,10 @@ impl Bus {
                 *arrived = now.instant;
             }
             // To a clock that has gone ahead, one from the future looks old.
-            let is_current = record.is_current_at(controller.time(*arrived));
+            let is_issued = record.is_current_at(controller.time(*arrived))
+                || controller.is_surely_issued(record, *arrived);
             controller.check_not_early(record, *arrived).is_ok()
-                && ((is_current && !controller.is_misdated(record, now.instant))
+                && ((is_issued && !controller.is_misdated(record, now.instant))
                     || self.held.iter().any(|held| held == record))
         };
         for (record, arrived) in Vec::from_iter(self.early.extract_if(.., was_in_time)) {

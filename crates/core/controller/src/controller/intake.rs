@@ -138,11 +138,20 @@ impl Controller {
                 clock.earliest(arrived.max(self.voting.agreement.heard_at())).unwrap_or(earliest);
             let is_settled =
                 record.session() <= self.session() || self.session().issued() - when_heard > HORIZON;
-            return record.check_between(if is_settled { agreed } else { earliest }, agreed);
+            record.check_not_early(agreed)?;
+            let checked = record.check_between(if is_settled { agreed } else { earliest }, agreed);
+            // Until some other clock has agreed with either of the two, it is one's word against the other's.
+            return checked
+                .map_err(|why| if clock.borne_out(arrived).is_some() { why } else { why.by_lone_clock() });
         }
         record.check_not_early(self.time(arrived)).map_err(ForecastError::by_lone_clock)?;
         let is_past = clock.former(arrived).is_some_and(|time| record.check_not_early(time).is_ok());
         if is_past || record.is_current_at(own) { Ok(()) } else { Err(ForecastError::Undated) }
+    }
+
+    /// Whether two clocks have agreed that a forecast had been issued when it `arrived`.
+    pub fn is_surely_issued(&self, record: &ForecastRecord, arrived: Instant) -> bool {
+        self.tree_wide.clock().borne_out(arrived).is_some_and(|time| record.check_not_early(time).is_ok())
     }
 
     /// The tree's time, or the best guess while that is not known.

@@ -313,6 +313,11 @@ impl TreeClock {
         Some(least?.reading(now))
     }
 
+    /// The time by which two clocks last agreed, if any have.
+    pub fn borne_out(&self, now: Instant) -> Option<UnixTime> {
+        Some(self.borne_out?.reading(now))
+    }
+
     /// The tree's time as it was last known. It is behind if the monotonic clock has stood still since.
     pub fn former(&self, now: Instant) -> Option<UnixTime> {
         Some(self.former?.reading(now))

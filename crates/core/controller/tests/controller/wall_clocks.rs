@@ -125,9 +125,12 @@ fn the_later_of_two_clocks_vouches_for_no_forecast_that_it_finds_old() {
     for bus in 0..BUSES {
         let refusal =
             feeder.give_issued(bus, ForecastKind::Real, forecast(14), wall_clock(feeder.now, 3600.0));
-        assert!(matches!(refusal, Err(ForecastError::FromTheFuture(_))));
+        assert!(matches!(refusal, Err(ForecastError::SeemsEarly(_))));
     }
     feeder.offer(2, 0..BUSES);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+    feeder.run(4000.0);
+    assert!((0..BUSES).all(|bus| feeder.status(bus).session == Session(2)));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::{at_bus, endings, events, on_machines, passed, script, sunny, uncheck
 use feederwide_model::Session;
 use feederwide_record::{Kind, Record};
 use feederwide_sim::Verdict::{Applied, Failed, Withheld};
-use feederwide_sim::{Options, Summary, Verdict};
+use feederwide_sim::{Options, Summary};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -139,28 +139,34 @@ fn of_two_hosts_one_clock_that_is_behind_gets_no_late_forecast_committed() {
 }
 
 /// One clock of two is behind from session 1 on, and `session` comes 70 s late. Both hosts may restart at `restart_s`.
-fn late_among_two_clocks(behind_s: u32, session: usize, restart_s: Option<u32>) -> Verdict {
+/// Returns how long after its issue both have reported it as failed.
+fn late_among_two_clocks(behind_s: u32, session: u32, restart_s: Option<u32>) -> f64 {
     let behind = format!("'wall_clock', ahead_s = -{behind_s}");
     let mut faults = at_bus(0, "session = 1; after_s = 5; for_s = 1000", &behind)
         + &script(&format!("session = {session}; for_s = 70; who = 'all'"), "'forecast', delivery = 'late'");
     if let Some(after_s) = restart_s {
         faults += &script(&format!("session = 1; after_s = {after_s}; for_s = 1; who = 'all'"), "'kill'");
     }
-    unchecked(&sunny(2, 1, 4), &with_script(&faults)).1.sessions[session - 1].outcome
+    let record = passed(&sunny(2, 1, 5), &with_script(&faults)).record;
+    let reports =
+        Vec::from_iter(events(&record, Kind::Failed).filter(|row| row.session == Some(Session(session))));
+    assert_eq!(reports.len(), 2, "it was refused, and not reported");
+    reports[1].time_s - 300.0 * f64::from(session - 1)
 }
 
 #[test]
 fn of_two_hosts_one_clock_that_is_behind_leaves_no_late_forecast_unreported() {
-    assert_eq!(late_among_two_clocks(200, 1, None), Failed, "both clocks had agreed");
-    assert_eq!(late_among_two_clocks(200, 3, Some(100)), Failed, "the client's has agreed with the later");
-    assert_eq!(late_among_two_clocks(2000, 3, Some(400)), Failed, "the earlier is before the last session");
+    assert!(late_among_two_clocks(200, 1, None) < 71.0, "both clocks had agreed");
+    assert!(late_among_two_clocks(200, 3, Some(100)) < 71.0, "the client's has agreed with the later");
+    assert!(late_among_two_clocks(2000, 3, Some(400)) < 71.0, "the earlier is before the last session");
+    assert!(late_among_two_clocks(200, 3, Some(400)) < 301.0, "the next forecast agrees with the later");
 }
 
 /// To both hosts this looks just like a forecast from the future, and a clock that is further ahead still.
 #[test]
-#[should_panic(expected = "it was refused, and not reported")]
-fn known_issue_two_hosts_that_have_started_with_different_clocks_refuse_a_late_forecast() {
-    assert!(late_among_two_clocks(200, 3, Some(400)) == Failed, "it was refused, and not reported");
+#[should_panic(expected = "the report waits")]
+fn known_issue_two_hosts_that_have_started_with_different_clocks_put_off_a_late_forecast() {
+    assert!(late_among_two_clocks(200, 3, Some(400)) < 71.0, "the report waits");
 }
 
 #[test]
