@@ -19,3 +19,7 @@ Of 3,750 sessions in 750 sweep seeds, 2,165 were applied in time both before and
 
 It still rests on the clocks: a host whose time goes back to before the issue as it restarts sees just what a new fleet sees before its first forecast. For an uncorrected error, that takes a commit, the loss of every disk and a boot within seconds of the issue.
 Test: `restarts::a_tree_that_loses_every_disk_commits_a_session_once_...`. The controller's `wall_clocks::known_issue_a_tree_that_loses_every_disk_as_its_clocks_go_back...` shows what is left.
+
+That argument did not cover clocks that are behind at the start, and are put right before the forecast is repeated. The boots kept their early stamps, and the session was committed again.
+Now a bus moves all stamps forward by as much as both its own clock and the tree's time have gone forward since. A monotonic clock that has stood still looks the same, so such a bus counts as having booted that much later.
+Test: `wall_clocks::a_tree_that_loses_every_disk_commits_no_session_again_...`.

@@ -1,8 +1,10 @@
 //! The time of day, which answers two questions about a forecast: how old it is, and whether it is older than a boot.
 //!
 //! The second is answered by comparing two *stamps*: the forecast's time of issue, and the boot's time by the tree's
-//! clocks. Neither changes afterwards, so a monotonic clock that stands still or jumps cannot reverse their order, as it
-//! could that of an age and an uptime. No bus votes before the time of issue, so every boot after a vote is the later stamp.
+//! clocks. A monotonic clock that jumps cannot make the boot the earlier, as it could with an age and an uptime.
+//! No bus votes before the time of issue, so every boot after a vote is the later stamp.
+//!
+//! If the clocks are set forward later, they may have been behind when the boots were stamped. The stamps then move with them.
 
 use crate::timing::Start;
 use feederwide_model::tolerance::DEADLINE;
@@ -35,12 +37,22 @@ pub(crate) struct Calendar {
     agreed: Option<Start>,
     pub has_majority: bool,
     pub booted: Option<UnixTime>,
+    /// How far both the host's clock and the tree's time have gone forward since the boot was stamped.
+    set_forward_us: i64,
 }
 
 impl Calendar {
-    pub fn new(Clocks { own, agreed, has_majority, booted }: Clocks, now: Instant) -> Self {
+    pub fn new(Clocks { own, agreed, has_majority, booted }: Clocks, booted_at: Start, now: Instant) -> Self {
         let zero = |reading: UnixTime| Start::at(now).plus_micros(reading.as_micros().saturating_neg());
-        Self { own: zero(own), agreed: agreed.map(zero), has_majority, booted }
+        let boot_by_now = own.min(agreed.unwrap_or(own)) - booted_at.age(now);
+        let set_forward = booted.map(|stamp| boot_by_now - stamp).filter(|&span| span > CLOCK_ERROR);
+        let set_forward_us = set_forward.map_or(0, |span| span.as_micros().try_into().unwrap_or(i64::MAX));
+        Self { own: zero(own), agreed: agreed.map(zero), has_majority, booted, set_forward_us }
+    }
+
+    /// The latest that a boot with this `stamp` can have been.
+    pub fn restamp(self, stamp: UnixTime) -> UnixTime {
+        UnixTime::from_micros(stamp.as_micros().saturating_add(self.set_forward_us))
     }
 
     pub fn is_agreed(self) -> bool {
@@ -86,6 +98,6 @@ impl Calendar {
 
     /// Whether it is known to have been after the boot.
     pub fn is_fresh(self, issued: UnixTime, now: Instant) -> bool {
-        self.booted.is_some_and(|booted| booted <= issued) && self.is_credible(issued, now)
+        self.booted.is_some_and(|booted| self.restamp(booted) <= issued) && self.is_credible(issued, now)
     }
 }

@@ -327,7 +327,7 @@ impl<P: Payload> Agreement<P> {
             version: self.version,
             sole: self.sole,
             answers: self.watermark.map_or_else(answers_so_far, |watermark| watermark.reply(SessionId(0))),
-            oldest_boot: self.boots(None).flatten().min(),
+            oldest_boot: self.boots(None).flatten().min().map(|stamp| self.calendar.restamp(stamp)),
             surveyed: self.view().filter(|_| self.boots(None).all(|boot| boot.is_some())),
         }
     }

@@ -41,7 +41,7 @@ impl<P: Payload> Agreement<P> {
 
     /// Gives the time of day: before the first poll, and whenever it has changed other than by passing.
     pub fn set_clocks(&mut self, now: Instant, clocks: Clocks) {
-        let before = std::mem::replace(&mut self.calendar, Calendar::new(clocks, now));
+        let before = std::mem::replace(&mut self.calendar, Calendar::new(clocks, self.booted_at, now));
         self.dirty |= before != self.calendar;
         if before.booted.is_none() {
             self.heard_undated = self.session;

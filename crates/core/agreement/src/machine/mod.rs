@@ -136,7 +136,7 @@ impl<P: Payload> Agreement<P> {
             view: boot.site,
             revision: boot.revision,
             machine: None,
-            calendar: Calendar::new(Clocks::default(), now),
+            calendar: Calendar::new(Clocks::default(), Start::at(now), now),
             booted_at: Start::at(now),
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),

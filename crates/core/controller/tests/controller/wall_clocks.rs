@@ -85,6 +85,29 @@ fn known_issue_a_tree_that_loses_every_disk_as_its_clocks_go_back_commits_a_sess
     }
 }
 
+/// As on machines that have no clock of their own, and are given the time soon after their start.
+#[test]
+fn a_tree_that_loses_every_disk_commits_no_session_again_once_its_clocks_are_put_right() {
+    for behind_s in [8.0, 3e7] {
+        let mut feeder = Feeder::after(0);
+        assert!(feeder.commits(1));
+        for bus in 0..BUSES {
+            feeder.buses[bus].clock.1 = -behind_s;
+            feeder.buses[bus].events.clear();
+            feeder.restart_with_empty_disk(bus);
+        }
+        feeder.run(5.0);
+        feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+        feeder.run(1.0);
+        feeder.run_session(1, 70.0);
+        for kind in [EventKind::Converged, EventKind::Failed] {
+            assert_eq!(feeder.reporters(kind, 1), [], "{behind_s}: {kind:?}");
+        }
+        assert_eq!(feeder.reporters(EventKind::InDoubt, 1).len(), BUSES);
+        assert!(feeder.commits(2));
+    }
+}
+
 #[test]
 fn a_forecast_from_the_future_is_refused_even_just_after_a_boot_and_is_not_taken_when_its_time_comes() {
     for (number, restarted) in [(2, 0..0), (2, 5..6), (14, 0..BUSES)] {
