@@ -115,6 +115,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             released,
             side_released,
             newest_commit,
+            peak,
             ..
         } = self.recovery_reply.unwrap_or_default();
         let decided = self.verdict.map(|verdict| match verdict {
@@ -131,6 +132,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             released,
             side_released.0,
             newest_commit.0,
+            peak.0,
         ]
         .into_iter()
         .chain([unknown_up_to, watermark, decided].into_iter().flatten())

@@ -47,6 +47,8 @@ pub struct RecoveryReply {
     /// The newest commit that the sender has or has been told of, its tree and its revision. The commit itself may come later
     /// or never, since a bus whose disk is from before that tree takes it only if it sees that tree once it has caught up.
     pub newest_commit: (SessionId, Fingerprint, u32),
+    /// A commit, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
+    pub peak: (SessionId, u32),
 }
 
 impl RecoveryReply {

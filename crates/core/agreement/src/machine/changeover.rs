@@ -14,6 +14,7 @@ impl<P: Payload> Agreement<P> {
         if self.is_unsupplied {
             self.switch.abandon(out);
         }
+        self.peak = self.peak.max((self.outcomes.committed(), self.highest_revision(None)));
         if !self.is_caught_up() || self.saved_commit != self.outcomes.commit {
             return;
         }
@@ -63,6 +64,12 @@ impl<P: Payload> Agreement<P> {
         self.commit_record.is_before(self.revision) || (has_other_footing && !is_outdated)
     }
 
+    /// Whether a bundle has been put back since the newest commit. Buses may then have been away, and no site shows it.
+    fn is_put_back(&self) -> bool {
+        let highest = self.highest_revision(None);
+        self.outcomes.commit.is_some_and(|commit| self.peak > (commit.session, commit.revision.max(highest)))
+    }
+
     /// Whether a former incarnation may have applied this commit, or a later one.
     fn may_have_acted_on(&self, commit: Commit) -> bool {
         commit.session <= self.switch.doubted().max(self.forgettable())
@@ -80,12 +87,10 @@ impl<P: Payload> Agreement<P> {
             if self.commit_record.tree == self.version { self.outcomes } else { self.outcomes.only_commit() };
         let is_newest = watermark.hides_no_commit(&known)
             || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
-        // Another version of the tree may have made one, though, before this version came back. A later revision may have
-        // lacked the survivor, so that its not having voted proves nothing.
-        let (newest, _, revision) = self.foretold;
-        let is_revised = known.commit.is_some_and(|commit| revision > commit.revision);
-        let is_overtaken = newest > known.committed()
-            && watermark.may_have_voted_in(if is_revised { known.committed() } else { newest });
+        // Another version of the tree may have made one, though, before this version came back. It may have lacked the
+        // survivor, so that its not having voted proves nothing.
+        let is_overtaken = (self.foretold.0 > known.committed() || self.is_put_back())
+            && watermark.may_have_voted_in(known.committed());
         // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old bundles can
         // take a revision back, and must not stop the commits that follow.
         let joined = watermark.joined.min(self.highest_revision(None));

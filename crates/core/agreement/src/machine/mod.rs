@@ -87,6 +87,8 @@ pub struct Agreement<P: Payload> {
     switch: Switch,
     /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
     foretold: (SessionId, Fingerprint, u32),
+    /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
+    peak: (SessionId, u32),
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,
@@ -161,6 +163,7 @@ impl<P: Payload> Agreement<P> {
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
             foretold: Default::default(),
+            peak: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,
             commit_record,

@@ -154,7 +154,7 @@ impl<P: Payload> Agreement<P> {
         let newest_commit = self.foretold.max(own.unwrap_or_default());
         let reply = self.reply_on_votes(port);
         let joined = reply.joined.max(self.revision);
-        RecoveryReply { released, side_released, newest_commit, joined, ..reply }
+        RecoveryReply { released, side_released, newest_commit, peak: self.peak, joined, ..reply }
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

@@ -150,20 +150,30 @@ fn known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints()
 
 /// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.
 /// Their own tree has had only session 1. Returns what the devices hold, from bus 1 on.
-/// If it `is_back_first`, the branch gets those disks only after its return.
-fn held_after_a_return(disks: &[&str], is_back_first: bool) -> Vec<Option<u32>> {
+/// If it `is_back_first`, the branch gets those disks only after its return. If that `is_restored`, it is made by putting
+/// every bundle back, and not by a change.
+fn held_after_a_return(disks: &[&str], is_back_first: bool, is_restored: bool) -> Vec<Option<u32>> {
     let (moved, before_5) = (2..2 + disks.len(), if disks.len() == 2 { &[4][..] } else { &[] });
     let mut feeder = split_before(moved.end);
     assert!(feeder.commits(1));
     let old = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    let bundles = [1, 2, 5].map(|bus| (bus, feeder.buses[bus].config.clone()));
     switch(&mut feeder, &[(1, &[0]), (2, &[5, 3]), (5, &[before_5, &[2]].concat())]);
     feeder.run(1.0);
     feeder.offer(2, 2..BUSES);
     feeder.run(70.0);
     assert_eq!(feeder.reporters(EventKind::Apply, 2), [2, 3, 4, 5]);
-    let back = [(1, &[0, 2][..]), (2, &[1, 3]), (5, before_5)];
+    let move_back = |feeder: &mut Feeder| {
+        if !is_restored {
+            return switch(feeder, &[(1, &[0, 2]), (2, &[1, 3]), (5, before_5)]);
+        }
+        for (bus, config) in bundles.clone() {
+            feeder.buses[bus].config = config;
+            feeder.restart(bus);
+        }
+    };
     if is_back_first {
-        switch(&mut feeder, &back);
+        move_back(&mut feeder);
         feeder.run(5.0);
     }
     for (bus, &kind) in moved.clone().zip(disks) {
@@ -176,7 +186,7 @@ fn held_after_a_return(disks: &[&str], is_back_first: bool) -> Vec<Option<u32>> 
         feeder.restart(bus);
     }
     if !is_back_first {
-        switch(&mut feeder, &back);
+        move_back(&mut feeder);
     }
     feeder.run(70.0);
     let held = Vec::from_iter(feeder.buses[1..moved.end].iter().map(|bus| {
@@ -197,20 +207,29 @@ fn assert_one_session(held: &[Option<u32>], disks: &[&str]) {
 fn a_bus_that_comes_back_from_another_tree_gives_up_that_trees_session_whatever_its_disk() {
     let kinds = ["sound", "old", "empty"];
     for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| [one, other])) {
-        let held = held_after_a_return(&disks, false);
+        let held = held_after_a_return(&disks, false, false);
         assert_ne!(held[1], Some(2), "{disks:?}");
         assert_one_session(&held, &disks);
     }
 }
 
-#[test]
-fn a_branch_that_comes_back_from_another_tree_holds_one_session_whatever_its_disks() {
+fn assert_one_session_after_any_return(is_restored: bool) {
     for mix in 0..4 * 4 * 4 {
         let disks = [mix / 16, mix / 4 % 4, mix % 4].map(|kind| ["running", "sound", "old", "empty"][kind]);
         for is_back_first in [false, true] {
-            assert_one_session(&held_after_a_return(&disks, is_back_first), &disks);
+            assert_one_session(&held_after_a_return(&disks, is_back_first, is_restored), &disks);
         }
     }
+}
+
+#[test]
+fn a_branch_that_comes_back_from_another_tree_holds_one_session_whatever_its_disks() {
+    assert_one_session_after_any_return(false);
+}
+
+#[test]
+fn so_does_a_branch_that_comes_back_because_every_bundle_is_restored() {
+    assert_one_session_after_any_return(true);
 }
 
 #[test]
@@ -319,28 +338,33 @@ fn old_disks_apply_nothing_over_a_commit_that_a_survivor_had_no_part_in() {
 
 /// The same, but session 2 is committed with bus 4's bundle from before bus 5 was joined, so its revision is the lower.
 #[test]
-#[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_old_disks_apply_their_commit_over_one_that_was_made_with_older_bundles() {
-    let mut feeder = Feeder::after(0);
-    switch(&mut feeder, &[(4, &[3, 5]), (5, &[4])]);
-    feeder.run(2.0);
-    feeder.run_session(1, 70.0);
-    let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
-    rewire(&mut feeder, (4, &[3]));
-    feeder.buses[4].config.revision = 0;
-    feeder.restart(4);
-    let sites = feeder.buses[..5].iter().map(|bus| Fingerprint::of(&bus.config.site));
-    feeder.named_trees = Some(Vec::from_iter(sites.reduce(Fingerprint::plus)));
-    feeder.run(2.0);
-    feeder.run_session(2, 70.0);
-    assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2, 3, 4]);
-    for (bus, (config, disk)) in old.into_iter().enumerate().take(5).skip(1) {
-        (feeder.buses[bus].config, feeder.buses[bus].disk) = (config, disk);
-        feeder.restart(bus);
+fn old_disks_apply_nothing_over_a_commit_that_was_made_with_older_bundles() {
+    // Below the revision of session 1, and equal to it.
+    for revision in [0, 2] {
+        let mut feeder = Feeder::after(0);
+        switch(&mut feeder, &[(4, &[3, 5]), (5, &[4])]);
+        feeder.run(2.0);
+        feeder.run_session(1, 70.0);
+        let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
+        rewire(&mut feeder, (4, &[3]));
+        feeder.buses[4].config.revision = revision;
+        feeder.restart(4);
+        let sites = feeder.buses[..5].iter().map(|bus| Fingerprint::of(&bus.config.site));
+        feeder.named_trees = Some(Vec::from_iter(sites.reduce(Fingerprint::plus)));
+        feeder.run(2.0);
+        feeder.run_session(2, 70.0);
+        assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2, 3, 4]);
+        for (bus, (config, disk)) in old.into_iter().enumerate().take(5).skip(1) {
+            (feeder.buses[bus].config, feeder.buses[bus].disk) = (config, disk);
+            feeder.restart(bus);
+        }
+        feeder.run(70.0);
+        let held = Vec::from_iter(feeder.buses[..5].iter().map(|bus| bus.following.map(|session| session.0)));
+        assert_one_session(&held, &["sound", "old", "old", "old", "old"]);
+        assert_eq!(held, [Some(2); 5]);
+        feeder.named_trees = None;
+        assert!(feeder.commits(3));
     }
-    feeder.run(70.0);
-    let held = Vec::from_iter(feeder.buses[..5].iter().map(|bus| bus.following.map(|session| session.0)));
-    assert_one_session(&held, &["sound", "old", "old", "old", "old"]);
 }
 
 /// Every order of the three restarts, at every tick of a session, with several gaps between them.
