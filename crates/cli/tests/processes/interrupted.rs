@@ -62,17 +62,21 @@ fn keys(files: &Files) -> BTreeSet<&str> {
 }
 
 /// With each secret that is new since `before` replaced by the order of its first appearance, so that runs can be compared.
-/// So is each time at which a bus lost a device, if it lies within the run that `began_s`. Any other time stays as it is.
+/// So is each time at which a bus lost a device or was revised, if it lies within the run that `began_s`. Any other time stays as it is.
 fn outline(files: &Files, before: &Files, began_s: f64) -> Files {
-    let (run_s, mut times) = (began_s - 1e-6..=unix_s() + 1e-6, Vec::new());
+    let (run_s, mut times) = (began_s - 1e-3..=unix_s() + 1e-6, Vec::new());
     let mut without_times = |mut text: String| {
         let part: Value = serde_json::from_str(&text).unwrap_or_default();
-        for at in part["shrunk_at"].as_object().into_iter().flat_map(|buses| buses.values()) {
-            let micros = at["micros"].as_i64().unwrap();
-            if run_s.contains(&(micros as f64 / 1e6)) {
-                times.extend((!times.contains(&micros)).then_some(micros));
-                let name = format!("time {:?}", times.iter().position(|&known| known == micros));
-                text = text.replace(&micros.to_string(), &name);
+        let values =
+            |map: &Value| Vec::from_iter(map.as_object().into_iter().flatten().map(|(_, at)| at.clone()));
+        let shrunk_at = values(&part["shrunk_at"]).into_iter().map(|at| (at["micros"].clone(), 1e6));
+        let revisions = [&part["revisions"], &part["failover"]["revisions"]].into_iter().flat_map(values);
+        for (at, per_s) in shrunk_at.chain(revisions.map(|at| (at, 1e3))) {
+            let at = at.as_i64().unwrap();
+            if run_s.contains(&(at as f64 / per_s)) {
+                times.extend((!times.contains(&at)).then_some(at));
+                let name = format!("time {:?}", times.iter().position(|&known| known == at));
+                text = text.replace(&at.to_string(), &name);
             }
         }
         text

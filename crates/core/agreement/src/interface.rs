@@ -25,8 +25,8 @@ pub struct Boot<P: Payload> {
     pub site: Fingerprint,
     /// What its votes are proved for: the site, and whatever else must stay the same for them to be applied.
     pub footing: Fingerprint,
-    /// The last change of the network that altered its site, or 0. A fleet's changes are counted from 1.
-    pub revision: u32,
+    /// The last change of the network that altered its site, or 0. Each change has a higher number than all before it.
+    pub revision: u64,
     /// The bus at the other end of each port.
     pub neighbours: Vec<BusId>,
     /// Those of them that are in this bus's shard.

@@ -49,7 +49,7 @@ pub struct Versions {
     /// Likewise: the bus on that side's longest path whose height is the greatest power of two. It shows up rings.
     pub landmark: BusId,
     /// Likewise: the highest [revision](crate::Boot::revision) on that side.
-    pub revision: u32,
+    pub revision: u64,
     /// Likewise, once every bus on that side has stamped its boot: the earliest stamp that the sender has had from there.
     pub oldest_boot: Option<UnixTime>,
     /// Of the tree that the offered vote is for, and whose failures and closed sessions the outcomes tell of.

@@ -18,7 +18,7 @@ pub struct Commit {
     /// For how many seconds from the session's time of issue no bus votes in a newer one.
     pub lull_s: Option<u8>,
     /// The highest [revision](crate::Boot::revision) in the tree. It tells a bus without its vote whether it has been rewired since.
-    pub revision: u32,
+    pub revision: u64,
 }
 
 /// An upper bound on the distance from the optimum, in millionths of the cost scale.

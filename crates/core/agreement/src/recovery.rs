@@ -29,7 +29,7 @@ pub struct RecoveryReply {
     pub voted: SessionId,
     /// The highest [revision](crate::Boot::revision) on the way that `voted` has come. Before that change, the asking bus may
     /// have been in another tree than the survivor, and applied sessions that it knows nothing of.
-    pub joined: u32,
+    pub joined: u64,
     /// The newest in which it knows of a vote.
     pub seen_vote: SessionId,
     /// The newest session whose fate the survivor cannot know. With no survivor, `voted` is only what the disks say.
@@ -46,9 +46,9 @@ pub struct RecoveryReply {
     pub side_released: (SessionId, Fingerprint),
     /// The newest commit that the sender has or has been told of, its tree and its revision. The commit itself may come later
     /// or never, since a bus whose disk is from before that tree takes it only if it sees that tree once it has caught up.
-    pub newest_commit: (SessionId, Fingerprint, u32),
+    pub newest_commit: (SessionId, Fingerprint, u64),
     /// A commit, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
-    pub peak: (SessionId, u32),
+    pub peak: (SessionId, u64),
 }
 
 impl RecoveryReply {
@@ -88,7 +88,7 @@ pub(crate) struct Watermark {
     /// The newest session in which, by the answers, a former incarnation's vote may count.
     voted: SessionId,
     /// See [`RecoveryReply::joined`].
-    pub joined: u32,
+    pub joined: u64,
     seen_vote: SessionId,
     forgettable: SessionId,
     /// See [`RecoveryReply::border`].

@@ -46,7 +46,7 @@ pub struct CommitRecord<S, V, O> {
     /// The newest session that this bus and its neighbours have made way for. It is saved before the devices get it.
     pub applied: SessionId,
     /// The [revision](crate::Boot::revision) of its site at the time.
-    pub revision: u32,
+    pub revision: u64,
     /// The newest that it has applied, and whose lull it has seen the end of.
     pub past_lull: SessionId,
     /// The newest failure that this bus has reported.
@@ -56,7 +56,7 @@ pub struct CommitRecord<S, V, O> {
 impl<S, V, O> CommitRecord<S, V, O> {
     /// Whether a site of this `revision` has been altered since the bus last made way for the newest commit. It may look as it
     /// did then, and yet have been in another tree meanwhile.
-    pub(crate) fn is_before(&self, revision: u32) -> bool {
+    pub(crate) fn is_before(&self, revision: u64) -> bool {
         revision > self.revision.max(self.commit.map_or(0, |commit| commit.revision))
     }
 }

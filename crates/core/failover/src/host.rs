@@ -30,14 +30,14 @@ pub struct Config {
     pub groups: Vec<Group>,
     /// The key that it shares with each other member of those groups.
     pub keys: BTreeMap<HostId, LinkKeys>,
-    /// How often each shard that it can run has been changed. One that is missing never has.
-    pub revisions: BTreeMap<HostId, u32>,
+    /// The last change of each shard that it can run. One that is missing has had none.
+    pub revisions: BTreeMap<HostId, u64>,
     /// What the path to another host can carry, if that is limited.
     pub rate_bit_s: Option<u64>,
 }
 
 impl Config {
-    fn revision(&self, shard: HostId) -> u32 {
+    fn revision(&self, shard: HostId) -> u64 {
         self.revisions.get(&shard).copied().unwrap_or_default()
     }
 }

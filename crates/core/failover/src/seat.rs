@@ -22,7 +22,7 @@ pub(crate) struct Seat {
     pub member: Member,
     pub running: Option<Running>,
     pub inbox: Inbox,
-    pub revision: u32,
+    pub revision: u64,
     revised_at: Instant,
     /// The stage of the claim at the last poll.
     told: Option<Stage>,
@@ -42,7 +42,7 @@ pub(crate) struct Running {
 }
 
 impl Seat {
-    pub fn new(member: Member, revision: u32, now: Instant) -> Self {
+    pub fn new(member: Member, revision: u64, now: Instant) -> Self {
         Self {
             member,
             running: None,
@@ -61,7 +61,7 @@ impl Seat {
         old == group || (old.home == group.home && old.has_standbys() && group.has_standbys())
     }
 
-    pub fn regrouped(mut self, group: Group, revision: u32, now: Instant) -> Self {
+    pub fn regrouped(mut self, group: Group, revision: u64, now: Instant) -> Self {
         self.member.regroup(group, now);
         if revision == self.revision {
             return self;

@@ -37,7 +37,7 @@ pub(crate) struct HostState {
     pub is_ready: bool,
     pub has_working_disk: bool,
     /// In its bundle, of each shard that the receiver can run too.
-    pub revisions: BTreeMap<HostId, u32>,
+    pub revisions: BTreeMap<HostId, u64>,
 }
 
 impl HostState {
@@ -51,7 +51,7 @@ impl HostState {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Fitness {
     pub has_working_disk: bool,
-    pub revision: u32,
+    pub revision: u64,
 }
 
 /// What a datagram holds.

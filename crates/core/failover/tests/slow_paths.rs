@@ -25,7 +25,7 @@ struct Fleet {
     rng: ChaCha8Rng,
 }
 
-fn config(host: HostId, count: u32, revision_of_shard_0: u32) -> Config {
+fn config(host: HostId, count: u32, revision_of_shard_0: u64) -> Config {
     let ids = Vec::from_iter((0..count).map(HostId));
     let keys = LinkKeys { current: Key([7; 32]), also_accepted: None };
     let keys = ids.iter().filter(|&&other| other != host).map(|&other| (other, keys)).collect();
@@ -39,7 +39,7 @@ impl Fleet {
         let now = Instant::default();
         let boot = |host: HostId| {
             let mut failover = Failover::boot(host, [host.0 as u8; 32], Epoch(1), now);
-            failover.configure(&config(host, count, u32::from(Some(host) != stale)), now);
+            failover.configure(&config(host, count, u64::from(Some(host) != stale)), now);
             Some(failover)
         };
         let (hosts, rng) = ((0..count).map(HostId).map(boot).collect(), ChaCha8Rng::seed_from_u64(1));

@@ -45,7 +45,7 @@ pub struct BusConfig {
     /// The bus.
     pub site: Site,
     /// The last change of the network that altered that, or 0.
-    pub revision: u32,
+    pub revision: u64,
     /// One for each port.
     pub keys: Vec<LinkKeys>,
     /// The host that it was provisioned on, which names its shard.

@@ -54,14 +54,16 @@ impl Share {
 impl Division<'_> {
     /// The shares that follow the `old` ones.
     pub(crate) fn shares(&self, old: &Shares) -> Shares {
-        let revisions = Vec::from_iter((0..self.groups.len()).map(|home| self.next_revision(old, home)));
+        let this = next_revision(old);
+        let revisions =
+            Vec::from_iter((0..self.groups.len()).map(|home| self.shard_revision(old, home, this)));
         let fleet = old.values().next().map_or_else(rand::random, |share| share.part.fleet);
         let shrunk_at = self.shrunk_at(old);
         let caps = old.values().fold(self.former_caps.clone(), |caps, share| caps.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &caps))).collect();
-        let site_revisions = site_revisions(old, self.case.sites());
+        let site_revisions = site_revisions(old, self.case.sites(), this);
         let mut fleet_keys = FleetKeys::kept_from(old);
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
@@ -127,24 +129,32 @@ impl Division<'_> {
         old.values().flat_map(|share| &share.part.sites).filter(has_shrunk).map(|site| site.bus)
     }
 
-    /// The revision that the home of a shard has for it now, or the next if any of the shard's buses differs.
-    fn next_revision(&self, old: &Shares, home: usize) -> u32 {
+    /// The revision that the home of a shard has for it now, or `this` one if any of the shard's buses differs.
+    fn shard_revision(&self, old: &Shares, home: usize, this: u64) -> u64 {
         let Some(Share { part, .. }) = old.get(&HostId(home as u32)) else { return 0 };
         let revision = part.failover.as_ref().and_then(|plan| plan.revisions.get(&plan.host).copied());
         let (before, now) = (part.home_buses().len(), &self.buses_of[home]);
         let known = BTreeMap::from_iter(part.sites.iter().map(|site| (site.bus, site)));
         let is_known = |site: &Site| known.get(&site.bus) == Some(&site);
         let is_same = before == now.len() && now.iter().all(|&bus| is_known(&self.case.sites()[bus]));
-        revision.unwrap_or(0) + u32::from(!is_same)
+        if is_same { revision.unwrap_or(0) } else { this }
     }
 }
 
-/// The number of the last change of each of the `sites` that has had one. This change comes after all in the `old` shares.
-fn site_revisions(old: &Shares, sites: &[Site]) -> BTreeMap<BusId, u32> {
+/// The time in Unix milliseconds, unless the `old` shares have a later one. A mere count would repeat itself if they were from a backup.
+fn next_revision(old: &Shares) -> u64 {
+    let parts = || old.values().map(|share| &share.part);
+    let of_shards = parts().flat_map(|part| &part.failover).flat_map(|plan| plan.revisions.values());
+    let used = parts().flat_map(|part| part.revisions.values()).chain(of_shards);
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    used.map(|last| last.saturating_add(1)).fold(now, u64::max)
+}
+
+/// The revision of each of the `sites` that has ever been altered. Those that are altered now get `this` one.
+fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u64> {
     let parts = || old.values().map(|share| &share.part);
     let before = BTreeMap::from_iter(parts().flat_map(|part| &part.sites).map(|site| (site.bus, site)));
     let mut revisions: BTreeMap<_, _> = parts().flat_map(|part| part.revisions.clone()).collect();
-    let this = revisions.values().max().map_or(1, |last| last + 1);
     let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
     revisions.extend(altered.map(|site| (site.bus, this)));
     revisions

@@ -106,42 +106,72 @@ fn with_standbys_no_host_holds_the_whole_network_and_every_shard_outlives_its_ho
     }
 }
 
+fn unix_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// Brings the bundles into line with the case, and returns how many hosts that affects.
+fn change(dir: &Path) -> usize {
+    let case = case();
+    let update = Update::plan(&case, dir, &BTreeMap::new(), false).unwrap();
+    let mut transaction = Transaction::begin("change", "", &[dir], &|_| Ok(())).unwrap().unwrap();
+    update.write(&mut transaction).unwrap();
+    transaction.commit("", &|_| Ok(())).unwrap();
+    update.effects().count()
+}
+
+/// Makes a change that alters the second site in the `former` bundle of a `host`, and returns its revision.
+fn alter(dir: &Path, host: &Bundle, mut former: Part) -> u64 {
+    former.sites[1].v_max_pu += 0.01;
+    former.write(&host.dir).unwrap();
+    assert_eq!(change(dir), 1);
+    Part::read(&host.dir).unwrap().revisions[&former.sites[1].bus]
+}
+
 #[test]
 fn a_bundle_tells_which_change_last_altered_each_bus() {
-    let (dir, case) = (tempfile::tempdir().unwrap(), case());
+    let dir = tempfile::tempdir().unwrap();
     let bundles = provision(dir.path());
     let revisions = || Vec::from_iter(bundles.iter().flat_map(|one| Part::read(&one.dir).unwrap().revisions));
     let mut expected = Vec::new();
-    for (host, revision) in bundles.iter().zip(1..) {
+    assert_eq!(revisions(), expected);
+    for host in &bundles {
+        let (bus, earliest) = (host.part.sites[1].bus, unix_ms());
+        let revision = alter(dir.path(), host, host.part.clone());
+        assert!(revision >= earliest && expected.iter().all(|&(_, earlier)| earlier < revision));
+        expected.push((bus, revision));
         assert_eq!(revisions(), expected);
-        let mut former = host.part.clone();
-        former.sites[1].v_max_pu += 0.01;
-        former.write(&host.dir).unwrap();
-        expected.push((former.sites[1].bus, revision));
-        let update = Update::plan(&case, dir.path(), &BTreeMap::new(), false).unwrap();
-        assert_eq!(update.effects().count(), 1);
-        let mut transaction = Transaction::begin("change", "", &[dir.path()], &|_| Ok(())).unwrap().unwrap();
-        update.write(&mut transaction).unwrap();
-        transaction.commit("", &|_| Ok(())).unwrap();
     }
 }
 
-/// The bundles are put back after the first change, so the second gets the same number.
 #[test]
-#[should_panic(expected = "the second change has a higher revision")]
-fn known_issue_bundles_from_a_backup_use_a_revision_again() {
+fn a_clock_that_has_gone_back_lowers_no_revision() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = &provision(dir.path())[0];
+    let (mut former, ahead) = (host.part.clone(), unix_ms() + 86_400_000);
+    former.revisions.insert(former.sites[0].bus, ahead);
+    assert_eq!(alter(dir.path(), host, former), ahead + 1);
+}
+
+/// The bundles are put back after the first change.
+#[test]
+fn bundles_from_a_backup_use_no_revision_again() {
     let (dir, case) = (tempfile::tempdir().unwrap(), case());
-    let bundles = provision(dir.path());
-    let [first, second] = [&bundles[0], &bundles[1]].map(|host| {
-        bundles.iter().for_each(|backup| backup.part.write(&backup.dir).unwrap());
-        let mut former = host.part.clone();
-        former.sites[1].v_max_pu += 0.01;
-        former.write(&host.dir).unwrap();
-        let update = Update::plan(&case, dir.path(), &BTreeMap::new(), false).unwrap();
-        let mut transaction = Transaction::begin("change", "", &[dir.path()], &|_| Ok(())).unwrap().unwrap();
-        update.write(&mut transaction).unwrap();
-        transaction.commit("", &|_| Ok(())).unwrap();
-        Part::read(&host.dir).unwrap().revisions[&former.sites[1].bus]
+    let division = Division::new(&case, Host::on_loopback(5, 0, 1)).unwrap().with_standbys().unwrap();
+    let bundles = division.provision(dir.path(), &Settings::default()).unwrap();
+    let host = &bundles[0];
+    let [first, second] = [0, 1].map(|place| {
+        let bus = host.part.home_buses()[place];
+        for backup in &bundles {
+            let mut former = backup.part.clone();
+            former.sites.iter_mut().filter(|site| site.bus == bus).for_each(|site| site.v_max_pu += 0.01);
+            former.write(&backup.dir).unwrap();
+        }
+        // A revision is a time in milliseconds.
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        change(dir.path());
+        let Part { revisions, failover, .. } = Part::read(&host.dir).unwrap();
+        (revisions[&bus], failover.map(|plan| plan.revisions[&plan.host]))
     });
-    assert!(second > first, "the second change has a higher revision");
+    assert!(second.0 > first.0 && second.1 > first.1, "the second change has a higher revision");
 }

@@ -40,7 +40,7 @@ pub struct Agreement<P: Payload> {
     topology: Topology,
     /// Of this bus's site, and of every side that has been heard.
     view: Fingerprint,
-    revision: u32,
+    revision: u64,
     machine: Option<MachineId>,
     calendar: Calendar,
     booted_at: Start,
@@ -86,9 +86,9 @@ pub struct Agreement<P: Payload> {
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
     /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
-    foretold: (SessionId, Fingerprint, u32),
+    foretold: (SessionId, Fingerprint, u64),
     /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
-    peak: (SessionId, u32),
+    peak: (SessionId, u64),
 
     commit_record: CommitRecord<P::Summary, P::Setpoints, P::Obstacle>,
     commit_record_unsaved: bool,

@@ -52,8 +52,8 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Of this bus, and of those beyond each port but the `excluded` one.
-    pub(super) fn highest_revision(&self, excluded: Option<Port>) -> u32 {
-        self.peers_except(excluded).map(|peer| peer.versions.revision).fold(self.revision, u32::max)
+    pub(super) fn highest_revision(&self, excluded: Option<Port>) -> u64 {
+        self.peers_except(excluded).map(|peer| peer.versions.revision).fold(self.revision, u64::max)
     }
 
     /// Whether the tree is still the version that the current session belongs to.

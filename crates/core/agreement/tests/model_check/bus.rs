@@ -360,7 +360,7 @@ fn boot(
         bus: BusId(index as u64),
         site: network.site(index),
         footing: network.site(index),
-        revision: u32::from(network.site(index) != scenario.networks[0].site(index)),
+        revision: u64::from(network.site(index) != scenario.networks[0].site(index)),
         trees: store.solving().map(|session| scenario.trees(session)).unwrap_or_default(),
         same_shard: buses_in(shard).map(|bus| BusId(bus as u64)).collect(),
         neighbours: network.neighbours(index).map(|neighbour| BusId(neighbour as u64)).collect(),

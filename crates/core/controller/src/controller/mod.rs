@@ -34,7 +34,7 @@ pub struct Config {
     /// Its bus.
     pub site: Site,
     /// The last change of the network that altered its site, or 0. A fleet's changes are counted from 1.
-    pub revision: u32,
+    pub revision: u64,
     /// The solver, which must be the same throughout a tree.
     pub method: Method,
     /// What to commit if not everything can be kept or proved. It must be the same throughout a tree.

@@ -131,21 +131,18 @@ fn known_issue_a_later_commit_on_one_disk_keeps_no_setpoints_if_the_tree_has_los
     assert_eq!(released, [4], "only bus 4 has changed since the commit");
 }
 
-/// Bus 2 gets a smaller device. The next revision is 4, but bundles from a backup give it one that has been used.
+/// Bus 2 gets a smaller device.
 #[test]
-#[should_panic(expected = "it releases with revision 3")]
-fn known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints() {
-    for revision in [4, 3] {
-        let mut feeder = Feeder::after(1);
-        switch(&mut feeder, &REWIRED);
-        assert!(feeder.commits(2));
-        feeder.buses[2].events.clear();
-        feeder.buses[2].config.site.devices[0].s_max_mva /= 2.0;
-        feeder.buses[2].config.revision = revision;
-        feeder.restart_with_empty_disk(2);
-        feeder.run(70.0);
-        assert_eq!(feeder.buses[2].following, None, "it releases with revision {revision}");
-    }
+fn a_bus_that_is_changed_after_the_commit_releases_although_it_has_lost_its_disk() {
+    let mut feeder = Feeder::after(1);
+    switch(&mut feeder, &REWIRED);
+    assert!(feeder.commits(2));
+    feeder.buses[2].events.clear();
+    feeder.buses[2].config.site.devices[0].s_max_mva /= 2.0;
+    rewire(&mut feeder, (2, &[1, 3]));
+    feeder.restart_with_empty_disk(2);
+    feeder.run(70.0);
+    assert_eq!(feeder.buses[2].following, None);
 }
 
 /// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.

@@ -21,9 +21,9 @@ pub struct FailoverPlan {
     pub candidates: BTreeMap<BusId, Vec<HostId>>,
     /// With standbys, the `host:port` of every other host that is named above.
     pub addresses: BTreeMap<HostId, String>,
-    /// How often each of its shards has been changed. A host that has missed a change leaves the shard to one that has not.
+    /// When each of its shards was last changed. A host that has missed a change leaves the shard to one that has not.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub revisions: BTreeMap<HostId, u32>,
+    pub revisions: BTreeMap<HostId, u64>,
 }
 
 impl FailoverPlan {

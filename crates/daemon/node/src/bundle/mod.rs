@@ -67,9 +67,9 @@ pub struct Part {
     pub fleet: u32,
     /// The buses it can control. With standbys, those are its own and those that it stands by for.
     pub sites: Vec<Site>,
-    /// For those of them that have been altered since the fleet was provisioned, the number of the last such change.
+    /// For those of them that have been altered since the fleet was provisioned, the time of the last such change in Unix milliseconds.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub revisions: BTreeMap<BusId, u32>,
+    pub revisions: BTreeMap<BusId, u64>,
     /// The `host:port` of each adjacent bus that another node controls.
     pub peers: BTreeMap<BusId, String>,
     /// The buses that were among those or its own until they were switched out.
