@@ -5,12 +5,12 @@
 //! simulator never starts a second copy of one.
 
 use crate::engine::Engine;
-use crate::machine::{Bus, End, Equipment, HANDLING, Machine, SavedIterates, Wire, World};
+use crate::machine::{Bus, EARLIER_CHANGE, End, Equipment, HANDLING, Machine, SavedIterates, Wire, World};
 use crate::{Error, Faults, Options};
 use feederwide_channel::Channel;
 use feederwide_controller::{ClockId, Key, LinkKeys};
 use feederwide_failover::Group;
-use feederwide_faults::{ScheduledFault, Trigger};
+use feederwide_faults::{Effect, ScheduledFault, Trigger};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, Settings};
 use feederwide_model::{Fingerprint, HostId};
@@ -138,9 +138,14 @@ impl<'a> Placement<'a> {
         let bus = |&bus: &usize| {
             let links = self.case.network().links(bus).iter();
             let keys = links.map(|&(peer, _)| key(Stream::LinkKey, bus.max(peer))).collect();
+            let has_old_bundle = |fault: &ScheduledFault| matches!(fault.effect, Effect::OldBundle { .. });
             BusConfig {
                 site: self.case.sites()[bus].clone(),
-                revision: 0,
+                revision: if self.scheduled_faults[bus].iter().any(has_old_bundle) {
+                    EARLIER_CHANGE
+                } else {
+                    0
+                },
                 keys,
                 home: self.home_of(bus),
                 shrunk_at: None,

@@ -19,6 +19,9 @@ use std::time::Duration;
 /// The most datagrams that one machine records for a replay.
 const RECORDING_DATAGRAMS: usize = 512;
 
+/// The revision of the change that an old bundle is from before. It takes as many bytes as a real one.
+pub(crate) const EARLIER_CHANGE: u64 = 1 << 40;
+
 /// By how much a mistyped session number is too high.
 const TYPO: u32 = 1_000_000;
 
@@ -273,6 +276,11 @@ impl Machine {
     fn enter(&mut self, index: usize, stage: Stage, queue: &mut EventQueue) {
         let (scheduled, _) = self.faults.all[index];
         self.faults.all[index].1 = stage;
+        if scheduled.effect == (Effect::Switch {}) {
+            let place = self.place_of_fault(scheduled);
+            let since_ms = (queue.now - Instant::default()).as_millis() as u64;
+            self.config.buses[place].revision = EARLIER_CHANGE + 1 + since_ms;
+        }
         self.faults.now = self.faults.conditions();
         self.cut_off_device(scheduled, stage == Stage::Active, queue);
         self.clock.set_skew(self.faults.now.skew_ppm, queue.now);
@@ -298,6 +306,7 @@ impl Machine {
             match scheduled.effect {
                 Effect::OldBundle { change, .. } => {
                     undo(change, bus);
+                    bus.revision = 0;
                     config.failover.revisions.remove(&bus.home);
                 }
                 Effect::Switch {} => undo(Change::Switch, bus),

@@ -14,6 +14,7 @@ mod tap;
 mod wire;
 
 pub(crate) use devices::Equipment;
+pub(crate) use faults::EARLIER_CHANGE;
 pub(crate) use inspector::{IterateDigest, SavedIterates};
 pub(crate) use wire::{End, Wire};
 
