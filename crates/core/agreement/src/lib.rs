@@ -43,7 +43,7 @@ pub use interface::{
 pub use machine::Agreement;
 pub use message::{MachineId, Message, OfferedVote, Proposal, Refusal, Verdict, Versions};
 pub use outcomes::{Commit, CostGap, Failure, Outcomes, Reason};
-pub use recovery::RecoveryReply;
+pub use recovery::{NamedCommit, RecoveryReply};
 pub use store::{CommitRecord, Record, SLOTS};
 pub use timing::{Link, MessageTiming, PathDelay};
 pub use topology::Subtree;

@@ -131,7 +131,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             seen_vote,
             released,
             side_released.0,
-            newest_commit.0,
+            newest_commit.session,
             peak.0,
         ]
         .into_iter()

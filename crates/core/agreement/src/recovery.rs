@@ -44,11 +44,31 @@ pub struct RecoveryReply {
     pub released: SessionId,
     /// The same for all the buses on its side, which may have restarted with it, and the tree that made that commit.
     pub side_released: (SessionId, Fingerprint),
-    /// The newest commit that the sender has or has been told of, its tree and its revision. The commit itself may come later
+    /// The newest commit that the sender has or has been told of. The commit itself may come later
     /// or never, since a bus whose disk is from before that tree takes it only if it sees that tree once it has caught up.
-    pub newest_commit: (SessionId, Fingerprint, u64),
+    pub newest_commit: NamedCommit,
     /// A commit, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
+}
+
+/// What an answer says of a commit, which may be another tree's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NamedCommit {
+    /// The committed session.
+    pub session: SessionId,
+    /// The tree that made it.
+    pub tree: Fingerprint,
+    /// Its [revision](crate::Commit::revision).
+    pub revision: u64,
+    /// Whether the bus that tells of it is known to have voted in it.
+    pub is_own: bool,
+}
+
+impl NamedCommit {
+    /// As it stands at a neighbour with this `revision`. If that has not been changed since, it had the same line to a voter then.
+    pub(crate) fn passed_to(self, revision: u64) -> Self {
+        Self { is_own: self.is_own && revision <= self.revision, ..self }
+    }
 }
 
 impl RecoveryReply {

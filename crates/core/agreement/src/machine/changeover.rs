@@ -6,7 +6,7 @@
 //! since no neighbour applies anything without this bus's release.
 
 use super::Agreement;
-use crate::{Commit, Output, Payload};
+use crate::{Commit, NamedCommit, Output, Payload};
 use feederwide_model::{Fingerprint, SessionId};
 
 impl<P: Payload> Agreement<P> {
@@ -52,8 +52,11 @@ impl<P: Payload> Agreement<P> {
     /// Setpoints that were proved for another site must go, whatever was released before.
     fn may_be_rewired(&self) -> bool {
         let committed = self.outcomes.committed();
-        let (session, tree, revision) = self.foretold;
-        if session > committed && tree.has_buses_of(self.view) && self.revision <= revision {
+        let NamedCommit { session, tree, revision, is_own } = self.foretold;
+        // A bundle that is no newer than the disk may be an old one, whose lines prove nothing.
+        let has_voted =
+            tree.has_buses_of(self.view) || (is_own && self.commit_record.is_before(self.revision));
+        if session > committed && has_voted && self.revision <= revision {
             // It has voted since, with the site that it has now.
             return false;
         }
@@ -89,7 +92,7 @@ impl<P: Payload> Agreement<P> {
             || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
         // Another version of the tree may have made one, though, before this version came back. It may have lacked the
         // survivor, so that its not having voted proves nothing.
-        let is_overtaken = (self.foretold.0 > known.committed() || self.is_put_back())
+        let is_overtaken = (self.foretold.session > known.committed() || self.is_put_back())
             && watermark.may_have_voted_in(known.committed());
         // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old bundles can
         // take a revision back, and must not stop the commits that follow.

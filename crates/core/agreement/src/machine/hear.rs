@@ -157,7 +157,7 @@ impl<P: Payload> Agreement<P> {
         }
         let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
         self.switch.recall(reply);
-        self.foretold = self.foretold.max(reply.newest_commit);
+        self.foretold = self.foretold.max(reply.newest_commit.passed_to(self.revision));
         self.peak = self.peak.max(reply.peak);
         for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
             other.side_released = other.side_released.max(reply.side_released);

@@ -22,8 +22,8 @@ use crate::timing::{PathDelay, Start};
 use crate::topology::Topology;
 use crate::votes::Votes;
 use crate::{
-    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, MachineId, Outcomes, Output, Payload, Receipt,
-    Record, Request, VoteId,
+    Arrival, Assessment, Boot, Commit, CommitRecord, CostGap, MachineId, NamedCommit, Outcomes, Output,
+    Payload, Receipt, Record, Request, VoteId,
 };
 use feederwide_model::{BusId, Fingerprint, Instant, Port, SessionId};
 use std::time::Duration;
@@ -86,7 +86,7 @@ pub struct Agreement<P: Payload> {
     open_sessions: OpenSessions<P::Obstacle>,
     switch: Switch,
     /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
-    foretold: (SessionId, Fingerprint, u64),
+    foretold: NamedCommit,
     /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
     peak: (SessionId, u64),
 

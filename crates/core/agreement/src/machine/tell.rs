@@ -3,7 +3,9 @@
 use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
-use crate::{Message, MessageTiming, Output, Payload, Reason, RecoveryReply, Subtree, Vote, VoteRef};
+use crate::{
+    Message, MessageTiming, NamedCommit, Output, Payload, Reason, RecoveryReply, Subtree, Vote, VoteRef,
+};
 use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
 
@@ -150,7 +152,12 @@ impl<P: Payload> Agreement<P> {
         let is_changed = self.saved_commit.is_some() && self.commit_record.is_before(self.revision);
         let side_released = if is_changed { Default::default() } else { side_released };
         let own = self.outcomes.commit.zip(self.commit_record.tree);
-        let own = own.map(|(commit, tree)| (commit.session, tree, commit.revision));
+        let own = own.map(|(commit, tree)| NamedCommit {
+            session: commit.session,
+            tree,
+            revision: commit.revision,
+            is_own: self.commit_record.chosen.is_some(),
+        });
         let newest_commit = self.foretold.max(own.unwrap_or_default());
         let reply = self.reply_on_votes(port);
         let joined = reply.joined.max(self.revision);

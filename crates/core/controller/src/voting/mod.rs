@@ -399,7 +399,7 @@ mod tests {
             |message, session| reply(message).watermark = Some(session),
             |message, session| reply(message).released = session,
             |message, session| reply(message).side_released.0 = session,
-            |message, session| reply(message).newest_commit.0 = session,
+            |message, session| reply(message).newest_commit.session = session,
             |message, session| reply(message).peak.0 = session,
             |message, session| {
                 let (commit, tree) = (commit(session), Fingerprint(1));

@@ -114,8 +114,7 @@ fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_network_has_chang
 
 /// The same, but the second change takes bus 5 from the tree. That alters no site in it but bus 4's.
 #[test]
-#[should_panic(expected = "only bus 4 has changed since the commit")]
-fn known_issue_a_later_commit_on_one_disk_keeps_no_setpoints_if_the_tree_has_lost_a_bus() {
+fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_bus() {
     let mut feeder = Feeder::after(1);
     let disks = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
     switch(&mut feeder, &REWIRED);
