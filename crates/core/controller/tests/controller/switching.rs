@@ -454,16 +454,24 @@ fn split_before(bus: usize) -> Feeder {
 
 #[test]
 fn a_bus_that_is_moved_does_not_make_its_new_tree_release_for_the_commit_of_its_old_one() {
-    let mut feeder = two_trees();
-    feeder.offer_to_all_but(2, 3);
-    feeder.run(70.0);
-    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
-    // Its host reloads, but its site is the same.
-    feeder.restart(4);
-    feeder.watch(70.0, assert_neighbours_agree);
-    let applied = (0..BUSES).map(|bus| feeder.status(bus).applied.map(|applied| applied.session.0));
-    assert_eq!(Vec::from_iter(applied), [Some(2), None, None, Some(1), Some(1), None]);
-    assert!(feeder.commits(3));
+    for (restarts, shown) in [(false, Some(1)), (true, None)] {
+        let mut feeder = two_trees();
+        feeder.offer_to_all_but(2, 3);
+        feeder.run(70.0);
+        feeder.buses[4].events.clear();
+        switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+        if restarts {
+            // Its site is the same. But its disk may be old, so it cannot tell that it had no part in session 2.
+            feeder.restart(4);
+        }
+        feeder.watch(70.0, assert_neighbours_agree);
+        let applied = (0..BUSES).map(|bus| feeder.status(bus).applied.map(|applied| applied.session.0));
+        assert_eq!(Vec::from_iter(applied), [Some(2), None, None, Some(1), shown, None]);
+        let following = feeder.buses.iter().map(|bus| bus.following.map(|session| session.0));
+        assert_eq!(Vec::from_iter(following), [Some(2), None, None, Some(1), Some(1), None]);
+        assert!(feeder.buses[4].events.iter().all(|event| event.kind != EventKind::Release));
+        assert!(feeder.commits(3));
+    }
 }
 
 #[test]
