@@ -115,6 +115,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             released,
             side_released,
             newest_commit,
+            rival_commit,
             peak,
             ..
         } = self.recovery_reply.unwrap_or_default();
@@ -132,6 +133,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             released,
             side_released.0,
             newest_commit.session,
+            rival_commit.session,
             peak.0,
         ]
         .into_iter()

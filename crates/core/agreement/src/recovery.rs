@@ -47,6 +47,8 @@ pub struct RecoveryReply {
     /// The newest commit that the sender has or has been told of. The commit itself may come later
     /// or never, since a bus whose disk is from before that tree takes it only if it sees that tree once it has caught up.
     pub newest_commit: NamedCommit,
+    /// Likewise the newest that other buses have made.
+    pub rival_commit: NamedCommit,
     /// A commit, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
 }
@@ -65,6 +67,13 @@ pub struct NamedCommit {
 }
 
 impl NamedCommit {
+    /// The newest of these, and the newest that other buses have made.
+    pub(crate) fn newest_and_rival(all: &[Self]) -> (Self, Self) {
+        let newest = all.iter().copied().max().unwrap_or_default();
+        let rivals = all.iter().copied().filter(|other| !other.tree.has_buses_of(newest.tree));
+        (newest, rivals.max().unwrap_or_default())
+    }
+
     /// As it stands at a neighbour with this `revision`. If that has not been changed since, it had the same line to a voter then.
     pub(crate) fn passed_to(self, revision: u64) -> Self {
         Self { is_own: self.is_own && revision <= self.revision, ..self }

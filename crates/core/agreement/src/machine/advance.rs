@@ -82,6 +82,9 @@ impl<P: Payload> Agreement<P> {
             return;
         }
         self.watermark = Some(watermark);
+        if self.may_join_two_sessions() {
+            self.switch.release(None, out);
+        }
         let foreign = self.peers.iter().filter_map(|peer| Some(peer.foreign?.0.committed()));
         self.switch.doubt(foreign.fold(self.outcomes.committed(), SessionId::max));
         // The former incarnation may have ended between saving its last vote and putting it on record.

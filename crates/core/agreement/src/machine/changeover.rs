@@ -67,6 +67,12 @@ impl<P: Payload> Agreement<P> {
         self.commit_record.is_before(self.revision) || (has_other_footing && !is_outdated)
     }
 
+    /// Whether old bundles have joined two trees that held different sessions. No site then shows where they meet.
+    pub(super) fn may_join_two_sessions(&self) -> bool {
+        let (newest, rival) = self.named_commits();
+        rival.session != newest.session && rival.revision.min(newest.revision) > self.highest_revision(None)
+    }
+
     /// Whether a bundle has been put back since the newest commit. Buses may then have been away, and no site shows it.
     fn is_put_back(&self) -> bool {
         let highest = self.highest_revision(None);

@@ -7,8 +7,8 @@ use crate::timing::Start;
 use crate::topology::Topology;
 use crate::votes::Change;
 use crate::{
-    Arrival, Commit, Intake, Link, Message, MessageTiming, OfferedVote, Outcomes, Payload, Receipt,
-    RecoveryReply, Subtree, Versions, Vote, VoteId, VoteRef,
+    Arrival, Commit, Intake, Link, Message, MessageTiming, NamedCommit, OfferedVote, Outcomes, Payload,
+    Receipt, RecoveryReply, Subtree, Versions, Vote, VoteId, VoteRef,
 };
 use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
 use std::time::Duration;
@@ -157,7 +157,9 @@ impl<P: Payload> Agreement<P> {
         }
         let Some(reply) = message.recovery_reply.filter(|_| !self.is_caught_up()) else { return };
         self.switch.recall(reply);
-        self.foretold = self.foretold.max(reply.newest_commit.passed_to(self.revision));
+        let [newest, rival] = [reply.newest_commit, reply.rival_commit].map(|it| it.passed_to(self.revision));
+        (self.foretold, self.rival) =
+            NamedCommit::newest_and_rival(&[self.foretold, self.rival, newest, rival]);
         self.peak = self.peak.max(reply.peak);
         for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
             other.side_released = other.side_released.max(reply.side_released);

@@ -87,6 +87,8 @@ pub struct Agreement<P: Payload> {
     switch: Switch,
     /// The [newest commit](crate::RecoveryReply::newest_commit) in the answers.
     foretold: NamedCommit,
+    /// And its [rival](crate::RecoveryReply::rival_commit).
+    rival: NamedCommit,
     /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
     peak: (SessionId, u64),
 
@@ -163,6 +165,7 @@ impl<P: Payload> Agreement<P> {
             open_sessions: OpenSessions::new(),
             switch: Switch::restore(commit_record.applied),
             foretold: Default::default(),
+            rival: Default::default(),
             peak: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,

@@ -4,7 +4,8 @@ use super::Agreement;
 use crate::peer::Peer;
 use crate::timing::PathDelay;
 use crate::{
-    Message, MessageTiming, NamedCommit, Output, Payload, Reason, RecoveryReply, Subtree, Vote, VoteRef,
+    Commit, Message, MessageTiming, NamedCommit, Output, Payload, Reason, RecoveryReply, Subtree, Vote,
+    VoteRef,
 };
 use feederwide_model::{Instant, Port, SessionId};
 use std::time::Duration;
@@ -151,17 +152,31 @@ impl<P: Payload> Agreement<P> {
         // The buses behind one that has been changed may have been in another tree with it.
         let is_changed = self.saved_commit.is_some() && self.commit_record.is_before(self.revision);
         let side_released = if is_changed { Default::default() } else { side_released };
-        let own = self.outcomes.commit.zip(self.commit_record.tree);
-        let own = own.map(|(commit, tree)| NamedCommit {
-            session: commit.session,
-            tree,
-            revision: commit.revision,
-            is_own: self.commit_record.chosen.is_some(),
-        });
-        let newest_commit = self.foretold.max(own.unwrap_or_default());
+        let (newest_commit, rival_commit) = self.named_commits();
         let reply = self.reply_on_votes(port);
         let joined = reply.joined.max(self.revision);
-        RecoveryReply { released, side_released, newest_commit, peak: self.peak, joined, ..reply }
+        RecoveryReply {
+            released,
+            side_released,
+            newest_commit,
+            rival_commit,
+            peak: self.peak,
+            joined,
+            ..reply
+        }
+    }
+
+    /// The newest commit that this bus has or was told of as it caught up, and the newest that other buses have made.
+    pub(super) fn named_commits(&self) -> (NamedCommit, NamedCommit) {
+        let is_own = self.commit_record.chosen.is_some();
+        let own = self.outcomes.commit.zip(self.commit_record.tree);
+        let own = own.map(|(Commit { session, revision, .. }, tree)| NamedCommit {
+            session,
+            tree,
+            revision,
+            is_own,
+        });
+        NamedCommit::newest_and_rival(&[self.foretold, self.rival, own.unwrap_or_default()])
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

@@ -264,6 +264,46 @@ fn old_bundles_release_nothing_unless_they_join_different_sessions() {
     }
 }
 
+/// Buses 2 and 3 are moved to the other tree, and then only the first commits session 3. Every bundle is put back, and the buses
+/// from 0 on restart with these `disks`. Returns what their devices hold.
+fn held_after_old_bundles_join_two_sessions(disks: [&str; 4]) -> Vec<Option<u32>> {
+    let mut feeder = split_before(4);
+    assert!(feeder.commits(1));
+    let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
+    switch(&mut feeder, &[(1, &[0]), (2, &[5, 3]), (5, &[4, 2])]);
+    assert!(feeder.commits(2));
+    feeder.offer(3, 0..2);
+    feeder.run(5.0);
+    for (bus, kind) in [0, 1, 2, 3, 5].into_iter().zip(disks.into_iter().chain(["sound"])) {
+        feeder.buses[bus].config = old[bus].0.clone();
+        match kind {
+            "old" => feeder.buses[bus].disk = old[bus].1.clone(),
+            "empty" => feeder.buses[bus].disk.clear(),
+            _ => {}
+        }
+        feeder.restart(bus);
+    }
+    feeder.run(70.0);
+    let held = Vec::from_iter(feeder.buses[..4].iter().map(|bus| bus.following.map(|session| session.0)));
+    assert!(feeder.commits(4));
+    held
+}
+
+#[test]
+#[should_panic(expected = "adjacent buses hold different sessions")]
+fn known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk() {
+    let disks = ["empty", "empty", "sound", "sound"];
+    assert_one_session(&held_after_old_bundles_join_two_sessions(disks), &disks);
+}
+
+#[test]
+fn old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_disks() {
+    let kinds = ["sound", "old", "empty"];
+    for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| ["sound", one, other, "sound"])) {
+        assert_one_session(&held_after_old_bundles_join_two_sessions(disks), &disks);
+    }
+}
+
 /// Bus 4 has its vote but not the commit, as a standby may, and bus 5 comes back beside it with an old bundle.
 #[test]
 fn a_neighbours_old_bundle_costs_a_bus_no_setpoints() {
