@@ -43,10 +43,9 @@ there too, `a_later_commit_on_one_disk_...`, `a_tree_that_is_restored_to_before_
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
 In another, session 8 was committed on the new network before that restart, and promise 3 wants it kept. Disks, bundles and messages are the same, and a device does not say whose setpoint it holds. Promise 2 goes first.
-The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`. A later commit on another disk stops the release only if the tree still has the buses that made it. Otherwise that commit may be of a tree which this bus was never in (`known_issue_a_later_commit_on_one_disk_keeps_no_setpoints...`).
-
-**A revision that is used twice.** `change` counts on from the bundles that it finds, so after a restore it repeats a number (`known_issue_bundles_from_a_backup_use_a_revision_again`). The altered bus then takes its site for one from before the commit,
-and releases nothing (`known_issue_a_bus_that_is_changed_under_a_used_revision...`). With a number below the commit's, an intact disk does not help. No fix has been tried.
+The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`.
+A later commit on another disk stops the release if the tree still has the buses that made it, or if no bus on the way from a voter has been changed since (`a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_bus`).
+Otherwise that commit may be of a tree which this bus was never in.
 
 **A release that no neighbour has heard.** A bus that has applied session 2 and lost its disk looks just like one that still has session 1, and its neighbour waits to apply.
 An attempt let a bus apply only once no neighbour still asked for its release. That mended `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`, and 400 seeds applied 1,149 sessions against 1,152.

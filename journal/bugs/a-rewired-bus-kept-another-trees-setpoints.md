@@ -25,6 +25,19 @@ So a recovery reply now has the highest revision on its way, and a restarted bus
 `a_branch_that_comes_back_...` tries three buses that keep running or restart with sound, old or empty disks, in all 64 mixes, before the return and after it.
 
 That costs a number in the reply. And between a change and the next commit, a bus that restarts with a rewired bus on each way to a survivor shows no setpoints. If it had yet to apply them, it never does.
-The rule is blind to a move that no bundle in the tree records, as when every one is put back to before it.
 
 An earlier attempt let no restarted bus apply a commit again once any revision in its tree was higher. It broke two tests: after any change, a bus that merely restarts no longer took up its setpoints.
+
+## Moved back by old bundles
+
+If every bundle is put back to before the move, no revision records it. A branch without its disks then kept the other tree's session, and its neighbour applied its own again.
+
+**Fix.** The survivors have seen the higher revision, so their replies now have the highest since the commit. If the tree no longer has it, a restarted bus does not apply that commit.
+If both trees have committed meanwhile, the replies name the newest commit and the newest of other buses. A restarted bus releases if those are different sessions, and both have revisions that its tree no longer has.
+
+**Cost.** A session, a revision and a named commit in a recovery reply. Each bus that restarts in such a tree releases until the next commit, since none can tell where the trees meet.
+
+**Tests.** `so_does_a_branch_that_comes_back_because_every_bundle_is_restored` and `old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_disks`.
+
+**What is left.** In one run a tree commits a session more than the other, loses every disk that has it, and is joined to the other by old bundles. In another it commits no more, and then promise 3 wants its setpoints kept.
+Disks, bundles and messages are the same. The test is `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk`. No end releases, so the procedure keeps the real switch open.

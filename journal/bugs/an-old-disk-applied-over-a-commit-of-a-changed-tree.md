@@ -7,12 +7,13 @@ Finding 34 of the audit, in `gale 917316 mcop`.
 **Cause.** The restarted buses set commit 34 aside, since by their disks they had never been in its tree. The old bundle had brought back the tree of 27, whose centre rightly said that it had made no later commit.
 A bus next to a survivor saw that survivor's newer release, but the leaf had only a neighbour with an old disk.
 
-**Fix.** The answers to a restarted bus already name the newest commit that anyone has been told of. If the bus may have voted in that, it applies no older one.
-That first trusted a survivor that had not voted in the newer commit. But a bus that a change has cut off, and whose host has missed the change, is such a survivor. So a commit of a later revision counts whatever the survivors say.
-Doubting every newer commit was tried too: a bus that restarted after a join then did not take up its own tree's setpoints again.
+**Fix.** The answers to a restarted bus name the newest commit that anyone has been told of, and it applies no older one.
 
-**Cost.** It cannot tell that commit from one of another tree that a change has just joined to its own. It then shows `local_control` until the next commit.
+**What failed.** Two narrower rules trusted a survivor that had not voted in the newer commit: always, and then unless that commit had a later revision.
+But a bus that a change has cut off, and whose host has missed the change, is such a survivor. And a commit that is made with older bundles has no later revision.
 
-**Open.** A newer commit whose revision is no higher, as with bundles from before a change, still goes by the survivor's vote: `known_issue_old_disks_apply_their_commit_over_one_that_was_made_with_older_bundles`. No fix has been tried.
+**Cost.** A bus cannot tell that commit from one of another tree that a change has just joined to its own. The answers name it by a fingerprint, which does not show who voted, and the bus's disk may be from before it did.
+So if the other tree's commit is the newer, a bus that restarts beside the new line shows no setpoints until the next commit, and its devices keep what they have.
+`a_bus_that_is_moved_does_not_make_its_new_tree_release_...` used to demand that it applied its own tree's again, and now demands that its devices keep them.
 
-**Tests.** `old_disks_apply_nothing_over_a_commit_of_a_tree_that_has_been_changed_back` and `old_disks_apply_nothing_over_a_commit_that_a_survivor_had_no_part_in`.
+**Tests.** `old_disks_apply_nothing_over_a_commit_of_a_tree_that_has_been_changed_back`, `..._that_a_survivor_had_no_part_in` and `..._that_was_made_with_older_bundles`.

@@ -1,0 +1,12 @@
+# Bundles from a backup used a revision again
+
+**How it showed.** After the folder of bundles had been restored, `change` gave a bus a revision that the tree's commit already had. The bus took its new site for one from before the commit, and kept setpoints that were proved for the former.
+
+**Cause.** `change` counted on from the bundles that it found. So it did for the revisions of shards, by which standbys tell the newer bundle.
+
+**Fix.** A revision is the time of its change in milliseconds, or one more than the highest in the bundles if that is later. So it repeats only if the bundles are old and the clock has gone back too, and `change` then has nothing left to tell by.
+A digest of the site would not do: a bus that is moved and moved back has the same site.
+
+**Cost.** A revision takes six bytes instead of one, once a tree or shard has been changed. There is one in each commit, and in a heartbeat for each changed shard that both hosts can run.
+
+**Tests.** `bundles_from_a_backup_use_no_revision_again` and `a_clock_that_has_gone_back_lowers_no_revision`.
