@@ -49,7 +49,7 @@ pub struct RecoveryReply {
     pub newest_commit: NamedCommit,
     /// Likewise the newest that other buses have made.
     pub rival_commit: NamedCommit,
-    /// A commit, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
+    /// The newest commit again, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
 }
 

@@ -73,8 +73,9 @@ impl<P: Payload> Agreement<P> {
         rival.session != newest.session && rival.revision.min(newest.revision) > self.highest_revision(None)
     }
 
-    /// Whether a bundle has been put back since the newest commit. Buses may then have been away, and no site shows it.
-    fn is_put_back(&self) -> bool {
+    /// Whether the answers tell of a newer commit than this bus has, of whatever tree, or of a bundle that has been put back
+    /// since. Buses may then have been away, and no site shows it.
+    fn is_past_commit(&self) -> bool {
         let highest = self.highest_revision(None);
         self.outcomes.commit.is_some_and(|commit| self.peak > (commit.session, commit.revision.max(highest)))
     }
@@ -98,8 +99,7 @@ impl<P: Payload> Agreement<P> {
             || (self.has_boot_in_lull() && known.commit_is_newest_up_to(watermark.forgettable()));
         // Another version of the tree may have made one, though, before this version came back. It may have lacked the
         // survivor, so that its not having voted proves nothing.
-        let is_overtaken = (self.foretold.session > known.committed() || self.is_put_back())
-            && watermark.may_have_voted_in(known.committed());
+        let is_overtaken = self.is_past_commit() && watermark.may_have_voted_in(known.committed());
         // Another tree may have made one too, if the survivor's word has come over a line that is newer than the commit. Old bundles can
         // take a revision back, and must not stop the commits that follow.
         let joined = watermark.joined.min(self.highest_revision(None));
