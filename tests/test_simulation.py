@@ -86,3 +86,17 @@ def test_a_record_never_answers_with_a_later_run_in_its_folder(tmp_path):
     for read in [lambda: first.setpoints, first.verify]:
         with pytest.raises(RuntimeError, match="has since been replaced"):
             read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rounding that is tried keeps the limits")
+def test_known_issue_coarse_steps_commit_on_an_unbalanced_feeder_that_is_safe_with_idle_devices(command, tmp_path):
+    command(*"generate whole --unbalanced --buses 30 --depth 10 --sessions 2 --start 12 --seed 1".split(), cwd=tmp_path)
+    case = feederwide.Case.read(tmp_path / "whole")
+    case.devices = case.devices[case.devices["kind"] == "solar"]
+    case.forecast = case.forecast[case.forecast["device"].isna() | case.forecast["device"].isin(case.devices["device"])]
+    case.write(tmp_path / "case")
+    idle = case.power_flow(1, case.devices[["device"]].assign(p_kw=0.0, q_kvar=0.0)).merge(case.buses, on="bus")
+    if len(idle.query("v_pu > v_max_pu + 1e-6 or v_pu < v_min_pu - 1e-6 or i_pu > i_max_pu")):
+        pytest.fail("the case is no longer safe with idle devices")
+    command(*"sim case --out record --links lan --period-s 70 --threads 1 --safe-but-unproved --device-step-w 1000".split(), cwd=tmp_path)
+    assert (pd.read_csv(tmp_path / "record/events.csv")["event"] == "decide").sum() == 2

@@ -8,6 +8,6 @@
 
 **What failed.** Leaning further each time, in both setpoints or in real power alone, failed more sessions than before.
 
-**Cost.** Up to five more votes from a bus with coarse steps on an unbalanced feeder, in a session that lasts over 19 s. It is a search, so some case may still find no rounding that holds.
+**Cost.** Up to five more votes from a bus with coarse steps on an unbalanced feeder, in a session that lasts over 19 s. It is a search, and some cases still find no rounding that holds. One with 30 buses commits nothing with steps of 500 W, 1 kW or 2 kW: `test_known_issue_coarse_steps_commit_on_an_unbalanced_feeder_that_is_safe_with_idle_devices`.
 
 **Test.** That test, with all six sessions on six seeds.

@@ -31,4 +31,4 @@ Refusing heavier forecasts was safe, but ckt5 and ckt7 then refused 10% more loa
 | EPRI ckt7 | 0.0178 | 0.0020 | 0.0152 |
 | EPRI ckt5 | 0.0179 | 0.0114 | 0.0110 |
 
-**Tests.** `test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band`, and those after it. `tests/test_commits_hold.py` has such loads, and judges commits under OpenDSS's own laws.
+**Tests.** `test_loads_that_cannot_reach_their_jumps_leave_a_regulated_feeder_its_band`, and those after it, up to `test_a_node_takes_loads_that_could_jump_further_only_with_their_factor`. `tests/test_commits_hold.py` has such loads, and judges commits under OpenDSS's own laws.
