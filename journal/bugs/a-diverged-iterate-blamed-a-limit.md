@@ -17,3 +17,8 @@ Test: `an_iterate_that_swings_or_diverges_adds_nothing_to_the_excess_that_is_bla
 
 **Still open.** A swing can drive up the multiplier of a limit that could be kept, and another feeder's 0.369 pu only became 0.304: `known_issue_a_limit_that_is_kept_again_after_a_swing_is_not_blamed`.
 An iterate inside the limit cannot clear it, since one that overflows at a true limit starts afresh there too.
+
+**What failed.** We dropped the blame once the iterate had been inside the limit for longer than beyond it, and took the least excess of all iterates. On 120 strained unbalanced seeds, 29 of 174 reasons then named
+another limit than the central solver, against 25 of 176 before, and one still claimed an overload of 1,872%. Limits that conflict take turns at being kept, and no bus sees which is at fault.
+
+**So the reason now says what it rests on:** the excess is "in the iteration, but the true excess or the limit at fault may differ". Test: `blame::a_reason_does_not_pass_off_an_iterate_as_the_truth`.

@@ -27,8 +27,8 @@ pub(crate) enum Objection {
     /// It could not carry out a commit.
     #[error(transparent)]
     Hindered(Hindrance),
-    /// The solver finds that no setpoints keep this limit.
-    #[error("{0}")]
+    /// The solver has not kept this limit at any price. Its iterate may swing, or trade this limit against another.
+    #[error("{0} in the iteration, but the true excess or the limit at fault may differ")]
     Infeasible(Violation),
     /// The certificate cannot prove the setpoints.
     #[error(transparent)]

@@ -55,6 +55,19 @@ fn the_controllers_and_the_central_solver_name_the_limit_that_cannot_be_kept() {
     }
 }
 
+/// Its iterate swings, and overloads a line many times. The central solver finds a voltage 0.03 pu too high.
+#[test]
+fn a_reason_does_not_pass_off_an_iterate_as_the_truth() {
+    let (case, options) = feederwide_sim::small_scenario(117);
+    let options = Options { faults: feederwide_sim::Faults::None, ..options };
+    let (network, conditions) = case.unbalanced(117).strained(117).into_parts();
+    let only = checked(&Case::new(network, conditions[..1].to_vec()), &options).remove(0);
+    assert!(
+        only.reason.as_ref().is_some_and(|why| why.contains("the limit at fault may differ")),
+        "{only:?}"
+    );
+}
+
 #[test]
 fn a_feasible_session_that_runs_out_of_time_blames_no_limit() {
     let recipe = Recipe { buses: 40, depth: 12, sessions: 6, seed: 1, ..Recipe::default() };
