@@ -323,6 +323,7 @@ impl Iteration {
         now: Instant,
     ) -> (bool, Option<Instant>) {
         self.switch_if_due(urgency, now);
+        let narrowing_at = self.narrow_edges_if_due(site, urgency, now);
         let second_try_at = self.try_again_if_due(site, urgency, now);
         let stale = self.peers.iter().zip(&*links).filter(|(peer, link)| peer.is_stale(link, now)).count();
         let is_due = stale == 0 && self.step_due().is_some_and(|due| due <= now);
@@ -359,6 +360,7 @@ impl Iteration {
             .chain(self.step_due())
             .chain(self.scenarios.sampling_until())
             .chain(retreat_at)
+            .chain(narrowing_at)
             .chain(second_try_at)
             .filter(|due| *due > now);
         (stepped, self.peers.iter().filter_map(|peer| Some(peer.due?.0)).chain(timers).min())

@@ -76,6 +76,11 @@ impl Default for Softness {
 }
 
 impl Softness {
+    /// Whether any of the bus's limits has a margin.
+    pub fn has_margin(&self) -> bool {
+        self.voltage.margin.max(self.current.margin) > 0.0
+    }
+
     /// Whether a case need not mention it.
     pub fn is_default(&self) -> bool {
         Self { is_best_effort: false, ..*self } == Self::default()

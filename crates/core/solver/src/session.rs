@@ -3,6 +3,7 @@
 use crate::Method;
 use crate::cold_start::ColdStart;
 use crate::formulation::{Estimate, Iterate, Message, of_any_kind};
+use crate::limits::affordable_edge_share;
 use feederwide_model::{
     BusId, DeviceRange, Forecast, Instant, Port, Power, Session, Site, SubtreeVote, Violation,
 };
@@ -28,6 +29,9 @@ pub struct Solver {
     is_deep: bool,
     #[serde(skip)]
     is_last_call: bool,
+    /// Set once this session has [narrowed its edges](Self::narrow_edges).
+    #[serde(skip)]
+    edge_share: Option<f64>,
     /// Whether this session went back to the iterate from before an infeasible one, or stayed with an infeasible one's.
     #[serde(skip)]
     follows_infeasible: bool,
@@ -49,6 +53,8 @@ pub struct Task<'a> {
     pub is_deep: bool,
     /// Whether a later vote might not reach the centre in time.
     pub is_last_call: bool,
+    /// See [`Solver::edge_share`].
+    pub edge_share: f64,
     /// How much wider the limits' corners still are for the [cold start](crate::cold_start).
     pub cold_widening: f64,
 }
@@ -63,6 +69,7 @@ impl Solver {
             fallback: None,
             is_deep: false,
             is_last_call: false,
+            edge_share: None,
             follows_infeasible: false,
             is_best_effort: false,
             last_step: Instant::default(),
@@ -83,7 +90,7 @@ impl Solver {
         if let Some(fallback) = self.fallback.take().filter(|_| goes_back) {
             *self = Self { is_deep: self.is_deep, ..*fallback };
         }
-        (self.follows_infeasible, self.is_last_call) = (was_infeasible, false);
+        (self.follows_infeasible, self.is_last_call, self.edge_share) = (was_infeasible, false, None);
         self.fallback = Some(Box::new(self.clone()));
         // No unbalanced message holds the energy price, so there a new one needs no correction.
         if let Iterate::Balanced(iterate) = &mut self.iterate {
@@ -134,6 +141,18 @@ impl Solver {
         self.is_last_call
     }
 
+    /// A margin that holds comes to rest a corner's width inside its edge, which can cost more than 1% of an optimum near zero.
+    /// If so, this narrows those corners until the next forecast. Returns whether it does, which is once at most.
+    pub fn narrow_edges(&mut self) -> bool {
+        let affordable = of_any_kind!(&self.iterate, iterate => affordable_edge_share(&iterate.scales));
+        self.edge_share.is_none() && *self.edge_share.insert(affordable) < 1.0
+    }
+
+    /// The share of their usual width that the corners at margins' edges have.
+    pub fn edge_share(&self) -> f64 {
+        self.edge_share.unwrap_or(1.0)
+    }
+
     /// Lets the bus's multipliers rise again from zero. That would only delay a session that is infeasible, or
     /// one with best effort.
     pub fn reset_multipliers(&mut self) {
@@ -166,6 +185,7 @@ impl Solver {
             forecast,
             is_deep: self.is_deep,
             is_last_call: self.is_last_call,
+            edge_share: self.edge_share(),
             cold_widening: self.cold_start.widening(),
         };
         let elapsed = (now - self.last_step) * time_scale;
@@ -212,10 +232,8 @@ impl Solver {
     ) -> Option<(Vec<Power>, feederwide_model::Estimate)> {
         let Iterate::Balanced(iterate) = &self.iterate else { return None };
         let (forecast, cold_widening) = (self.forecast.as_ref()?, self.cold_start.widening());
-        iterate.corrected(
-            Task { site, forecast, is_deep: self.is_deep, is_last_call: self.is_last_call, cold_widening },
-            vote,
-        )
+        let (is_deep, is_last_call, edge_share) = (self.is_deep, self.is_last_call, self.edge_share());
+        iterate.corrected(Task { site, forecast, is_deep, is_last_call, edge_share, cold_widening }, vote)
     }
 
     /// The worst limit of this `bus` that the tree's devices have failed to keep at any price.

@@ -22,13 +22,13 @@ const MOST_INFLATION: f64 = 10.0;
 /// further tries and the last resort begin with the usual ones.
 pub(super) const STAGES: [(Duration, Tactics); 11] = [
     (Duration::from_secs(10), narrowing(PAIRING)),
-    (LATE, Tactics::USUAL),
+    (LATE, searching(Tactics::USUAL)),
     (Duration::from_secs(19), doubting(3.0)),
     (Duration::from_secs(22), doubting(8.0)),
     (Duration::from_secs(25), Tactics::USUAL),
     (Duration::from_secs(31), PAIRING),
     (Duration::from_secs(35), Tactics::USUAL),
-    (Duration::from_secs(41), narrowing(doubting(3.0))),
+    (Duration::from_secs(41), searching(narrowing(doubting(3.0)))),
     (Duration::from_secs(43), narrowing(doubting(8.0))),
     (Duration::from_secs(45), Tactics::USUAL),
     (GIVING_UP_COST, doubting(50.0)),
@@ -47,6 +47,10 @@ const fn doubting(edge_doubts: f64) -> Tactics {
 
 const fn narrowing(tactics: Tactics) -> Tactics {
     Tactics { narrows_regions: true, ..tactics }
+}
+
+const fn searching(tactics: Tactics) -> Tactics {
+    Tactics { searches_widely: true, ..tactics }
 }
 
 /// What a bus's next vote rests on.
@@ -93,12 +97,13 @@ impl Basis<'_> {
             |from| !self.iteration.is_deep() && (from < GIVING_UP_COST || self.policy > Policy::Strict);
         let stage = STAGES.iter().rfind(|&&(from, _)| from <= age && is_allowed(from));
         let staged = stage.map_or(Tactics::USUAL, |&(_, tactics)| tactics);
-        let Softness { voltage, current, is_best_effort } = self.site.softness;
-        let (has_margin, is_unbalanced) =
-            (voltage.margin.max(current.margin) > 0.0, self.site.wiring.is_some());
+        let Softness { is_best_effort, .. } = self.site.softness;
+        let (has_margin, is_unbalanced) = (self.site.softness.has_margin(), self.site.wiring.is_some());
         Tactics {
             edge_doubts: if has_margin { staged.edge_doubts } else { 1.0 },
+            edge_share: if staged.edge_doubts > 1.0 { 1.0 } else { self.iteration.solver().edge_share() },
             pairs_legs: staged.pairs_legs && is_unbalanced && !self.site.devices.is_empty(),
+            searches_widely: staged.searches_widely && is_unbalanced && !self.site.devices.is_empty(),
             narrows_regions: staged.narrows_regions && is_unbalanced && (has_margin || is_best_effort),
         }
     }

@@ -181,7 +181,7 @@ impl Iterate {
             at: rating + per_l * (at * at - rating * rating),
             slope: slope / per_l,
         };
-        let widened = |by| self.limits.penalties(task.site, &self.scales, gain, [by, unrest], in_current);
+        let widened = |by| self.limits.penalties(task, &self.scales, gain, [by, unrest], in_current);
         if widening == 0.0 {
             return widened(0.0);
         }

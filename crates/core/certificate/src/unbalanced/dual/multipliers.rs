@@ -18,6 +18,8 @@ use nalgebra::{DMatrix, DVector};
 /// times the subtree's size. There must be a least value with the first curvature, and it is raised with the second.
 const LEAST_STIFFNESS: f64 = 2.0;
 const LIKELY_STIFFNESS: f64 = 100.0;
+/// A [wide search](crate::Tactics::searches_widely) needs a least value only with this one.
+const WIDE_LEAST_STIFFNESS: f64 = 20.0;
 
 /// A search takes as long as a hundred votes. So there is none unless the zero-sequence impedance of the bus's branch, times
 /// a third of its devices' ratings, is above this.
@@ -35,6 +37,8 @@ const BINDING_RATING: f64 = 0.1;
 const ROUNDS: usize = 8;
 /// A session that is late has time for more.
 const LATE_ROUNDS: usize = 32;
+/// After each round, a wide search goes on in the same direction with at most this many strides, each twice the last.
+const WIDE_STRIDES: usize = 6;
 
 pub struct Multipliers {
     /// For each limited voltage.
@@ -124,7 +128,8 @@ impl Cut<'_> {
         let with_the_rest = |stiffness: f64| {
             form.priced(&voltage_price, &self.price, stiffness * estimate.typical_price * estimate.size_mva)
         };
-        let least_curvature = with_the_rest(LEAST_STIFFNESS).least_curvature(estimate.size_mva);
+        let least = if self.bus.own.tactics.searches_widely { WIDE_LEAST_STIFFNESS } else { LEAST_STIFFNESS };
+        let least_curvature = with_the_rest(least).least_curvature(estimate.size_mva);
         match with_the_rest(LIKELY_STIFFNESS).minimised(0).filter(|_| least_curvature > 0.0) {
             Some(least) => Merit::Bounded { value: least.constant() },
             None => Merit::Unbounded { least_curvature },
@@ -142,53 +147,87 @@ impl Cut<'_> {
     /// A form that gives a bound, by a compass search from the solver's multipliers. Those are kept if they give one,
     /// and also if no others do, since the rest of the tree may have more curvature than its model.
     fn search(&self) -> Option<Form> {
-        let size = 3 + self.bus.legs.all.len();
+        let size = self.bus.limited.len() + self.bus.legs.all.len();
         let mut change = DVector::zeros(size);
         let mut form = self.form_at(&change)?;
         let mut best = self.merit(&form);
         if best.is_bounded() {
             return Some(form);
         }
-        // Moving some multiplier from one phase's limit to the next, and changing one leg's factor or all of them.
-        let multiplier = self.bus.own.estimate.typical_price * wye_rating(self.bus) / 2.0;
-        let unit = |at: usize| DVector::from_fn(size, |row, _| f64::from(row == at));
-        let moves = (0..3).map(|phase| multiplier * (unit(phase) - unit((phase + 1) % 3)));
-        let mut steps: Vec<_> = moves.chain((3..size).map(unit)).chain([(3..size).map(unit).sum()]).collect();
+        let mut steps = self.steps(size);
         let rounds = if self.bus.own.age < LATE { ROUNDS } else { LATE_ROUNDS };
+        let strides = if self.bus.own.tactics.searches_widely { WIDE_STRIDES } else { 0 };
+        let mut moves = |change: &mut DVector<f64>, step: &DVector<f64>| {
+            let Some(other) = self.form_at(&(&*change + step)) else { return false };
+            let merit = self.merit(&other);
+            let is_better = merit > best;
+            if is_better {
+                (best, form, *change) = (merit, other, &*change + step);
+            }
+            is_better
+        };
         for _ in 0..rounds {
             let start = change.clone();
             for step in &steps {
-                for trial in [&change + step, &change - step] {
-                    let Some(other) = self.form_at(&trial) else { continue };
-                    let merit = self.merit(&other);
-                    if merit > best {
-                        (best, change, form) = (merit, trial, other);
-                        break;
-                    }
-                }
+                _ = moves(&mut change, step) || moves(&mut change, &-step);
             }
             if change == start {
                 steps.iter_mut().for_each(|step| *step /= 2.0);
+                continue;
+            }
+            for _ in 0..strides {
+                let stride = &change - &start;
+                if !moves(&mut change, &stride) {
+                    break;
+                }
             }
         }
         if best.is_bounded() { Some(form) } else { self.form_at(&DVector::zeros(size)) }
     }
 
-    /// The form after a `change` of the three voltage limits' multipliers, and then of the logarithms of the legs' factors.
+    /// Moving some multiplier from one phase's limit to the next, and changing one leg's factor or all of them. Devices in delta
+    /// hold a limit between phases, so for them it moves from the limit that has most to any other.
+    fn steps(&self, size: usize) -> Vec<DVector<f64>> {
+        let (own, limits, wye) = (self.bus.own, self.bus.limited.len(), wye_rating(self.bus));
+        let unit = |at: usize| DVector::from_fn(size, |row, _| f64::from(row == at));
+        let mut steps = Vec::new();
+        if wye > 0.0 {
+            let multiplier = own.estimate.typical_price * wye / 2.0;
+            steps.extend((0..3).map(|phase| multiplier * (unit(phase) - unit((phase + 1) % 3))));
+        }
+        let multipliers = (0..limits).zip(&own.estimate.voltage_multipliers);
+        if let Some((top, most)) = multipliers.max_by(|(_, one), (_, other)| one.total_cmp(other))
+            && (wye == 0.0 || own.tactics.searches_widely)
+        {
+            steps.extend((0..limits).filter(|&at| at != top).map(|at| most / 4.0 * (unit(at) - unit(top))));
+        }
+        steps.extend((limits..size).map(unit).chain([(limits..size).map(unit).sum()]));
+        steps
+    }
+
+    /// The form after a `change` of the voltage limits' multipliers, and then of the logarithms of the legs' factors.
     ///
     /// The prices follow. A change `dμ` adds `2 dμ V` to the price of voltage `m`, the branch makes `dπ = N dπ_parent - Zᴴ dm`
     /// of that, and the legs' currents, whose derivative is `G`, add `Gᵀ dπ` to `m` again. The mean price of power is kept.
     fn form_at(&self, change: &DVector<f64>) -> Option<Form> {
         let Self { bus, branch, .. } = self;
         let (mut changed, voltage) = (Multipliers::of_solver(bus), &bus.own.estimate.voltage);
-        changed.voltage.iter_mut().zip(change.rows(0, 3)).for_each(|(own, more)| *own += more);
-        changed.curvature_factors = change.iter().skip(3).map(|log| log.exp()).collect();
+        changed
+            .voltage
+            .iter_mut()
+            .zip(change.rows(0, bus.limited.len()))
+            .for_each(|(own, more)| *own += more);
+        changed.curvature_factors = change.iter().skip(bus.limited.len()).map(|log| log.exp()).collect();
         let mut slope = DMatrix::zeros(6, 6);
         for (leg, net) in bus.legs.all.iter().zip(&bus.consumption) {
             let incidence = rectangular::matrix(&leg.incidence(3));
             slope += incidence.transpose() * net.current_slope(leg.voltage(voltage.as_slice())) * incidence;
         }
-        let pull = Phasors::from_fn(3, |phase, _| 2.0 * change[phase] * voltage[phase]);
+        let mut pull = Phasors::zeros(3);
+        for (leg, more) in bus.limited.iter().zip(change) {
+            let across = 2.0 * more * leg.voltage(voltage.as_slice()) / leg.nominal.powi(2);
+            pull += complex(&leg.incidence(3)).transpose().column(0) * across;
+        }
         let direct = complex(&branch.ratio) * (&self.price - &bus.own.estimate.parent_current_price)
             - branch.impedance.ad_mul(&pull);
         let feedback = DMatrix::identity(6, 6) + (slope * rectangular::matrix(&branch.impedance)).transpose();
