@@ -17,12 +17,22 @@ each leg's tangent, times the price of every excess, and a sharper parabola did 
 an unbalanced bus whose limits have prices narrows its region. A quarter of the radius proved 0.44%, a half 0.63%, and a tenth lost the cold session.
 
 **No ceiling on an unproved gap.** A commit at 5,353% over an inexact relaxation suggested one. But of 1,200 unproved commits on strained networks, none cost more than the devices'
-fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. The votes cannot compare the two without a second power flow, so `verify` does,
+fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. `verify` compares the two,
 and every sweep with it. 2,000 strained seeds with faults found none. Nor did 19 cold, deep trees under the slow `plain` solver, of which only one committed unproved.
 
-**Still open** (K36). Coarse register steps show it: a battery whose fallback of 14 kW is the optimum can only be told 10 or 20, and is committed as unproved at 1.3% or 13% over, as its wear is.
-No ceiling parts those from the commits above, whose gaps are far greater. Nor can the centre tell from today's votes: of two trees that differ only in a far inverter's `fallback_kw`, it gets the same summaries.
-A second proof, of the fallbacks' power flow, could. It has not been built. `cost::known_issue_an_unproved_commit_can_cost_more_than_the_fallbacks` shows the bug.
+**The votes now compare them** (K36). Two kinds of session did cost more. A battery whose fallback of 14 kW is the optimum can only be told 10 or 20, and was committed at 13% over.
+And the iterate of `sweep --strained` seed 5243 has no time to settle, and was committed at 139% over. No ceiling parts those from the commits above, and the votes say nothing of a far inverter's fallback.
+So under the softer policies, a session that is open after 15 s runs a second solver with every device fixed, and proves its power flow with a second certificate, on two more lanes.
+The centre makes no unproved commit whose bound is over 0.5% above that of the fallbacks. Strict sessions do none of this.
+
+**What that costs.** Such a session fails, so the tree keeps setpoints that were proved for an earlier forecast, and not the fallbacks. Committing the fallbacks would be better, but no bus has voted for them.
+A commit is also held back if only the slack in its own bound makes it look dearer. 400 strained seeds from 5000 applied 1,017 sessions, and none failed the sweep.
+
+**What failed.** Proving the fallbacks about the iterate's own estimates, without a second solver, mended the battery but not seed 5243: they must then be within 0.02 pu of it, and pass no limit that it keeps.
+
+**Still open.** A deep tree has only that way, since a power flow takes two crossings and its proof half of one more. Nor does the centre wait for the comparison, or a late fault would fail sessions that these policies exist to commit.
+`cost::known_issue_a_deep_tree_does_not_compare_fallbacks_that_are_far_from_its_iterate` shows a commit at 27% over.
 
 **Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money`,
 `cost::an_excess_does_not_widen_what_a_deep_tree_proves_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.
+For K36: `cost::an_unproved_commit_does_not_cost_more_than_the_fallbacks`, `cost::an_unsettled_iterate_that_costs_more_than_the_fallbacks_is_not_committed` and the tests between them.

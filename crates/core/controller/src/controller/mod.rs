@@ -11,7 +11,7 @@ use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
-use crate::voting::{Basis, Record, Voting};
+use crate::voting::{Basis, FALLBACK_LANE, FLOW_LANE, Record, Voting};
 use crate::{
     Action, DeviceCondition, Farewell, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured,
     Method, Phase, Slot, Status, Ticket,
@@ -201,6 +201,9 @@ impl Controller {
             Some(Received::Update(update)) if update.lane == OVERLOAD_LANE => {
                 self.site.parent_port() == Some(port) && self.overloads.hear(update, now)
             }
+            Some(Received::Update(update)) if matches!(update.lane, FALLBACK_LANE | FLOW_LANE) => {
+                self.voting.hear_fallbacks(port, update)
+            }
             Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
         };
         if !is_readable {
@@ -389,7 +392,8 @@ impl Controller {
             are_curves_off: self.tree_wide.are_curves_off(),
             hindrance: self.hindrance,
         };
-        self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)
+        let wake = self.voting.advance(basis, &self.records, &mut self.pending_io, now, out);
+        wake.into_iter().chain(self.voting.advance_fallbacks(basis, &mut self.links, now)).min()
     }
 
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {

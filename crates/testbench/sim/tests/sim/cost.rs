@@ -2,11 +2,11 @@
 
 use crate::{changed, passed, problem_of};
 use feederwide_family::{Member, Quirk};
-use feederwide_grid::Case;
 use feederwide_grid::generate::{Recipe, Shape, generate};
+use feederwide_grid::{Case, Conditions};
 use feederwide_model::{Policy, Power, Resolution};
 use feederwide_record::{Allowances, Promise, Record, verify};
-use feederwide_sim::{Options, Trial, Verdict};
+use feederwide_sim::{Faults, Options, Trial, Verdict};
 use std::collections::BTreeMap;
 
 fn noon(buses: usize, sessions: usize, seed: u64) -> Case {
@@ -106,7 +106,19 @@ fn under_the_strict_policy_no_mark_excuses_more_than_the_floor() {
     }
 }
 
-/// Fixed generation cancels its loads, so it has next to no floor either.
+/// Fixed generation cancels most of its loads, so its floor is low too.
+#[test]
+fn a_margin_comes_closer_to_its_edge_where_the_optimum_is_near_zero() {
+    for seed in [3, 8] {
+        let reversed = |session: &mut Conditions| (0..16).for_each(|bus| session.scale_load(2 * bus, -1.0));
+        let case = changed(noon(40, 1, seed), [1], reversed).with_sized_margins();
+        let only =
+            passed(&at_the_price_that_breaks_even(case), &Options::default()).summary.sessions.remove(0);
+        assert_eq!(only.outcome, Verdict::Applied, "seed {seed}: {only:?}");
+    }
+}
+
+/// Fixed generation outweighs its loads, so it has no floor at all.
 #[test]
 #[should_panic(expected = "the cost is not proved")]
 fn known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin() {
@@ -180,19 +192,85 @@ fn an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught() {
     assert!(matches!(&breaches(&record)[..], [only] if only.detail.contains("over that of the fallbacks")));
 }
 
+fn with_steps_of_10_kw(policy: Policy) -> Options {
+    let mut options = Options { policy, ..Options::default() };
+    options.devices.resolution = Resolution::uniform(0.01);
+    options
+}
+
 /// Left alone, its battery would inject the 14 kW that are best. It can only be told 10 or 20.
 #[test]
-#[should_panic(expected = "over that of the fallbacks")]
-fn known_issue_an_unproved_commit_can_cost_more_than_the_fallbacks() {
+fn an_unproved_commit_does_not_cost_more_than_the_fallbacks() {
     let case = crate::obedience::case_of([
         "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,1e-4,1e-4,,0.9,1.1\n",
         "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,battery,100,0,60,3000,0\n",
         "session,energy_price,loss_price\n1,60,50\n",
         "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,1,,20,0,,\n1,1,0,14,,-100,100\n",
     ]);
-    let mut options = Options { policy: Policy::BestEffort, ..Options::default() };
-    options.devices.resolution = Resolution::uniform(0.01);
+    assert_is_withheld(&case, Policy::BestEffort);
+}
+
+fn assert_is_withheld(case: &Case, policy: Policy) {
+    let only = passed(case, &with_steps_of_10_kw(policy)).summary.sessions.remove(0);
+    assert!(only.reason.as_ref().is_some_and(|why| why.contains("fallbacks would cost less")), "{only:?}");
+}
+
+/// A chain of so many `lines` of this resistance and reactance. The battery at its end has this `cost_p`, and prefers 14 kW.
+fn chain_to_a_battery(lines: usize, z_pu: f64, cost_p: f64) -> Case {
+    let line = |bus| format!("{bus},{},{z_pu},{z_pu},,0.9,1.1\n", bus - 1);
+    let buses = String::from_iter((1..=lines).map(line));
+    crate::obedience::case_of([
+        &format!("bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n{buses}"),
+        &format!(
+            "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,{lines},battery,100,0,{cost_p},3000,0\n"
+        ),
+        "session,energy_price,loss_price\n1,60,50\n",
+        &format!(
+            "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n1,{lines},,20,0,,\n1,{lines},0,14,,-100,100\n"
+        ),
+    ])
+}
+
+#[test]
+fn the_cost_of_the_fallbacks_reaches_the_centre_of_any_tree() {
+    let short = chain_to_a_battery(6, 1e-2, 60.0);
+    assert_is_withheld(&short.clone().with_sized_margins(), Policy::BestEffort);
+    assert_is_withheld(&short.unbalanced(1), Policy::SafeButUnproved);
+    assert_is_withheld(&chain_to_a_battery(220, 1e-4, 60.0), Policy::BestEffort);
+}
+
+/// At its lower cost the battery does best at 22 kW, so 20 beats its fallback.
+#[test]
+fn an_unproved_commit_that_costs_less_than_the_fallbacks_is_made() {
+    let case = chain_to_a_battery(6, 1e-2, 12.0);
+    let only = passed(&case, &with_steps_of_10_kw(Policy::SafeButUnproved)).summary.sessions.remove(0);
+    assert!(only.outcome == Verdict::Applied && only.unproved, "{only:?}");
+}
+
+/// No setpoints keep its limits, and a late forecast leaves its first iterate no time to settle.
+#[test]
+fn an_unsettled_iterate_that_costs_more_than_the_fallbacks_is_not_committed() {
+    let (case, options) = feederwide_sim::small_scenario(5243);
+    let (case, options) = feederwide_sim::strained(case, options);
     passed(&case, &options);
+}
+
+/// Its battery can be told no more than 10 kW, which on this line is 0.025 pu from its fallback.
+fn far_from_its_fallback(lines: usize) -> Case {
+    changed(chain_to_a_battery(lines, 6.6 / lines as f64, 60.0), [1], |session| {
+        session.ranges[0].p_max = 0.014
+    })
+}
+
+#[test]
+fn fallbacks_that_are_far_from_the_iterate_are_compared() {
+    assert_is_withheld(&far_from_its_fallback(6), Policy::SafeButUnproved);
+}
+
+#[test]
+#[should_panic(expected = "over that of the fallbacks")]
+fn known_issue_a_deep_tree_does_not_compare_fallbacks_that_are_far_from_its_iterate() {
+    passed(&far_from_its_fallback(220), &with_steps_of_10_kw(Policy::BestEffort));
 }
 
 #[test]
@@ -207,6 +285,24 @@ fn known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_no_bound() {
     let recipe =
         Recipe { buses: 24, depth: 9, shape: Shape::Star, sessions: 1, seed: 8100, ..Recipe::default() };
     assert_within_one_percent(&generate(&recipe).unwrap().unbalanced(8100), 1);
+}
+
+#[test]
+fn the_multiplier_of_a_limit_between_phases_is_spread() {
+    for seed in [3, 4] {
+        let recipe =
+            Recipe { buses: 24, depth: 9, shape: Shape::Star, sessions: 1, seed, ..Recipe::default() };
+        assert_within_one_percent(&generate(&recipe).unwrap().unbalanced(seed), 1);
+    }
+}
+
+#[test]
+fn a_wide_search_proves_a_cost_that_the_usual_one_does_not() {
+    let (case, options) = feederwide_sim::small_scenario(83500871);
+    let (network, conditions) = case.unbalanced(83500871).into_parts();
+    let options = Options { faults: Faults::None, ..options };
+    let only = passed(&Case::new(network, conditions[..1].to_vec()), &options).summary.sessions.remove(0);
+    assert_eq!(only.reason, None);
 }
 
 #[test]
