@@ -21,9 +21,11 @@ Waiting out the section's timers beside the switch was not chosen: it would hold
 
 **What no controller can prevent.**
 - *A section that cannot be told,* because its link is down too. It sees what it would if only the link were cut, where promise 3 has it keep its setpoints, and the rest must commit without it.
-  A feeding host that restarts does not tell it either, since its bundle no longer has the link's key.
 - *A tie between two live trees.* Each must commit on its own, so they can hold different sessions. The run in which someone closes the tie looks the same to every controller as the one in which nobody does.
   When the hosts reload, both ends release. The buses behind them keep their setpoints, as after any change, and no two adjacent ones differ.
+
+**What is left to mend.** A feeding host that restarts says no farewell, since its new bundle has neither the link's key nor the child's address (`known_issue_a_host_that_restarts_with_its_new_bundle...`).
+Keeping those in the bundle has not been tried.
 
 **Tests.** `change_says_when_a_real_switch_may_be_closed`, `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`, `a_host_releases_the_buses_that_a_reload_switches_out`
 and `a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out`. The model check shows the tie: `known_issue_a_switch_that_closes_by_itself_...`.

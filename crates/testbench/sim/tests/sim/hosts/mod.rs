@@ -862,6 +862,27 @@ fn a_host_releases_the_buses_that_a_reload_switches_out() {
     }
 }
 
+/// Only machine 0 gets its new bundle, and the section's first machine then dies.
+#[test]
+fn a_standby_that_takes_over_a_switched_out_bus_is_told_so_too() {
+    let mut fleet = with_standbys();
+    fleet.reload(0, switched_out(&fleet, 0, 1, true));
+    fleet.kill(1);
+    fleet.run_for(40);
+    assert_eq!(fleet.held(1..5), [None]);
+}
+
+#[test]
+#[should_panic(expected = "the section is released")]
+fn known_issue_a_host_that_restarts_with_its_new_bundle_says_no_farewell() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 1], false);
+    fleet.run_session(1);
+    fleet.machines[0].config = switched_out(&fleet, 0, 2, false);
+    fleet.start(0);
+    fleet.run_for(60);
+    assert_eq!(fleet.held(2..4), [None], "the section is released");
+}
+
 /// Only machine 0 is reloaded. The section's first machine may be cut off for a while.
 #[test]
 fn a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out() {
