@@ -24,7 +24,7 @@ a large load forecast as off (1.0518 pu against 1.05), a device enlarged after t
 More headroom in wide rooms failed too. Up to 0.024 pu, ckt5 and ckt7 took 30% more load, but the rural feeder's lower limit rose to 0.971 pu. Even 0.018 pu left two test circuits without a commit.
 Refusing heavier forecasts was safe, but ckt5 and ckt7 then refused 10% more load, and no node made that check.
 
-**Cost.** The room is wider than the first fix's where a few loads push themselves through their own transformer. A client of one's own must state the factor. The room is still an estimate from power flows, with a margin of 5%, and no proof.
+**Cost.** The room is wider than the first fix's where a few loads push themselves through their own transformer. A client of one's own must state the factor. One factor serves the whole tree, so a few heavy houses narrow every bus: ckt7 with solar and 10% more load commits, but with 10% of noise on top its factor was 1.48, and it failed as unproved. The room is still an estimate from power flows, with a margin of 5%, and no proof.
 
 | greatest room at the upper limit, as shipped | at first | first fix | now |
 | --- | --- | --- | --- |
