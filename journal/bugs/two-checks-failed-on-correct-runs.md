@@ -18,3 +18,6 @@ A repeat now displaces nothing. Test: `kept::the_client_offers_its_newest_...`.
 **A forecast that is dated before the fleet's start.** With `wrong_issue_time` at -30 s in session 1, every bus rightly reported `in_doubt`, and `verify` said that they had not voted. So it did after a restart of the whole tree in those 30 s.
 It compared their starts with the true time of issue. Now `allowances.json` says when the fleet was started, and by how much a session was dated back.
 Tests: both `restarts::verify_accepts_doubt_...`. `a_false_date_excuses_doubt_...` forges a record to show that a date after some bus's start excuses nothing.
+
+**Sweep seed 83001798** was a third. A bus got its forecast with a mistyped number, and dated 2 ms before the one that its neighbours had. It rightly refused that, and still told them its last iterate under that one's own session.
+The simulator took it to have had the forecast. It now treats this as it does two times of issue without a typo, and still flags any other refusal as stale. Test: `mistyped-namesake` in `kept`.

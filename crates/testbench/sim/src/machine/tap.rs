@@ -86,8 +86,11 @@ impl Tap for Probe {
         // One that is refused as being from the future waits, as a provisional one does.
         let is_early =
             refusal.is_some_and(|why| matches!(why, ForecastError::FromTheFuture(_)) || why.awaits_clocks());
-        // So does one whose number the bus has had with another time of issue.
-        let is_namesake = matches!(refusal, Some(ForecastError::Conflicting(_)));
+        // So does one whose number the bus has had with another time of issue, or would have had but for a typo.
+        let is_namesake = match refusal {
+            Some(&ForecastError::Stale { given, current }) => given != current && meant(given) == current,
+            _ => matches!(refusal, Some(ForecastError::Conflicting(_))),
+        };
         let (must_take, session) = (kind == ForecastKind::Real && !is_early && !is_namesake, meant(session));
         let place = self.inspect(site, |inspector| {
             if must_take { inspector.given_forecast(session) } else { inspector.given_provisional(session) }
