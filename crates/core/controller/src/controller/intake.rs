@@ -94,6 +94,9 @@ impl Controller {
                 return Err(ForecastError::Stale { given: given.number(), current: newest.number() });
             }
         }
+        if let Err(why @ ForecastError::SeemsStale(_)) = self.check_order(&record, now) {
+            return Err(why);
+        }
         self.take_forecast(now, arrived, record)
     }
 

@@ -275,6 +275,16 @@ fn a_host_that_is_back_just_before_or_after_a_false_time_takes_the_right_forecas
     }
 }
 
+/// The standby has taken the right forecast, but its copies are from the false session.
+#[test]
+fn so_does_a_standby_that_takes_over_just_after_a_false_time() {
+    let kill = script("session = 2; after_s = 297; for_s = 1; who = { machine = 1 }", "'kill'");
+    for seed in 0..4 {
+        let options = Options { seed, ..on_machines(5, &(all_ahead_once(302) + &kill)) };
+        assert_eq!(endings(&sunny(12, 4, 4), &options)[2], Applied, "{seed}");
+    }
+}
+
 #[test]
 fn so_does_a_whole_tree_that_restarts_just_before_a_false_time() {
     let faults = outage_before_a_false_time(10, "'all'", 2);
