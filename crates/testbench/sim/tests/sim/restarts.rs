@@ -212,3 +212,25 @@ fn verify_accepts_doubt_of_a_forecast_that_is_dated_before_a_restart_of_the_whol
         + &script("session = 2; who = 'all'", "'wrong_issue_time', ahead_s = -30");
     assert_eq!(passed(&crate::sunny(12, 4, 3), &with_script(&faults)).summary.sessions[1].in_doubt, 12);
 }
+
+/// Four machines of five are paused with their clocks, which stay behind through sessions 3 and 4.
+#[test]
+fn clocks_that_are_mostly_behind_cost_only_the_sessions_until_they_are_set() {
+    let pause = |machine: u32| {
+        let (keys, by_s) =
+            (format!("session = 2; who = {{ machine = {machine} }}; after_s = 100"), 15 + 5 * machine);
+        script(&format!("{keys}; for_s = {by_s}"), "'pause'")
+            + &script(&format!("{keys}; for_s = {by_s}"), &format!("'clock_step', by_s = -{by_s}"))
+            + &script(&format!("{keys}; for_s = 700"), &format!("'wall_clock', ahead_s = -{by_s}"))
+    };
+    let wipe = script("session = 3; who = { machine = 1 }; after_s = 100; for_s = 5", WIPE);
+    let faults = String::from_iter((0..4).map(pause)) + &wipe;
+    for failover in [false, true] {
+        let options = Options { failover, ..crate::on_machines(5, &faults) };
+        let trial = feederwide_sim::trial(&crate::sunny(12, 4, 5), &options).unwrap();
+        let is_refusal = |finding| format!("{finding:?}").contains("no bus received the forecast");
+        assert!(trial.findings.iter().all(is_refusal), "{:?}", trial.findings);
+        let applied = trial.summary.sessions.iter().map(|session| session.decided_s.is_some());
+        assert_eq!(Vec::from_iter(applied), [true, true, false, false, true]);
+    }
+}
