@@ -5,7 +5,7 @@ What is left of F2 and K48, and the audit's finding 31. Partly open. Such a sess
 **Unbalanced feeders.** The setpoints are right, and the lower bound is what fails. In each case a device on several phases is curtailed to hold one of them at its upper limit.
 That phase's price then falls so far that losses on it would earn money, and the bound's form curves downwards.
 
-| case | the setpoints, against the central optimum | the bound | the price on that phase, less the energy price |
+| case | the setpoints, against the central optimum | the bound, at first | the price on that phase, less the energy price |
 | --- | --- | --- | --- |
 | the star of 24 buses, seed 8100 | -0.05% | none | -294 |
 | 60 buses at noon, seed 2 | -0.08% | 21% below at best | -158 |
@@ -18,7 +18,8 @@ Of 16 settings none gave the star a bound, and the best took the 60 buses from 2
 Of 40 stars of 24 buses, six had proved their limits and not their cost, and four of those now commit. From 15 s and from 41 s the search is also wider, which mends `sweep --unbalanced` seed 83500871.
 Tests: `cost::the_multiplier_of_a_limit_between_phases_is_spread` and `cost::a_wide_search_proves_a_cost_that_the_usual_one_does_not`.
 
-**That did not mend the three cases above.** The best of about 20 variants of the search left gaps of 1.09% for the star, 3.8% for the 60 buses and 6.6% for the plant.
+**That did not mend the three cases above.** The star now has a bound, with a gap of 1.3%, and simulating its failed session takes 3.5 s of processor time against 1.7 s.
+The best of about 20 variants of the search, some with free prices, left 1.03% for the star, 3.8% for the 60 buses and 6.6% for the plant.
 A tighter bound on the legs' currents would not do either. With the solver's own multipliers, the first two had no bound even when we cut it, unsoundly, to a tenth.
 
 **An optimum near zero** is mostly mended. A margin's corner rests up to a width inside its edge, which costs its multiplier times that distance, however small the optimum is. The [floor](commits-were-far-over-the-optimum-at-low-prices.md) is a share of the net fixed load,
@@ -30,5 +31,5 @@ Such a session takes over 25 s. Test: `cost::a_margin_comes_closer_to_its_edge_w
 Where generation cancels the whole load there is no floor, and 1% of the test's optimum of 0.000004 is beyond any iteration. A floor on the loads without the generation would commit that, but would weaken promise 5.
 We keep the fixes that brought this, since without them such commits were far over the optimum and passed as proved.
 
-**Tests of what is open,** in the simulator's tests: `cost::known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_no_bound`, `cost::known_issue_a_feasible_unbalanced_session_cannot_prove_its_cost`,
+**Tests of what is open,** in the simulator's tests: `cost::known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_the_cost_unproved`, `cost::known_issue_a_feasible_unbalanced_session_cannot_prove_its_cost`,
 `obedience::known_issue_a_curtailed_three_phase_inverter_with_a_fixed_power_factor_can_leave_the_cost_unproved` and `cost::known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin`.

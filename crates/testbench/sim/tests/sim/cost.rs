@@ -281,7 +281,7 @@ fn known_issue_a_feasible_unbalanced_session_cannot_prove_its_cost() {
 
 #[test]
 #[should_panic(expected = "the cost is not proved")]
-fn known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_no_bound() {
+fn known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_the_cost_unproved() {
     let recipe =
         Recipe { buses: 24, depth: 9, shape: Shape::Star, sessions: 1, seed: 8100, ..Recipe::default() };
     assert_within_one_percent(&generate(&recipe).unwrap().unbalanced(8100), 1);
