@@ -12,8 +12,8 @@ If the session had ended before its boot, only its status shows the doubt: in th
 - With a neighbour down it could not see its tree, and believed the others. Now it waits.
 - Without the forecast it went by its neighbours' version, which may be the new one already. Now the tree of their last commit or vote must fit too, and if there is none it says nothing.
 - It changed its mind at the new tree's first commit. Now it goes by what it heard first.
-- A client's clock that was 8 s ahead made the forecast look newer than the boot. In a tree that has ever been changed, the bus now allows 13 s for that.
-- So did clocks that were all 100 s behind in the new tree. Now it also goes by its neighbours, if by their account the session began before its boot, or if they knew of it before its time of issue.
+- A client's clock that was 8 s ahead made the forecast look newer than the boot. No bus now votes before the time of issue, so a boot after a vote is always the later stamp.
+- Clocks that were all 100 s behind in the new tree made it look newer too. Now it also goes by its neighbours, if by their account the session began before its boot, or if they knew of it before its time of issue.
 
 A bus that has once seen the session's own tree keeps to that. Without this rule, a later change gave doubt without a vote in seed 72000248.
 And it logs doubt only after 30 s. In seed 72009928, which is `kept::a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree`, it saw the remains of an old bundle's tree for 0.4 s.
@@ -26,8 +26,9 @@ since it cannot tell whether it was one of the voters. [Two more cases](a-rewire
 A wiped bus also logs `in_doubt` for a forecast from before its boot that names other buses than its bundle's tree, though it never voted. It cannot know: in another run it had the new bundle, voted in a commit,
 and came back from a backup with the old one. Its disk and its neighbours are the same, and `failed` would be untrue. See `known_issue_a_wiped_bus_doubts_a_session_for_another_network`.
 
-The search that moves a centre passed at first, and now finds a session unreported at the deadline, after a lost disk and with one link still down. The allowance of 13 s is the likely cause, which has not been confirmed.
-The search is kept unchanged as `known_issue_change_that_moves_a_centre_and_a_lost_disk`.
+**A regression, mended.** The fifth hole was first closed with an allowance of 13 s after the boot. That made a wiped bus treat new sessions as old ones too, and broke the search `deep_change_that_moves_a_centre_and_a_lost_disk` with doubt without a vote.
+The rule on votes came later and made the allowance needless, so it is gone. The search passes unchanged, and so do the cases with a client that is ahead.
+The short test is `a_moved_bus_without_a_disk_has_no_doubt_of_a_session_from_just_after_its_boot`.
 
 If no neighbour tells it of the session before that time comes again, nothing can help. In another run the clocks are right, the bus is new, and the forecast is a new one that still names the old network, which must be reported as failed.
 Disk, clocks and neighbours are the same. See `known_issue_a_moved_bus_that_loses_its_disk_as_the_clocks_go_back_...`.

@@ -86,11 +86,6 @@ impl Calendar {
         self.date(issued).is_none_or(|start| start <= Start::at(now + LONGEST_LEAD))
     }
 
-    /// Whether it may have been before the boot all the same, by a client whose clock is ahead.
-    pub fn is_near_boot(self, issued: UnixTime) -> bool {
-        self.booted.is_some_and(|booted| issued - booted < LONGEST_LEAD + CLOCK_ERROR)
-    }
-
     /// Whether a session that was known of at `start` cannot have been issued by then, unless the tree's time is behind.
     pub fn is_before_issue(self, start: Start, issued: UnixTime) -> bool {
         self.date(issued - (LONGEST_LEAD + CLOCK_ERROR)).is_some_and(|earliest| start < earliest)

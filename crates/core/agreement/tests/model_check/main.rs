@@ -144,6 +144,9 @@ keeps_every_promise! {
     deep_change_that_moves_a_bus_and_a_lost_disk_at_the_deadline: MOVED_BUS {
         history: 1, restarts: 1, lossy_disks: true, broadcast: true, deadline: true
     };
+    deep_change_that_moves_a_centre_and_a_lost_disk: MOVED_COORDINATOR {
+        history: 1, restarts: 1, lossy_disks: true, broadcast: true, deadline: true
+    };
     deep_change_that_moves_a_bus_and_two_lost_disks: MOVED_BUS { history: 1, restarts: 2, lossy_disks: true, broadcast: true };
     deep_change_of_devices_and_a_lost_disk_in_a_chain: REFITTED_CHAIN { history: 1, restarts: 1, lossy_disks: true };
     deep_a_paused_relay: CHAIN_OF_4 { machine: 0b0111, pause: true };
@@ -170,13 +173,6 @@ keeps_every_promise! {
 #[should_panic(expected = "Answered")]
 fn known_issue_a_wiped_bus_doubts_a_session_for_another_network() {
     let scenario = Scenario { history: 1, changed_in: 2, broadcast: true, ..Scenario::on(MOVED_BUS) };
-    assert_eq!(search(Scenario { restarts: 1, lossy_disks: true, deadline: true, ..scenario }), None);
-}
-
-#[test]
-#[should_panic(expected = "Answered")]
-fn known_issue_change_that_moves_a_centre_and_a_lost_disk() {
-    let scenario = Scenario { history: 1, broadcast: true, ..Scenario::on(MOVED_COORDINATOR) };
     assert_eq!(search(Scenario { restarts: 1, lossy_disks: true, deadline: true, ..scenario }), None);
 }
 

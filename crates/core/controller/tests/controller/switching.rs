@@ -548,6 +548,18 @@ fn a_moved_bus_without_a_disk_does_not_believe_its_new_tree_after_a_second_resta
 }
 
 #[test]
+fn a_moved_bus_without_a_disk_has_no_doubt_of_a_session_from_just_after_its_boot() {
+    let mut feeder = two_trees();
+    let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+    feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+    feeder.buses[2].disk.clear();
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.run(2.0);
+    feeder.run_session(2, 61.0);
+    assert!(feeder.reported(2, EventKind::Failed, 2).is_some());
+}
+
+#[test]
 fn a_moved_bus_reports_an_earlier_forecast_that_it_gets_after_the_change() {
     let mut feeder = two_trees();
     let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
