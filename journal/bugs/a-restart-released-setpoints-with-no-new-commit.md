@@ -39,6 +39,16 @@ The model check demanded that every bus had the newest commit or none. It now al
 **Tests.** `restarts::a_tree_that_restarts_with_mixed_disks_releases_nothing`, `switching::after_a_change_only_the_rewired_buses_release_for_a_lost_disk` and `switching::a_neighbours_old_bundle_costs_a_bus_no_setpoints` in the controller;
 there too, `a_later_commit_on_one_disk_...`, `a_tree_that_is_restored_to_before_a_change_...`, `a_bus_that_was_rewired_before_the_commit_does_not_release_for_a_lost_disk` and `old_bundles_release_nothing_unless_they_join_different_sessions`; `a_bundle_tells_which_change_last_altered_each_bus`.
 
+## A release that no neighbour had heard
+
+A bus applied as soon as it had heard its neighbours release. If its own release was lost on the way, and then its disk, it had to release again.
+
+**Fix.** A bus says that it awaits a neighbour's release only until it has heard that, and no bus applies while a neighbour awaits its release.
+
+**Cost.** A session ends one crossing of a link later, and the lead time allows for that. A leaf is now under local control for a round trip, like the other buses, and for as long as its neighbour does not hear it. COST
+
+**Tests.** `restarts::a_bus_that_loses_its_disk_as_it_applies_leaves_its_setpoints_in_force` in the simulator. The model check's `Kept` now excuses no second release after a single restart.
+
 ## What is left
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
@@ -47,6 +57,6 @@ The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is
 A later commit on another disk stops the release if the tree still has the buses that made it, or if no bus on the way from a voter has been changed since (`a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_bus`).
 Otherwise that commit may be of a tree which this bus was never in.
 
-**A release that no neighbour has heard.** A bus that has applied session 2 and lost its disk looks just like one that still has session 1, and its neighbour waits to apply.
-An attempt let a bus apply only once no neighbour still asked for its release. That mended `known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints`, and 400 seeds applied 1,149 sessions against 1,152.
-It is not in: every leaf would apply a round trip later in every session, which the lead time does not allow for yet, and it was not model checked. Nor can it help where the neighbour restarts too, as inside a shard.
+**A release that its hearer has forgotten.** A bus applies session 2 and loses its disk, and a neighbour that has yet to apply comes back with a disk from before it heard that release. In another run the bus never learnt of the commit, and still has session 1.
+Disks and messages are the same. The neighbour must have a release in the second run, and promise 3 forbids it in the first. Saving each release that is heard would spare only neighbours whose disks are current, at one more sync in each changeover, and was not built.
+The test is `known_issue_a_bus_that_loses_its_disk_as_its_waiting_neighbour_restarts_drops_its_setpoints`.

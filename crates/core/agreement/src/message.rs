@@ -33,8 +33,8 @@ pub struct Message<S, O> {
     pub released: SessionId,
     /// Whether every bus on the sender's side has released for the commit in `outcomes`, and sees the tree that made it.
     pub is_side_released: bool,
-    /// Whether the sender will apply that commit once it and its neighbours have released.
-    pub can_apply: bool,
+    /// Whether the sender can apply that commit, and has yet to hear that the receiver has released for it.
+    pub awaits_release: bool,
     /// Inward: what holds up the vote. Both ways: a bus that has fallen silent.
     pub blocker: Option<Reason<O>>,
     /// Inward: the sender's latest vote in `session`. A sender that has caught up and sends none withdraws it.
@@ -156,7 +156,7 @@ impl<S, O> Default for Message<S, O> {
             verdict: None,
             released: SessionId(0),
             is_side_released: false,
-            can_apply: false,
+            awaits_release: false,
             blocker: None,
             offered_vote: None,
         }

@@ -36,8 +36,8 @@ pub(crate) struct Peer<P: Payload> {
     pub side_released: (SessionId, Fingerprint),
     /// The newest commit that it has, of whatever tree.
     pub committed: SessionId,
-    /// Whether it will apply that once it and its neighbours have released.
-    pub can_apply: bool,
+    /// Whether it can apply that, and has yet to hear of this bus's release.
+    pub awaits_release: bool,
     pub blocker: Option<Reason<P::Obstacle>>,
     /// Its vote in this bus's current session.
     pub offered_vote: Option<OfferedVote<P::Summary>>,
@@ -70,7 +70,7 @@ impl<P: Payload> Peer<P> {
             released: SessionId(0),
             side_released: Default::default(),
             committed: SessionId(0),
-            can_apply: false,
+            awaits_release: false,
             blocker: None,
             offered_vote: None,
             verdict: None,
@@ -105,6 +105,10 @@ impl<P: Payload> Peer<P> {
         let watermark =
             |reply: RecoveryReply| if self.is_in_shard { Some(reply.border) } else { reply.watermark };
         self.recovery_reply.and_then(watermark).unwrap_or(SessionId::MAX)
+    }
+
+    pub fn awaits_release_for(&self, commit: SessionId) -> bool {
+        self.awaits_release && self.committed == commit
     }
 
     /// Whether, when last heard, it was up to date and knew of `session`.

@@ -68,16 +68,19 @@ pub struct PathDelay {
 }
 
 impl PathDelay {
-    /// The path delay over `link` to a neighbour whose own path delay is `beyond`. Its release must also come back.
+    /// The path delay over `link` to a neighbour whose own path delay is `beyond`. Its release must also come back, and be answered.
     pub fn over(link: &Link, beyond: Self) -> Self {
         let crossing = Self {
             mean_us: saturate(link.mean.as_micros()),
             variance_ms2: saturate(link.deviation.as_micros().saturating_pow(2).div_ceil(1_000_000)),
         };
-        let rest = std::cmp::max_by_key(crossing, beyond, |path_delay| path_delay.bound());
+        crossing.then(Self::longest([crossing.then(crossing), beyond]))
+    }
+
+    fn then(self, rest: Self) -> Self {
         Self {
-            mean_us: crossing.mean_us.saturating_add(rest.mean_us),
-            variance_ms2: crossing.variance_ms2.saturating_add(rest.variance_ms2),
+            mean_us: self.mean_us.saturating_add(rest.mean_us),
+            variance_ms2: self.variance_ms2.saturating_add(rest.variance_ms2),
         }
     }
 

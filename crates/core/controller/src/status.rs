@@ -140,8 +140,8 @@ pub enum HoldUp {
     /// One of its own devices may still hold an older setpoint.
     #[error("one of its devices has not dropped an older setpoint")]
     OwnDevice,
-    /// This neighbour has not confirmed its release.
-    #[error("it is under local control until bus {0} has dropped its older setpoints")]
+    /// This neighbour has not confirmed its release, or has not heard of this bus's.
+    #[error("it is under local control until bus {0} has dropped its older setpoints, and has heard it")]
     Neighbour(BusId),
     /// It does not know which of its votes was committed, or has lost that vote.
     #[error("it is under local control, because it does not know its committed setpoints")]

@@ -4,6 +4,8 @@
 //! commit already, or even a later one that every disk has forgotten. So it releases them only when that is needed: it or a
 //! neighbour can apply the commit, or its site may have changed since. Until then they keep what they have, which is safe,
 //! since no neighbour applies anything without this bus's release.
+//!
+//! A bus applies only once no neighbour still awaits its release. If it then lost its disk, it would have to give that again.
 
 use super::Agreement;
 use crate::{Commit, NamedCommit, Output, Payload};
@@ -33,9 +35,8 @@ impl<P: Payload> Agreement<P> {
             self.open_sessions.close(commit.session);
         }
         let can_apply = self.can_apply();
-        let is_awaited =
-            can_apply || self.peers.iter().any(|peer| peer.can_apply && peer.committed == commit.session);
-        if may_be_rewired || is_awaited || !self.may_have_acted_on(commit) {
+        let is_awaited = self.peers.iter().any(|peer| peer.awaits_release_for(commit.session));
+        if may_be_rewired || can_apply || is_awaited || !self.may_have_acted_on(commit) {
             self.switch.release(Some(commit), out);
         }
         let is_due = can_apply && self.switch.is_due(commit, self.peers.iter().map(|peer| peer.released));
@@ -43,7 +44,7 @@ impl<P: Payload> Agreement<P> {
         // Saved first, or a bus that is killed just after its order would release the very setpoints that it gave.
         if self.saved_applied >= commit.session {
             self.switch.apply(commit, vote, out);
-        } else if self.commit_record.applied < commit.session {
+        } else if self.commit_record.applied < commit.session && !is_awaited {
             (self.commit_record.applied, self.commit_record.revision) = (commit.session, self.revision);
             self.commit_record_unsaved = true;
         }
@@ -87,7 +88,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// Whether this bus will apply the newest commit as soon as it and its neighbours have released.
-    pub(super) fn can_apply(&self) -> bool {
+    pub fn can_apply(&self) -> bool {
         let Some(watermark) = self.watermark.filter(|_| self.applicable_vote().is_some()) else {
             return false;
         };

@@ -151,7 +151,7 @@ impl<P: Payload> Agreement<P> {
     fn hear_releases(&mut self, port: Port, message: &Message<P::Summary, P::Obstacle>) {
         let peer = &mut self.peers[port];
         peer.released = peer.released.max(message.released);
-        (peer.committed, peer.can_apply) = (message.outcomes.committed(), message.can_apply);
+        (peer.committed, peer.awaits_release) = (message.outcomes.committed(), message.awaits_release);
         if let Some(tree) = message.versions.commit.filter(|_| message.is_side_released) {
             peer.side_released = peer.side_released.max((message.outcomes.committed(), tree));
         }

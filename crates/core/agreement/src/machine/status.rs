@@ -47,11 +47,12 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    /// The bus whose devices have yet to make way for the newest commit: this one, or else a neighbour.
+    /// The bus that holds up the newest commit: this one by its devices, or else a neighbour by its own or by not hearing this one.
     pub fn awaited_release(&self) -> Option<BusId> {
-        let neighbours = self.peers.iter().map(|peer| (peer.bus, peer.released));
-        let mut buses = std::iter::once((self.bus, self.switch.released())).chain(neighbours);
-        buses.find(|&(_, released)| released < self.outcomes.committed()).map(|(bus, _)| bus)
+        let committed = self.outcomes.committed();
+        let neighbour =
+            self.peers.iter().find(|peer| peer.released < committed || peer.awaits_release_for(committed));
+        (self.switch.released() < committed).then_some(self.bus).or(neighbour.map(|peer| peer.bus))
     }
 
     fn phase(&self) -> Phase {

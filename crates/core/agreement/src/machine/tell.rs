@@ -117,7 +117,7 @@ impl<P: Payload> Agreement<P> {
             verdict: self.verdict(port),
             released: self.switch.released(),
             is_side_released: self.is_side_released(port),
-            can_apply: self.can_apply(),
+            awaits_release: self.can_apply() && peer.released < self.outcomes.committed(),
             blocker: None,
             offered_vote: None,
         }

@@ -125,7 +125,7 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
         let is_excused = |bus: &Bus| {
             (bus.following.is_none() || bus.has_restarted())
                 && (scenario.lossy_disks || restarted > 1)
-                && !bus.agreement.message(0).can_apply
+                && !bus.agreement.can_apply()
         };
         world.buses.iter().all(|bus| bus.following.map(meant) == Some(session) || is_excused(bus))
     });

@@ -175,7 +175,8 @@ impl Scenario {
         let rewired = (0..self.buses()).filter(|&bus| self.networks[0].site(bus) != self.changed().site(bus));
         let most_restarted =
             usize::from(self.restarts) + buses_in(self.shard).count().saturating_sub(1) + rewired.count();
-        let is_known = session <= SessionId(self.history) && most_restarted < self.buses();
+        let is_known = (session <= SessionId(self.history) && most_restarted < self.buses())
+            || (most_restarted == 1 && !self.second_copy);
         (self.lossy_disks || self.second_copy) && !is_known
     }
 

@@ -60,9 +60,9 @@ proptest! {
 }
 
 #[test]
-fn a_session_takes_one_diameter_and_two_hops() {
+fn a_session_takes_one_diameter_and_three_hops() {
     let tree = Tree::chain_at(201, 100.0);
-    assert_eq!(applied_at(&tree, 1), Some(20.2));
+    assert_eq!(applied_at(&tree, 1), Some(20.3));
     assert_eq!(doubters(&tree), 0);
 }
 
@@ -73,7 +73,7 @@ fn a_bus_on_its_own_commits_at_once() {
     assert_eq!(applied_at(&tree, 1), Some(0.0));
 }
 
-/// A chain whose first bus becomes sound `at` this time. Among 201 buses, its vote and the commit then need 20.1 s.
+/// A chain whose first bus becomes sound `at` this time. Among 201 buses, its vote and the commit then need 20.2 s.
 fn sound_at(buses: usize, at: f64, deviation: Duration) -> Tree {
     let mut tree = Tree::new(&(0..buses - 1).collect::<Vec<_>>(), deviation);
     tree.buses[0].obstacle = Some("hot");
@@ -85,8 +85,8 @@ fn sound_at(buses: usize, at: f64, deviation: Duration) -> Tree {
 
 #[test]
 fn the_centre_commits_only_while_the_margin_is_left() {
-    assert_eq!(applied_at(&sound_at(201, 38.8, Duration::ZERO), 1), Some(58.9));
-    let late = sound_at(201, 39.0, Duration::ZERO);
+    assert_eq!(applied_at(&sound_at(201, 38.7, Duration::ZERO), 1), Some(58.9));
+    let late = sound_at(201, 38.9, Duration::ZERO);
     assert_eq!(
         failed_at(&late, 1, Reason::Blocked { obstacle: "hot", bus: BusId(0) }),
         vec![Some(60.0); 201]
@@ -191,7 +191,7 @@ fn an_overtaken_session_fails_and_the_newer_one_commits() {
 fn a_newer_forecast_does_not_spoil_a_commit_on_its_way() {
     let mut tree = Tree::chain_at(101, 6.0);
     tree.run_session(2, 100.0);
-    assert_eq!(applied_at(&tree, 1), Some(10.2));
+    assert_eq!(applied_at(&tree, 1), Some(10.3));
     assert!(applied_at(&tree, 2).is_some());
 }
 
@@ -206,7 +206,7 @@ fn a_side_branch_saves_its_votes_for_when_they_are_needed() {
     }
     assert!(tree.status(0).votes > 20 && tree.status(201).votes == 2);
     tree.run_until(100.0);
-    assert_eq!(applied_at(&tree, 1), Some(20.2));
+    assert_eq!(applied_at(&tree, 1), Some(20.3));
 }
 
 #[test]
@@ -230,7 +230,7 @@ fn a_bus_cut_off_from_the_commit_doubts_and_then_catches_up() {
     assert_eq!((phases, doubters(&tree)), ([Phase::InDoubt, Phase::Released, Phase::Applied], 3));
     tree.heal();
     tree.run_until(100.0);
-    assert_eq!(applied_at(&tree, 1), Some(70.4));
+    assert_eq!(applied_at(&tree, 1), Some(70.5));
 }
 
 #[test]

@@ -119,12 +119,13 @@ struct UrgentPart {
     chosen: Option<VoteRef>,
     verdict: Option<Verdict>,
     released: SessionId,
-    can_apply: bool,
+    awaits_release: bool,
 }
 
 impl UrgentPart {
     fn of(message: &Message) -> Self {
-        let Message { caught_up, versions, outcomes, chosen, verdict, released, can_apply, .. } = *message;
+        let Message { caught_up, versions, outcomes, chosen, verdict, released, awaits_release, .. } =
+            *message;
         Self {
             caught_up,
             has_recovery_reply: message.recovery_reply.is_some(),
@@ -133,7 +134,7 @@ impl UrgentPart {
             chosen,
             verdict,
             released,
-            can_apply,
+            awaits_release,
         }
     }
 }

@@ -10,7 +10,7 @@ use feederwide_certificate::{Certificate, Obstacle};
 use feederwide_model::{BusId, Instant, Limit, Reach, Site};
 use std::time::Duration;
 
-/// An ordinary changeover takes one crossing of a link, and so is over well within this.
+/// An ordinary changeover takes one round trip on a link, and so is over well within this.
 const LONGEST_CHANGEOVER: Duration = Duration::from_secs(10);
 
 pub(super) fn event(

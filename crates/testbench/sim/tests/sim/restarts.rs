@@ -87,11 +87,22 @@ fn buses_that_lose_their_disks_together_leave_their_setpoints_in_force() {
 }
 
 #[test]
-#[should_panic(expected = "released again")]
-fn known_issue_a_bus_that_loses_its_disk_before_its_release_is_heard_drops_its_setpoints() {
+fn a_bus_that_loses_its_disk_as_it_applies_leaves_its_setpoints_in_force() {
     let unheard = at_bus(7, "session = 2; on = 'release'; for_s = 1", "'cut', direction = 'out'");
     let wiped = at_bus(7, "session = 2; on = 'apply'; for_s = 2", WIPE);
     assert_nothing_is_dropped(&with_script(&(unheard + &wiped)));
+}
+
+/// Bus 6 has heard bus 7 release, but has not saved that, since bus 5 does not hear it.
+#[test]
+#[should_panic(expected = "released again")]
+fn known_issue_a_bus_that_loses_its_disk_as_its_waiting_neighbour_restarts_drops_its_setpoints() {
+    let faults = [
+        at_bus(6, "session = 2; on = 'release'; for_s = 40", "'cut', neighbour = 5, direction = 'out'"),
+        at_bus(6, "session = 2; on = 'release'; after_s = 10; for_s = 2", "'kill'"),
+        at_bus(7, "session = 2; on = 'apply'; after_s = 10; for_s = 2", WIPE),
+    ];
+    assert_nothing_is_dropped(&with_script(&faults.concat()));
 }
 
 #[test]

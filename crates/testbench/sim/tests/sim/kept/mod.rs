@@ -114,15 +114,18 @@ fn a_restarted_bus_that_takes_a_session_up_again_reports_it() {
 #[should_panic(expected = "the changeover is unfinished")]
 fn known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished() {
     let (period, links) = (Duration::from_secs(150), Profile::Bursty);
-    let options = Options { period, links, seed: 61005521, ..Options::default() };
-    let (case, options) = read("doubt-after-commit", options);
-    let record = crate::record_of(&case, &options);
-    let applies = crate::events(&record, feederwide_record::Kind::Apply);
-    let buses = BTreeSet::from_iter(
-        applies.filter(|row| row.session.is_some_and(|session| session.0 == 2)).map(|row| row.bus),
-    );
-    assert!(!buses.is_empty(), "session 2 has no commit");
-    assert_eq!(buses.len(), case.sites().len(), "the changeover is unfinished");
+    // Whether the commit gets ahead of the cut depends on the links' draws.
+    for seed in 61005521..61005531 {
+        let options = Options { period, links, seed, ..Options::default() };
+        let (case, options) = read("doubt-after-commit", options);
+        let record = crate::passed(&case, &options).record;
+        let applies = crate::events(&record, feederwide_record::Kind::Apply);
+        let buses = BTreeSet::from_iter(
+            applies.filter(|row| row.session.is_some_and(|session| session.0 == 2)).map(|row| row.bus),
+        );
+        assert!(!buses.is_empty(), "session 2 has no commit");
+        assert_eq!(buses.len(), case.sites().len(), "the changeover is unfinished");
+    }
 }
 
 recovers! {
