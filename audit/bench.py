@@ -99,7 +99,8 @@ class Node:
         self.process = None
 
     def has_caught_up(self, bus):
-        return self.seen_life == self.life and self.view.get(bus, {}).get("phase", "joining") != "joining"
+        view = self.view.get(bus, {})
+        return self.seen_life == self.life and view.get("is_centre") is not None and view["phase"] != "joining"
 
     def pause(self, is_paused):
         self.process.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)

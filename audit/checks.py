@@ -204,7 +204,8 @@ def confirmed_forecasts_survive(record):
 def is_undated(record, post, bus, view):
     is_late = post["time"] > record.issues[post["session"]]["time"] + DEADLINE_S
     was_shown = any(one.forecast >= post["session"] and post["time"] < one.last_asked < view.last_asked for one in record.views[bus])
-    return view.phase == "joining" and is_late and not was_shown and view.last_asked < post["time"] + DATED_WITHIN_S
+    is_joining = view.phase == "joining" or (view.phase in ("failed", "in_doubt") and view.is_centre is None)
+    return is_joining and is_late and not was_shown and view.last_asked < post["time"] + DATED_WITHIN_S
 
 
 @check

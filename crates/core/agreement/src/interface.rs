@@ -194,8 +194,8 @@ pub enum Event<V, O> {
     },
     /// The session's deadline has passed, and it will never be committed.
     Failed(Failure<O>),
-    /// The session's deadline has passed, and the bus cannot tell the outcome. It has voted, or else every bus has
-    /// restarted since the forecast was issued.
+    /// The session's deadline has passed, and the bus cannot tell the outcome. It has voted, or every bus has
+    /// restarted since the forecast was issued, or this one has and is [out of touch](Reason::OutOfTouch).
     InDoubt {
         /// The session.
         session: SessionId,
@@ -222,7 +222,7 @@ pub enum Event<V, O> {
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Phase {
-    /// Just booted: finding the centre and catching up with its neighbours.
+    /// Just booted: finding the centre and catching up with its neighbours. It has no session to report.
     Joining,
     /// No session is known to be under way.
     Idle,

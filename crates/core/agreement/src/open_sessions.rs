@@ -10,6 +10,8 @@
 //! | it had caught up before the forecast was issued | at once | `failed` |
 //! | a survivor has not voted, nor had a vote from this bus | at once, even while it is catching up | `failed`: no vote of a former incarnation can count |
 //! | every bus has restarted since the forecast was issued | when it has heard of all their boots | `in_doubt`: nobody can know |
+//! | every bus that it sees has, but the forecast is for other buses | at once | `in_doubt` a minute later, unless the rest have come |
+//! | it has waited a minute for its neighbours' answers | then | `in_doubt` then |
 //! | none of these | when it votes, or hears that the session failed | nothing, until it hears |
 
 use crate::calendar::Calendar;
@@ -47,6 +49,8 @@ enum Part {
     Unknown,
     /// Nobody can know whether one has, unless an earlier stamp of a boot comes to light by this time.
     Unknowable(Instant),
+    /// Only buses that an old bundle has cut off can know.
+    OutOfTouch,
     /// It is proved that no vote of this bus can count so far. Later answers take nothing from that.
     NoVote,
     Voted,
@@ -65,6 +69,8 @@ struct Entry<O> {
     session: SessionId,
     /// No earlier than the true start.
     start: Start,
+    /// When this incarnation first heard of it, which no clock and no neighbour can make earlier.
+    opened: Start,
     forecast: Forecast,
     /// Known from a forecast, real or provisional, or else from a neighbour.
     issued: Option<UnixTime>,
@@ -94,6 +100,7 @@ impl<O: Copy> Entry<O> {
         Self {
             session,
             start,
+            opened: start,
             forecast: Forecast::Rumoured,
             issued: None,
             trees: Vec::new(),
@@ -166,11 +173,17 @@ impl<O: Copy> Entry<O> {
         }
         let may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;
         self.foreign_since = may_be_foreign.then(|| self.foreign_since.unwrap_or(now));
-        is_forgotten && self.forecast < Forecast::OnRecord && past.view.is_none() && !self.is_native
+        let may_wait = self.forecast < Forecast::OnRecord || self.deadline == Deadline::Doubted;
+        is_forgotten && may_wait && past.view.is_none() && !self.is_native
     }
 
     fn ends_at(&self) -> Instant {
         self.start.after(DEADLINE)
+    }
+
+    /// When a bus that is out of touch stops waiting. No commit can follow, whatever the clocks say.
+    fn waits_until(&self) -> Instant {
+        self.opened.after(DEADLINE)
     }
 
     /// When it is to be reported as in doubt, if ever. A bus that `may_have_copy` cannot speak for that one's votes.
@@ -178,6 +191,7 @@ impl<O: Copy> Entry<O> {
         match self.part {
             _ if may_have_copy || self.has_namesake => Some(self.ends_at()),
             Part::Voted => Some(self.ends_at()),
+            Part::OutOfTouch => Some(self.waits_until()),
             _ if let Some(since) = self.foreign_since => Some(since + VIEWS_SETTLE_WITHIN),
             Part::Unknowable(until) => Some(until),
             // What put it on record has passed, such as a glimpse of another tree. The answer is still owed.
@@ -190,7 +204,7 @@ impl<O: Copy> Entry<O> {
     fn review_part(
         &mut self,
         now: Instant,
-        Known { past, calendar, .. }: Known<O>,
+        Known { past, calendar, answered, .. }: Known<O>,
         issued: Option<UnixTime>,
     ) {
         let is_fresh = issued.is_some_and(|issued| calendar.is_fresh(issued, now));
@@ -201,28 +215,43 @@ impl<O: Copy> Entry<O> {
             now < self.ends_at() || issued.is_some_and(|issued| calendar.looks_current(issued, now));
         let speaks_for_it =
             |own: Fingerprint| is_timely || self.trees.iter().any(|&tree| own.has_buses_of(tree));
-        let is_forgotten = issued.is_some()
-            && self.forecast > Forecast::Rumoured
-            && past.surveyed.is_some_and(speaks_for_it)
-            && !past.covers(self.session, issued);
+        let restarted = past.surveyed.filter(|_| issued.is_some() && !past.covers(self.session, issued));
+        let is_forgotten = self.forecast > Forecast::Rumoured && restarted.is_some_and(speaks_for_it);
+        let awaits_rest = self.has_forecast() && restarted.is_some() && self.session > answered;
         // One wrong clock among few can feign the deadline too, so the bus then waits until no commit can follow.
         let patience = if calendar.has_majority { STAMPS_SETTLE_WITHIN } else { DEADLINE };
         self.part = match self.part {
-            Part::Unknown | Part::Unknowable(_) if is_ruled_out => Part::NoVote,
+            Part::Unknown | Part::Unknowable(_) | Part::OutOfTouch if is_ruled_out => Part::NoVote,
             Part::Unknown if is_forgotten => Part::Unknowable(now + patience),
+            Part::Unknown if awaits_rest => Part::OutOfTouch,
             part => part,
         };
     }
 
+    /// Adds the report of a bus that has waited for its neighbours in vain, if that is due.
+    fn report_joining<V>(&mut self, now: Instant, known: &Known<O>, events: &mut Vec<Event<V, O>>) {
+        let session = self.session;
+        let is_owed = session > known.answered && known.calendar.is_credible(session.issued(), now);
+        if is_owed && now >= self.waits_until() && self.deadline != Deadline::Doubted {
+            if self.announce() || self.forecast == Forecast::Rumoured {
+                events.push(Event::Forecast(session));
+            }
+            self.forecast = self.forecast.max(Forecast::Elsewhere);
+            (self.deadline, self.blocker) = (Deadline::Doubted, known.blocker);
+            events.push(Event::InDoubt { session, reason: Some(Reason::OutOfTouch) });
+        }
+    }
+
     /// Adds what is due to the `events`. Returns whether the session stays open.
     fn report<V>(&mut self, now: Instant, known: &Known<O>, events: &mut Vec<Event<V, O>>) -> bool {
-        let (session, Known { past, calendar, committed, blocker }) = (self.session, *known);
+        let (session, Known { past, calendar, committed, blocker, .. }) = (self.session, *known);
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, *known, issued);
         self.has_namesake |=
             [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
         let awaits_view = self.review_tree(now, past, calendar, issued.unwrap_or(session.issued()));
         if (self.part == Part::Unknown || awaits_view) && past.watermark.is_none() && past.sole.is_none() {
+            self.report_joining(now, known, events);
             return true;
         }
         if now >= self.ends_at() && self.deadline == Deadline::Ahead {
@@ -232,9 +261,9 @@ impl<O: Copy> Entry<O> {
         // It owes no word on another tree's session that had ended before its boot, nor on a rumour that names no tree.
         let is_rumour = self.trees.is_empty() && self.former_tree.flatten().is_none();
         let had_ended = calendar.booted.is_some_and(|booted| booted - session.issued() >= DEADLINE);
-        let doubt_due = self
-            .doubt_due(past.sole.is_some())
-            .filter(|_| !(self.foreign_since.is_some() && (had_ended || is_rumour)));
+        let is_out_of_touch = self.part == Part::OutOfTouch;
+        let is_owed = is_out_of_touch || !(self.foreign_since.is_some() && (had_ended || is_rumour));
+        let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| is_owed);
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));
         }
@@ -251,7 +280,9 @@ impl<O: Copy> Entry<O> {
         }
         if doubt_due.is_some() && self.deadline == Deadline::Passed {
             self.deadline = Deadline::Doubted;
-            events.push(Event::InDoubt { session, reason: blocker });
+            let has_waited = is_out_of_touch && now >= self.waits_until();
+            let reason = has_waited.then_some(Reason::OutOfTouch).or(blocker);
+            events.push(Event::InDoubt { session, reason });
         }
         session >= committed || failure.is_some()
     }
@@ -264,6 +295,8 @@ pub(crate) struct Known<O> {
     pub calendar: Calendar,
     /// The newest committed session.
     pub committed: SessionId,
+    /// That, or a newer one that the bus has reported as failed.
+    pub answered: SessionId,
     pub blocker: Option<Reason<O>>,
 }
 
@@ -314,7 +347,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     pub fn starts_mut(&mut self) -> impl Iterator<Item = &mut Start> {
-        self.entries.iter_mut().map(|entry| &mut entry.start)
+        self.entries.iter_mut().flat_map(|entry| [&mut entry.start, &mut entry.opened])
     }
 
     /// Notes the `start` that the buses have told each other.
@@ -389,6 +422,15 @@ impl<O: Copy + Ord> OpenSessions<O> {
         self.entries.iter().any(|entry| entry.session == session && entry.deadline != Deadline::Ahead)
     }
 
+    /// Whether `session` is unanswered, and its deadline has passed by the best clock that the bus has.
+    pub fn looks_overdue(&self, session: SessionId, calendar: Calendar, now: Instant) -> bool {
+        self.entries.iter().filter(|entry| entry.session == session).any(|entry| {
+            let issued = entry.issued.unwrap_or(session.issued());
+            let start = calendar.date(issued).unwrap_or(calendar.by_own_clock(issued));
+            start.min(entry.start).age(now) >= DEADLINE
+        })
+    }
+
     /// Reports what is due.
     pub fn report<V>(&mut self, now: Instant, known: &Known<O>) -> Vec<Event<V, O>> {
         let mut events = Vec::new();
@@ -402,7 +444,10 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     pub fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        let times = self.entries.iter().flat_map(|entry| [Some(entry.ends_at()), entry.doubt_due(false)]);
+        let times = self
+            .entries
+            .iter()
+            .flat_map(|entry| [Some(entry.ends_at()), Some(entry.waits_until()), entry.doubt_due(false)]);
         times.flatten().filter(|&at| at > now).min()
     }
 

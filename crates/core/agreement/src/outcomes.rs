@@ -71,7 +71,12 @@ pub enum Reason<O> {
     Superseded,
     /// Sound votes did not reach the centre while there was still time to apply them.
     OutOfTime,
+    /// Only of doubt: since its restart, this bus has not been in touch with those that can tell it whether it has voted.
+    OutOfTouch,
 }
+
+/// The words of [`Reason::OutOfTouch`], by which a record is checked.
+pub const OUT_OF_TOUCH: &str = "the bus has restarted, and has not been in touch with its whole tree since";
 
 impl<O: Copy> Reason<O> {
     /// Whether this names a silent bus.
@@ -105,6 +110,7 @@ impl<O: fmt::Display> fmt::Display for Reason<O> {
             }
             Self::Superseded => f.write_str("a newer session began first"),
             Self::OutOfTime => f.write_str("the votes did not reach the centre in time"),
+            Self::OutOfTouch => f.write_str(OUT_OF_TOUCH),
         }
     }
 }

@@ -42,7 +42,7 @@ pub use action::{Action, Event, EventKind, Order, Slot, Ticket};
 pub use controller::{Config, Controller};
 pub use devices::{DeviceCondition, OtherCap};
 pub use farewell::Farewell;
-pub use feederwide_agreement::{LONGEST_LEAD, Phase};
+pub use feederwide_agreement::{LONGEST_LEAD, OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{
     Address, Counters, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION, addressee, version_of,
 };

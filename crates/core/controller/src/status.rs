@@ -30,6 +30,9 @@ pub struct Status {
     pub is_provisional: bool,
     /// How far that session has come.
     pub phase: Phase,
+    /// Whether it is still catching up. After a session's deadline, the phase tells of that session instead.
+    #[serde(default)]
+    pub is_joining: bool,
     /// Whether it is the centre of its tree, once its neighbours have reported their heights.
     pub is_centre: Option<bool>,
     /// The fingerprint of its whole tree, once it knows.
@@ -85,6 +88,7 @@ impl Status {
             provisional_forecast: Session(0),
             is_provisional: false,
             phase: Phase::InDoubt,
+            is_joining: false,
             is_centre: None,
             tree: None,
             residual: None,

@@ -74,9 +74,9 @@ fn link_problem(bus: &BusStatus) -> Option<String> {
 }
 
 fn session_problem(bus: &BusStatus) -> Option<String> {
-    let Status { bus, session, phase, reason, .. } = &bus.controller;
+    let Status { bus, session, phase, is_joining, reason, .. } = &bus.controller;
     match phase {
-        Phase::Joining => Some(format!("bus {bus} is still joining")),
+        _ if *is_joining => Some(format!("bus {bus} is still joining")),
         Phase::LocalControl => Some(format!("bus {bus} has lost its setpoints for session {session}")),
         Phase::Failed | Phase::InDoubt => {
             Some(format!("session {session}: {}", reason.as_deref().unwrap_or("its outcome is not known")))

@@ -335,11 +335,17 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
+    /// The newest session that this bus has reported as failed, or 0.
+    pub(super) fn reported_failure(&self) -> SessionId {
+        self.commit_record.failure.map_or(SessionId(0), |failure| failure.session)
+    }
+
     fn report(&mut self, now: Instant, out: &mut Vec<Output<P>>) {
         out.extend(self.forecasts.belated.drain(..).map(|session| Output::Report(Event::Forecast(session))));
         let blocker = if self.is_caught_up() { self.blocker() } else { self.standing_blocker() };
         let (past, calendar, committed) = (self.past(), self.calendar, self.outcomes.committed());
-        for event in self.open_sessions.report(now, &Known { past, calendar, committed, blocker }) {
+        let answered = committed.max(self.reported_failure());
+        for event in self.open_sessions.report(now, &Known { past, calendar, committed, answered, blocker }) {
             if let Event::Failed(failure) = event {
                 self.add_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
                 if self.commit_record.failure.is_none_or(|older| older.session < failure.session) {

@@ -220,8 +220,7 @@ impl<P: Payload> Agreement<P> {
         (self.own_start, self.start, self.obstacle) = (None, None, None);
         self.peers.iter_mut().for_each(Peer::begin_session);
         self.votes.begin_session();
-        let reported = self.commit_record.failure.map_or(SessionId(0), |failure| failure.session);
-        if session > reported.max(self.switch.released()) {
+        if session > self.reported_failure().max(self.switch.released()) {
             self.open_sessions.open(session, self.heard_at);
         }
     }

@@ -1,17 +1,18 @@
 //! What a bus shows its operator.
 
 use super::Agreement;
-use crate::{Commit, Failure, Payload, Phase, Status};
+use crate::{Commit, Failure, Payload, Phase, Reason, Status};
 use feederwide_model::{BusId, Instant, SessionId};
 
 impl<P: Payload> Agreement<P> {
     /// Where this bus stands, as of the last poll.
     pub fn status(&self, now: Instant) -> Status<P::Obstacle> {
-        let phase = self.phase();
+        let phase = if self.is_caught_up() { self.phase() } else { self.joining_phase(now) };
         let reason = match phase {
             Phase::Failed => {
                 self.outcomes.why_failed(self.session).map(|why| why.in_hindsight(self.blocker()))
             }
+            Phase::InDoubt if !self.is_caught_up() => self.silence().or(Some(Reason::OutOfTouch)),
             Phase::Solving | Phase::Voted | Phase::InDoubt => self.blocker(),
             _ => self.standing_blocker(),
         };
@@ -53,6 +54,22 @@ impl<P: Payload> Agreement<P> {
         let neighbour =
             self.peers.iter().find(|peer| peer.released < committed || peer.awaits_release_for(committed));
         (self.switch.released() < committed).then_some(self.bus).or(neighbour.map(|peer| peer.bus))
+    }
+
+    /// A bus that is catching up still says how a session stands once its deadline has passed. It takes nobody's word for a failure.
+    fn joining_phase(&self, now: Instant) -> Phase {
+        let session = self.session;
+        if session <= self.outcomes.committed() {
+            Phase::Joining
+        } else if self.reported_failure() == session
+            && !self.open_sessions.may_be_committed_elsewhere(session)
+        {
+            Phase::Failed
+        } else if self.open_sessions.looks_overdue(session, self.calendar, now) {
+            Phase::InDoubt
+        } else {
+            Phase::Joining
+        }
     }
 
     fn phase(&self) -> Phase {

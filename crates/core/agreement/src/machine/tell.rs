@@ -63,7 +63,7 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// A bus that has fallen silent, anywhere in the tree.
-    fn silence(&self) -> Option<Reason<P::Obstacle>> {
+    pub(super) fn silence(&self) -> Option<Reason<P::Obstacle>> {
         self.peers.iter().filter_map(|peer| peer.silence()).min()
     }
 

@@ -4,7 +4,7 @@ use crate::bus::Bus;
 use crate::history::{Promise, Story};
 use crate::scenario::{Scenario, buses_in, meant};
 use crate::world::{Step, World};
-use feederwide_agreement::{Phase, Reason};
+use feederwide_agreement::Reason;
 use feederwide_model::SessionId;
 use feederwide_model::tolerance::DEADLINE;
 use stateright::{Model, Property};
@@ -149,7 +149,7 @@ fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
             || !has_an_age
             || story.began != Some(world.now())
     });
-    statuses.iter().all(|status| status.phase != Phase::Joining)
+    world.buses.iter().all(|bus| bus.agreement.is_caught_up())
         && (statuses.iter().any(|status| is_forgotten(status.reason))
             || (is_applied && failures_are_reported && commits_if_it_can))
 }

@@ -325,9 +325,10 @@ fn a_bus_that_cannot_catch_up_answers_for_a_forecast_if_one_neighbour_has_stayed
     tree.forecast_all_but(1, 2);
     assert_eq!(recorded(&tree, 2)[2], ["forecast"]);
     tree.run_until(100.0);
-    assert_eq!(tree.status(2).phase, Phase::Joining);
+    assert!(!tree.agreement(2).is_caught_up());
+    assert_eq!([0, 2].map(|bus| tree.status(bus).phase), [Phase::InDoubt, Phase::Failed]);
     assert_eq!(failed_at(&tree, 2, Reason::Silent(BusId(1)))[2], Some(71.0));
-    assert!(recorded(&tree, 2)[0].is_empty(), "bus 0 has heard from nobody, and so can say nothing");
+    assert_eq!(recorded(&tree, 2)[0], ["forecast", "in doubt"], "bus 0 has heard from nobody");
 }
 
 #[test]

@@ -459,6 +459,7 @@ impl Controller {
             forecast_ids: (self.newest_real, self.forecasts.newest(ForecastKind::Provisional)),
             is_provisional: self.is_provisional(),
             phase,
+            is_joining: phase == Phase::Joining || !self.voting.agreement.is_caught_up(),
             is_centre: self.voting.agreement.is_caught_up().then_some(agreed.is_centre),
             tree: self.voting.agreement.view(),
             residual: self.iteration.solved_problem().map(|_| self.iteration.solver().residual()),

@@ -171,8 +171,7 @@ fn a_stalled_disk_holds_back_the_vote_and_piles_up_no_saves() {
 
 /// Bus 4 is not heard, so session 2 fails. Bus 3 restarts in it beside bus 2, which stays up, and gets the forecast again.
 #[test]
-#[should_panic(expected = "it reports the session, with a lost disk: true")]
-fn known_issue_a_bus_without_its_disk_is_silent_about_an_earlier_session_while_a_neighbour_is_down() {
+fn a_bus_without_its_disk_reports_an_earlier_session_while_a_neighbour_is_down() {
     for is_lost in [false, true] {
         let mut feeder = Feeder::after(1);
         feeder.buses[4].muted = true;
@@ -183,7 +182,11 @@ fn known_issue_a_bus_without_its_disk_is_silent_about_an_earlier_session_while_a
         feeder.restart(3);
         feeder.run(1.0);
         feeder.offer(2, [3]);
-        feeder.run(120.0);
+        feeder.run(55.0);
+        let status = feeder.status(3);
+        assert_eq!(status.phase, if is_lost { Phase::InDoubt } else { Phase::Failed });
+        assert!(status.is_joining);
+        feeder.run(5.0);
         assert!(feeder.reported(2, EventKind::Failed, 2).is_some());
         let reports = [EventKind::Failed, EventKind::InDoubt].map(|kind| feeder.reported(3, kind, 2));
         assert!(reports.iter().any(Option::is_some), "it reports the session, with a lost disk: {is_lost}");

@@ -2,7 +2,7 @@
 
 use super::Engine;
 use crate::{BusStatus, NodeStatus, STORE_VERSION, clock};
-use feederwide_controller::{Phase, WIRE_VERSION};
+use feederwide_controller::WIRE_VERSION;
 use feederwide_model::BusId;
 use std::collections::BTreeMap;
 
@@ -34,7 +34,7 @@ impl Engine {
             wire_version: WIRE_VERSION,
             store_version: STORE_VERSION,
             uptime_s: (clock::now() - self.started).as_secs_f64(),
-            ready: host.is_ready && !phases.contains_key(&Phase::Joining),
+            ready: host.is_ready && !buses.iter().any(|bus| bus.is_joining),
             epoch: host.epoch,
             has_seen_second_copy: host.has_seen_second_copy,
             session: real.iter().copied().max().unwrap_or_default().number(),

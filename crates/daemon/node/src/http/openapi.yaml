@@ -249,6 +249,7 @@ components:
         provisional_forecast: { type: integer, description: The newest session for which it holds a provisional forecast. }
         is_provisional: { type: boolean, description: "It is solving on a provisional forecast, because the real one has not come." }
         phase: { $ref: "#/components/schemas/Phase" }
+        is_joining: { type: boolean, description: "It is still catching up. After a session's deadline, the phase tells of that session instead." }
         is_centre: { type: [boolean, "null"] }
         tree: { type: [integer, "null"], description: "The fingerprint of its whole tree, once it has caught up." }
         residual: { type: [number, "null"], description: How far its iterate is from its neighbours'. }

@@ -138,16 +138,13 @@ fn known_issue_a_tree_that_is_down_for_long_in_a_changeover_does_not_finish_it()
 
 /// Every bus restarts, and then hears nobody until long after the deadline.
 #[test]
-#[should_panic(expected = "no bus reports")]
-fn known_issue_a_session_that_only_joining_buses_knew_of_is_not_reported_in_time() {
+fn a_session_that_only_joining_buses_knew_of_is_reported_in_time() {
     let faults = [
         script("session = 1; who = 'all'; after_s = 290; for_s = 500", "'cut'"),
         script("session = 1; who = 'all'; after_s = 295; for_s = 1", "'kill'"),
     ];
-    let record = crate::record_of(&chain(4, 4), &with_script(&faults.concat()));
-    let mut reports =
-        [Kind::Failed, Kind::InDoubt].into_iter().flat_map(|kind| in_second_session(&record, kind));
-    assert!(reports.any(|row| row.time_s < 400.0), "no bus reports it in time");
+    let record = passed(&chain(4, 4), &with_script(&faults.concat())).record;
+    assert_eq!(in_second_session(&record, Kind::InDoubt).filter(|row| row.time_s < 361.0).count(), 4);
 }
 
 #[test]

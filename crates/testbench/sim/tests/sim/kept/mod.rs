@@ -82,8 +82,7 @@ fn of_two_hosts_one_clock_that_is_behind_has_no_late_forecast_refused() {
 
 /// The bus cannot tell that the session is from after its boot, and every disk is lost before its neighbour wakes.
 #[test]
-#[should_panic(expected = "no bus received the forecast")]
-fn known_issue_a_restarted_bus_whose_clock_is_ahead_logs_no_forecast_until_it_hears_others() {
+fn a_restarted_bus_whose_clock_is_ahead_logs_a_forecast_before_it_hears_others() {
     let options =
         Options { period: Duration::from_secs(2), links: Profile::Lan, seed: 77005149, ..Options::default() };
     assert_recovers("wiped-before-logging", options);
