@@ -3,7 +3,7 @@
 use crate::Spell;
 use crate::excuses::hit_of;
 use crate::log::{Entry, HostEvent};
-use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD};
+use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD, OUT_OF_TOUCH};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
@@ -68,6 +68,7 @@ impl Deliveries {
             (HostEvent::Up(_), Some(last)) => (last.end, bus.has_caught_up) = (entry.at, false),
             (HostEvent::Report(event), _) => {
                 bus.has_caught_up |= !matches!(event.kind, EventKind::Forecast | EventKind::Failed)
+                    && event.reason.as_deref() != Some(OUT_OF_TOUCH)
             }
             _ => {}
         }

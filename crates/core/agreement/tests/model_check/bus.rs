@@ -3,8 +3,8 @@
 use crate::history::{History, Promise};
 use crate::scenario::{Bug, Disk, Network, Scenario, buses_in, meant};
 use feederwide_agreement::{
-    Agreement, Arrival, Assessment, Boot, Clocks, Event, Intake, Order, Output, Payload, Receipt, Record,
-    Request, VoteRate,
+    Agreement, Arrival, Assessment, Boot, Clocks, Event, Intake, Order, Output, Payload, Reason, Receipt,
+    Record, Request, VoteRate,
 };
 use feederwide_model::{BusId, Instant, Port, SessionId, UnixTime};
 use std::collections::{BTreeMap, VecDeque};
@@ -71,6 +71,7 @@ pub struct Bus {
     /// Which of the scenario's networks its site is from.
     network: usize,
     incarnation: u8,
+    pub booted_at: Instant,
     setpoints: u8,
     /// The sessions whose forecast this incarnation has been sent.
     pub forecasts: Vec<SessionId>,
@@ -98,6 +99,7 @@ impl Bus {
             agreement: boot(scenario, &scenario.networks[0], index, &Store::default(), 0, Instant::default()),
             network: 0,
             incarnation: 0,
+            booted_at: Instant::default(),
             setpoints: 1,
             forecasts: Vec::new(),
             missed: Vec::new(),
@@ -166,7 +168,7 @@ impl Bus {
 
     pub fn restart(&mut self, scenario: &Scenario, disk: Disk, now: Instant, missed: Vec<SessionId>) {
         self.untold_boot = Some(issue_stamp(now, SessionId(missed.len() as u128 + 1)));
-        (self.missed, self.lost) = (missed, Duration::ZERO);
+        (self.missed, self.lost, self.booted_at) = (missed, Duration::ZERO, now);
         match disk {
             Disk::Current => {}
             Disk::WriteLanded => self.store.slots.extend(self.writing.take()),
@@ -324,6 +326,11 @@ impl Bus {
                 self.orders.push_back((receipt, order));
             }
             Output::Report(event) if self.is_durable(&event) => {
+                if let Event::InDoubt { reason: Some(Reason::OutOfTouch), session } = event {
+                    let named = scenario.named_in(session).tree(self.index);
+                    let sees_tree = self.agreement.view().is_some_and(|view| view.has_buses_of(named));
+                    history.demand(!sees_tree, Promise::Answered);
+                }
                 history.record(scenario, self.index, &event, now)
             }
             Output::Report(_) => {}

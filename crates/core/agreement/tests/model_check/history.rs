@@ -2,7 +2,7 @@
 
 use crate::bus::{BUSES, Plan};
 use crate::scenario::{Scenario, buses_in, meant};
-use feederwide_agreement::{Commit, Event, Request, VoteId};
+use feederwide_agreement::{Commit, Event, Reason, Request, VoteId};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,7 +106,7 @@ impl History {
                 let is_committed = story.committed.is_some();
                 self.demand(!is_committed, Promise::FailedForGood);
             }
-            Event::InDoubt { session, .. } => {
+            Event::InDoubt { session, reason } => {
                 let story = self.story(scenario, bus, session);
                 story.answered |= 1 << bus;
                 let has_voted = story.voters() & 1 << bus != 0;
@@ -115,6 +115,7 @@ impl History {
                 self.demand(
                     has_voted
                         || all_restarted
+                        || (reason == Some(Reason::OutOfTouch) && self.restarted & 1 << bus != 0)
                         || (scenario.namesakes && self.restarted & 1 << bus != 0 && self.has_any_vote())
                         || (scenario.second_copy && self.restarted & 1 << bus != 0),
                     Promise::Answered,

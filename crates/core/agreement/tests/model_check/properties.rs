@@ -83,7 +83,19 @@ fn is_answered(world: &World) -> bool {
             story.announced[bus].is_some()
                 || !(was_ready(bus) && world.buses[bus].has_fresh_forecast(session))
         };
-        buses_in(story.members).all(is_on_record) && owing(world, session, story) & !story.answered == 0
+        // One that cannot catch up answers for its newest forecast a minute after its boot.
+        let keeps_silent = |index: usize| {
+            let bus = &world.buses[index];
+            bus.has_restarted()
+                && !bus.agreement.is_caught_up()
+                && bus.clock(world.now()) - bus.booted_at >= DEADLINE
+                && bus.forecasts.contains(&session)
+                && meant(bus.agreement.session()) == session
+                && meant(bus.agreement.committed()) < session
+                && story.answered & 1 << index == 0
+        };
+        buses_in(story.members).all(|bus| is_on_record(bus) && !keeps_silent(bus))
+            && owing(world, session, story) & !story.answered == 0
     })
 }
 

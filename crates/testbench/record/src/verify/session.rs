@@ -13,6 +13,9 @@ const DEADLINE_S: f64 = tolerance::DEADLINE.as_secs_f64();
 /// How long after its own deadline a bus may take to say how the session stands.
 const REPORT_GRACE_S: f64 = 1.0;
 
+/// A controller cannot tell a shorter leap of its monotonic clock from time that has passed.
+const UNNOTICED_LEAP_S: f64 = 9.0;
+
 /// Allows for the error of the central solver, as a share of the cost scale. Proved sessions leave as much unused.
 const CENTRAL_ACCURACY: f64 = 5e-4;
 
@@ -342,8 +345,11 @@ impl SessionCheck<'_> {
 
     /// A bus is in doubt only after voting, unless the whole tree has restarted and so may have forgotten its votes.
     fn check_doubts(&mut self, decided_s: f64) {
-        let (voted, doubted) = (self.first(Kind::Converged), self.first(Kind::InDoubt));
         let may_be_unknown = self.allowances.faults && decided_s == NEVER;
+        let voted = self.first(Kind::Converged);
+        let doubted = self.first_where(|event| {
+            event.kind == Kind::InDoubt && !(may_be_unknown && self.was_out_of_touch(event))
+        });
         let has_namesake = may_be_unknown && self.allowances.namesakes.contains(&self.session);
         let issued_s = self.faults.since_issue(self.session, 0.0).start;
         let may_have_voted = |bus: usize| {
@@ -361,6 +367,23 @@ impl SessionCheck<'_> {
             self.have_all_restarted_by(first_s) || self.allowances.undatable.contains(&self.session);
         if !(may_be_unknown && looks_old) {
             self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
+        }
+    }
+
+    /// Whether a bus that says so in this `doubt` can have waited a minute, after a restart, for buses that a fault kept away.
+    fn was_out_of_touch(&self, doubt: &Event) -> bool {
+        doubt.is_out_of_touch && {
+            let waited_s = doubt.time_s - (DEADLINE_S - UNNOTICED_LEAP_S)..doubt.time_s;
+            let started_s = self.last_change(doubt.time_s, Change::is_start)[doubt.bus];
+            let mut events = self.history.sessions.values().flat_map(|own| &own.events);
+            let has_voted = events.any(|event| {
+                (event.bus, event.kind) == (doubt.bus, Kind::Converged)
+                    && (started_s..doubt.time_s - DEADLINE_S - REPORT_GRACE_S).contains(&event.time_s)
+            });
+            started_s.is_finite()
+                && started_s <= waited_s.start
+                && !has_voted
+                && self.faults.hit_near(0..self.history.tree.buses.len(), waited_s)
         }
     }
 

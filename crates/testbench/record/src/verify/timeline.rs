@@ -18,6 +18,8 @@ pub struct Event {
     pub session: Session,
     pub candidate: Option<u64>,
     pub vote: Option<u64>,
+    /// Whether the bus gives that as its reason.
+    pub is_out_of_touch: bool,
 }
 
 /// A committed setpoint. `device` is the tree's own index.
@@ -214,7 +216,16 @@ impl<'a> Timeline<'a> {
     fn add_event(&mut self, row: &EventRow) -> Result<(), String> {
         let &EventRow { time_s, bus, kind, session, candidate, vote, .. } = row;
         let (history, bus) = self.find_bus(bus)?;
-        let event = Event { time_s, bus, kind, session: session.unwrap_or_default(), candidate, vote };
+        let is_out_of_touch = row.reason.as_deref() == Some(feederwide_controller::OUT_OF_TOUCH);
+        let event = Event {
+            time_s,
+            bus,
+            kind,
+            session: session.unwrap_or_default(),
+            candidate,
+            vote,
+            is_out_of_touch,
+        };
         history.end_s = history.end_s.max(time_s);
         if matches!(kind, Kind::Crash | Kind::Restart) {
             history.changes.push((time_s, bus, Change::of(row)));

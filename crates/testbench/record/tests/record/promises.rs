@@ -236,6 +236,36 @@ fn a_false_date_excuses_doubt_without_a_vote_only_if_it_is_before_every_start() 
 }
 
 #[test]
+fn a_bus_is_out_of_touch_only_after_a_restart_and_a_wait() {
+    let is_excused = |restart: Option<(f64, BusId)>, reason: &str, allowances| {
+        let plant = |record: &mut Record| {
+            let kinds = [Kind::Crash, Kind::Restart];
+            record.events.extend(
+                restart
+                    .iter()
+                    .flat_map(|&(at_s, bus)| kinds.map(|kind| EventRow::new(at_s, bus, kind, None))),
+            );
+            add(record, 660.0, Kind::InDoubt, 3);
+            record.events.last_mut().unwrap().reason = Some(reason.to_owned());
+        };
+        let breaches = verdict_with(allowances, plant).breaches;
+        !breaches.iter().any(|breach| breach.detail.contains("without having voted"))
+    };
+    let reason = feederwide_controller::OUT_OF_TOUCH;
+    assert!(is_excused(Some((590.0, BUS)), reason, with_faults()));
+    assert!(!is_excused(Some((590.0, BUS)), "bus 7 is down or cut off", with_faults()));
+    assert!(!is_excused(
+        Some((590.0, BUS)),
+        reason,
+        Allowances { fault_times: Some(Default::default()), ..with_faults() }
+    ));
+    // Another bus has restarted, or this one too late, or so early that it has voted since.
+    for restart in [None, Some((590.0, BusId(7))), Some((610.0, BUS)), Some((290.0, BUS))] {
+        assert!(!is_excused(restart, reason, with_faults()), "{restart:?}");
+    }
+}
+
+#[test]
 fn namesakes_excuse_no_doubt_before_the_vote_in_a_committed_session() {
     let plant = |record: &mut Record| {
         add(record, 300.1, Kind::Crash, 0);
