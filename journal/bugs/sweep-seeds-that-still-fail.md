@@ -7,3 +7,7 @@ Nobody can rule out a commit of session 3, which stays in doubt, so no restarted
 In another run, bus 2 takes the centre's proposal of session 3 and applies it, unheard by the survivor, and both come back with backups from before. Every bus then has the disk and the messages of the first run.
 Applying session 2 would take bus 2 back, or put it beside bus 2's session 3. So the check now excuses a bus that has restarted in such a session, with all on its way to the centre, and the kept test is an ordinary one.
 `a_session_in_doubt_excuses_only_a_bus_that_may_have_applied_it` forges records against that excuse, and `known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished` shows what is left.
+
+That argument needs a bus whose neighbours have all restarted, since it cannot have applied session 3 without the release of each. But buses used to wait as soon as *one* neighbour had.
+A recovery reply now says whether its sender has a survivor next to it, and a bus applies the older commit if it and each neighbour have one. That costs one more field in the reply.
+The test is `a_changeover_behind_a_session_in_doubt_is_finished_if_each_restarted_bus_is_next_to_a_survivor` in the agreement.

@@ -112,6 +112,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             seen_vote,
             unknown_up_to,
             watermark,
+            unwitnessed,
             released,
             side_released,
             newest_commit,
@@ -137,7 +138,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             peak.0,
         ]
         .into_iter()
-        .chain([unknown_up_to, watermark, decided].into_iter().flatten())
+        .chain([unknown_up_to, watermark, unwitnessed, decided].into_iter().flatten())
         .all(|session| session.issued() - self.session.issued() <= 2 * DEADLINE)
     }
 }

@@ -36,6 +36,8 @@ pub struct RecoveryReply {
     pub unknown_up_to: Option<SessionId>,
     /// The sender's own watermark, if it has caught up.
     pub watermark: Option<SessionId>,
+    /// The newest session that the sender may have applied with no survivor next to it hearing of the commit, if it can tell.
+    pub unwitnessed: Option<SessionId>,
     /// For a receiver in the same shard: the highest watermark among the buses just outside that.
     pub border: SessionId,
     /// If either rests on a bus that has found no survivor: the tree in which that bus looked for one.
@@ -87,7 +89,7 @@ impl RecoveryReply {
         if self.searched.is_none_or(|searched| searched == tree) {
             return self;
         }
-        Self { watermark: None, border: SessionId::MAX, ..self }
+        Self { watermark: None, unwitnessed: None, border: SessionId::MAX, ..self }
     }
 
     /// What a bus that is catching up can say, from the votes on its own disk and from its `other` sides.
@@ -96,6 +98,7 @@ impl RecoveryReply {
         let from_survivor = survivors.min_by_key(|reply| (reply.voted, reply.joined));
         let highest = other.clone().map(|reply| reply.joined).max().unwrap_or_default();
         let seen_vote = other.clone().map(|reply| reply.seen_vote).fold(saved_vote, SessionId::max);
+        let unwitnessed = other.clone().filter_map(|reply| reply.unknown_up_to.and(reply.watermark)).min();
         let on_disks = other.map(|reply| reply.voted).fold(saved_vote, SessionId::max);
         let (voted, joined, unknown_up_to) = from_survivor
             .map_or((on_disks, highest, None), |reply| (reply.voted, reply.joined, reply.unknown_up_to));
@@ -105,6 +108,7 @@ impl RecoveryReply {
             seen_vote,
             unknown_up_to,
             watermark: None,
+            unwitnessed,
             border: SessionId::MAX,
             ..Self::default()
         }
@@ -120,6 +124,8 @@ pub(crate) struct Watermark {
     pub joined: u64,
     seen_vote: SessionId,
     forgettable: SessionId,
+    /// The newest session that this bus or a neighbour may have applied, with no bus next to it recalling the commit.
+    unwitnessed: SessionId,
     /// See [`RecoveryReply::border`].
     border: SessionId,
     /// The newest session that the answers cannot speak for; `None` for all.
@@ -137,16 +143,19 @@ impl Watermark {
         border: SessionId,
         booted: UnixTime,
     ) -> Self {
-        let RecoveryReply { voted, joined, seen_vote, unknown_up_to, .. } =
+        let RecoveryReply { voted, joined, seen_vote, unknown_up_to, unwitnessed, .. } =
             RecoveryReply::relayed(saved_vote, replies.iter().copied());
         let voted = voted.min(seen_vote.max(SessionId::new(booted, Session(0))));
         let unrecalled =
             replies.iter().map(|reply| reply.watermark.unwrap_or(voted)).max().unwrap_or_default();
+        let nearby = replies.iter().map(|reply| reply.unwitnessed).chain([unwitnessed]);
+        let unwitnessed = nearby.map(|session| session.unwrap_or(voted)).fold(SessionId(0), SessionId::max);
         Self {
             voted,
             joined,
             seen_vote,
             forgettable: unrecalled.min(voted),
+            unwitnessed: unwitnessed.min(unrecalled).min(voted),
             border: border.min(voted),
             unknown_up_to,
         }
@@ -164,6 +173,7 @@ impl Watermark {
         if self.unknown_up_to.is_none() {
             // Nor was it near enough to have heard of a commit.
             (self.forgettable, self.border) = (self.forgettable.max(session), self.border.max(session));
+            self.unwitnessed = self.unwitnessed.max(session);
         }
     }
 
@@ -182,10 +192,11 @@ impl Watermark {
         self.covers(session) && session > self.voted
     }
 
-    /// Whether no former incarnation can have acted on a commit newer than the one in `outcomes`.
+    /// Whether neither this bus nor a neighbour can have applied a commit newer than the one in `outcomes`. That takes the
+    /// release of every bus next to it, so one of those that recalls no such commit rules it out.
     pub fn hides_no_commit<O: Copy + Ord>(self, outcomes: &Outcomes<O>) -> bool {
         self.unknown_up_to.is_some_and(|unknown_up_to| unknown_up_to <= outcomes.committed())
-            && outcomes.commit_is_newest_up_to(self.forgettable)
+            && outcomes.commit_is_newest_up_to(self.unwitnessed)
     }
 
     /// The newest session whose commit a former incarnation may have acted on with no neighbour recalling it.
@@ -211,6 +222,7 @@ impl Watermark {
             seen_vote: self.seen_vote.max(voted),
             unknown_up_to: self.unknown_up_to,
             watermark: Some(self.voted.max(unknown)),
+            unwitnessed: Some(self.unwitnessed.max(unknown)),
             border: self.border.max(unknown),
             ..RecoveryReply::default()
         }

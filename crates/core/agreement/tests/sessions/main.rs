@@ -331,6 +331,24 @@ fn a_bus_that_cannot_catch_up_answers_for_a_forecast_if_one_neighbour_has_stayed
     assert_eq!(recorded(&tree, 2)[0], ["forecast", "in doubt"], "bus 0 has heard from nobody");
 }
 
+/// The centre does not hear bus 2 release for session 1. Both restart in session 2, in which the ends have voted.
+#[test]
+fn a_changeover_behind_a_session_in_doubt_is_finished_if_each_restarted_bus_is_next_to_a_survivor() {
+    let released_s =
+        times(&Tree::chain_at(4, 10.0), |event| matches!(event, Event::Released { .. }))[2].unwrap();
+    let mut tree = Tree::chain_at(4, released_s + 0.05);
+    tree.cut(1, 2);
+    tree.run_until(10.0);
+    tree.run_session(2, 20.0);
+    [1, 2].into_iter().for_each(|bus| tree.crash(bus));
+    tree.heal();
+    assert_eq!(applied_at(&tree, 1), None);
+    [1, 2].into_iter().for_each(|bus| tree.restart(bus));
+    tree.run_until(100.0);
+    assert_eq!(tree.status(0).phase, Phase::InDoubt);
+    assert!(applied_at(&tree, 1).is_some(), "the changeover is unfinished");
+}
+
 #[test]
 fn a_forecast_that_is_older_than_every_bus_is_on_record_and_in_doubt() {
     for (is_on_disk, is_sent_again, down_s) in [(false, true, 47.0), (true, true, 47.0), (true, false, 1.0)] {

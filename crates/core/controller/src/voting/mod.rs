@@ -401,7 +401,7 @@ mod tests {
         fn reply(message: &mut Message) -> &mut RecoveryReply {
             message.recovery_reply.insert(RecoveryReply { border: SessionId::MAX, ..Default::default() })
         }
-        let claims: [fn(&mut Message, SessionId); 15] = [
+        let claims: [fn(&mut Message, SessionId); 16] = [
             |message, session| message.outcomes.commit = Some(commit(session)),
             |message, session| message.outcomes.closed = session,
             |message, session| message.outcomes.forgotten = session,
@@ -413,6 +413,7 @@ mod tests {
             |message, session| reply(message).seen_vote = session,
             |message, session| reply(message).unknown_up_to = Some(session),
             |message, session| reply(message).watermark = Some(session),
+            |message, session| reply(message).unwitnessed = Some(session),
             |message, session| reply(message).released = session,
             |message, session| reply(message).side_released.0 = session,
             |message, session| reply(message).newest_commit.session = session,
