@@ -162,14 +162,16 @@ impl Forecasts {
 
     /// Keeps `record` unless later ones leave no room for it. Returns whether anything has changed.
     ///
-    /// A real one that is current at this `time` disproves those from the future, which would keep it out. Provisional
-    /// ones from the future are kept beside the others: they start no session, and it may be the clock that is wrong.
+    /// A real one that is current at this `time` disproves those from the future, which would keep it out. One that is kept
+    /// already came before them, and proves nothing. Provisional ones from the future are kept beside the others: they start no
+    /// session, and it may be the clock that is wrong.
     pub fn keep(&mut self, record: ForecastRecord, time: UnixTime) -> bool {
         let (before, kind) = (self.clone(), record.kind);
         let is_real = kind == ForecastKind::Real;
         let (mut rivals, others): (Vec<_>, Vec<_>) =
             self.records.drain(..).partition(|kept| kept.kind == kind);
-        rivals.retain(|kept| !(is_real && kept.is_early_at(time) && record.is_current_at(time)));
+        let is_news = is_real && !rivals.contains(&record);
+        rivals.retain(|kept| !(is_news && kept.is_early_at(time) && record.is_current_at(time)));
         rivals.insert(0, record);
         let is_aside = |kept: &ForecastRecord| !is_real && kept.is_early_at(time);
         let name = |kept: &ForecastRecord| (kept.forecast.session, is_real.then(|| kept.session()));

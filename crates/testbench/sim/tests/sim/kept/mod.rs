@@ -130,6 +130,7 @@ fn known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished() {
 recovers! {
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
     a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
+    a_held_forecast_does_not_push_out_a_newer_one_although_the_clock_is_behind: "older-given-again", 70 s, Field, 83000932;
     a_wiped_bus_is_not_in_doubt_for_a_glimpse_of_a_former_tree: "glimpse-of-a-former-tree", 150 s, Field, 72009928;
     the_cost_is_proved_after_a_skewed_clock: "skewed-clock", 150 s, Field, 13006;
     a_cost_near_zero_is_proved_after_a_rolled_back_source: "rolled-back-source", 150 s, Field, 42921;
