@@ -41,3 +41,7 @@ If both trees have committed meanwhile, the replies name the newest commit and t
 
 **What is left.** In one run a tree commits a session more than the other, loses every disk that has it, and is joined to the other by old bundles. In another it commits no more, and then promise 3 wants its setpoints kept.
 Disks, bundles and messages are the same. The test is `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk`. No end releases, so the procedure keeps the real switch open.
+
+Both rules go by the tree's highest revision, so a later change that arrives with the old bundles defeats them (`known_issue_a_later_change_hides_that_old_bundles_join_two_sessions`).
+An attempt also released if unchanged lines led to voters of both commits, and those had one revision, as after one move. That missed this test, whose trees' revisions differ,
+and made four buses release needlessly in `old_disks_apply_nothing_over_a_commit_that_was_made_with_older_bundles`. Such voters may just as well be of one tree at two times.

@@ -266,7 +266,8 @@ fn old_bundles_release_nothing_unless_they_join_different_sessions() {
 
 /// Buses 2 and 3 are moved to the other tree, and then only the first commits session 3. Every bundle is put back, and the buses
 /// from 0 on restart with these `disks`. Returns what their devices hold.
-fn held_after_old_bundles_join_two_sessions(disks: [&str; 4]) -> Vec<Option<u32>> {
+/// If it `is_changed`, the old bundles come with a later change of bus 0.
+fn held_after_old_bundles_join_two_sessions(disks: [&str; 4], is_changed: bool) -> Vec<Option<u32>> {
     let mut feeder = split_before(4);
     assert!(feeder.commits(1));
     let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
@@ -276,6 +277,10 @@ fn held_after_old_bundles_join_two_sessions(disks: [&str; 4]) -> Vec<Option<u32>
     feeder.run(5.0);
     for (bus, kind) in [0, 1, 2, 3, 5].into_iter().zip(disks.into_iter().chain(["sound"])) {
         feeder.buses[bus].config = old[bus].0.clone();
+        if is_changed && bus == 0 {
+            feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
+            rewire(&mut feeder, (0, &[1]));
+        }
         match kind {
             "old" => feeder.buses[bus].disk = old[bus].1.clone(),
             "empty" => feeder.buses[bus].disk.clear(),
@@ -293,14 +298,21 @@ fn held_after_old_bundles_join_two_sessions(disks: [&str; 4]) -> Vec<Option<u32>
 #[should_panic(expected = "adjacent buses hold different sessions")]
 fn known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk() {
     let disks = ["empty", "empty", "sound", "sound"];
-    assert_one_session(&held_after_old_bundles_join_two_sessions(disks), &disks);
+    assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false), &disks);
+}
+
+#[test]
+#[should_panic(expected = "adjacent buses hold different sessions")]
+fn known_issue_a_later_change_hides_that_old_bundles_join_two_sessions() {
+    let disks = ["sound", "sound", "empty", "sound"];
+    assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true), &disks);
 }
 
 #[test]
 fn old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_disks() {
     let kinds = ["sound", "old", "empty"];
     for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| ["sound", one, other, "sound"])) {
-        assert_one_session(&held_after_old_bundles_join_two_sessions(disks), &disks);
+        assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false), &disks);
     }
 }
 
