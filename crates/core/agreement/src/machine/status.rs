@@ -40,11 +40,13 @@ impl<P: Payload> Agreement<P> {
         Some((self.commit_record.commit?, &vote.setpoints))
     }
 
-    /// Whether the newest session has ended here. An apply has, once the devices have confirmed it.
-    pub fn is_between_sessions(&self) -> bool {
+    /// Whether the newest session has ended here. An apply has, once the devices have confirmed it, and a failure at the
+    /// deadline, when it is reported.
+    pub fn is_between_sessions(&self, now: Instant) -> bool {
         match self.phase() {
             Phase::Applied => self.switch.confirmed() == self.session,
-            phase => matches!(phase, Phase::Idle | Phase::LocalControl | Phase::Failed),
+            Phase::Failed => !self.open_sessions.is_in_time(self.session, now),
+            phase => matches!(phase, Phase::Idle | Phase::LocalControl),
         }
     }
 

@@ -299,7 +299,7 @@ impl Controller {
 
     /// Whether it hears all its neighbours and has no session under way, so that a restart now would cost nothing.
     pub fn is_settled(&self, now: Instant) -> bool {
-        self.voting.agreement.is_between_sessions() && self.links.iter().all(|link| link.is_up(now))
+        self.voting.agreement.is_between_sessions(now) && self.links.iter().all(|link| link.is_up(now))
     }
 
     /// Whether the path to the neighbour on `port` may be cut.

@@ -192,3 +192,18 @@ fn a_bus_without_its_disk_reports_an_earlier_session_while_a_neighbour_is_down()
         assert!(reports.iter().any(Option::is_some), "it reports the session, with a lost disk: {is_lost}");
     }
 }
+
+/// A standby hands a shard back only when it is settled, and successors everywhere could report nothing but doubt.
+#[test]
+fn a_bus_is_not_settled_until_it_has_reported_a_failure() {
+    let mut feeder = Feeder::after(1);
+    feeder.offer_to_all_but(2, 5);
+    feeder.run(55.0);
+    assert_eq!(feeder.status(0).phase, Phase::Failed);
+    assert!(!feeder.buses[0].controller.is_settled(feeder.now));
+    feeder.run(6.0);
+    assert!(
+        feeder.reported(0, EventKind::Failed, 2).is_some()
+            && feeder.buses[0].controller.is_settled(feeder.now)
+    );
+}
