@@ -33,3 +33,6 @@ We keep the fixes that brought this, since without them such commits were far ov
 
 **Tests of what is open,** in the simulator's tests: `cost::known_issue_a_large_delta_inverter_that_holds_one_phase_leaves_the_cost_unproved`, `cost::known_issue_a_feasible_unbalanced_session_cannot_prove_its_cost`,
 `obedience::known_issue_a_curtailed_three_phase_inverter_with_a_fixed_power_factor_can_leave_the_cost_unproved` and `cost::known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin`.
+
+**Two strained feeders.** Of 150 seeds of `sweep --strained --unbalanced` from 6000, the iterate of 6099 does not settle under best effort, and the central solver finds no optimum for a session of 6053.
+Both need their faults, and did so before the changes above. We have not traced either, or tried a fix. Their tests are the two in `seeds` that begin with `known_issue` and end with `a_strained_unbalanced_feeder`.

@@ -72,6 +72,23 @@ fn the_central_solver_leaves_a_start_from_which_no_step_leads_back() {
     assert!(feederwide_central::optimum(&crate::problem_of(&case, 2)).unwrap().is_some());
 }
 
+fn strained_and_unbalanced(seed: u64) -> (Case, Options) {
+    let (case, options) = small_scenario(seed);
+    strained(case.unbalanced(seed), options)
+}
+
+#[test]
+#[should_panic(expected = "the central solver finds no setpoints")]
+fn known_issue_the_central_solver_misses_the_optimum_of_a_strained_unbalanced_feeder() {
+    clean_sweep(6053..6054, strained_and_unbalanced);
+}
+
+#[test]
+#[should_panic(expected = "has not converged")]
+fn known_issue_best_effort_does_not_settle_on_a_strained_unbalanced_feeder() {
+    clean_sweep(6099..6100, strained_and_unbalanced);
+}
+
 #[test]
 fn a_further_try_follows_the_retreat_from_an_aim_that_cannot_be_proved() {
     for seed in [20204710, 20204910, 20205544] {
