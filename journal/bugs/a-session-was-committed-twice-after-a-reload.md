@@ -22,4 +22,6 @@ Test: `restarts::a_tree_that_loses_every_disk_commits_a_session_once_...`. The c
 
 That argument did not cover clocks that are behind at the start, and are put right before the forecast is repeated. The boots kept their early stamps, and the session was committed again.
 Now a bus moves all stamps forward by as much as both its own clock and the tree's time have gone forward since. A monotonic clock that has stood still looks the same, so such a bus counts as having booted that much later.
+That gave doubt without a vote and a missing report in sweep seeds 83032683 and 83033676. So only a bus without its disk moves them, and only if it has found no survivor or its tree has been changed.
+Old disks are therefore still open: `known_issue_old_disks_and_clocks_that_are_put_right_...`. A fix must tell a stopped monotonic clock from wall clocks that are set, which the links could.
 Test: `wall_clocks::a_tree_that_loses_every_disk_commits_no_session_again_...`.

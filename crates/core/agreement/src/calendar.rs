@@ -50,6 +50,11 @@ impl Calendar {
         Self { own: zero(own), agreed: agreed.map(zero), has_majority, booted, set_forward_us }
     }
 
+    /// The same, with the stamps left where they were `before`.
+    pub fn with_stamps_of(self, before: Self) -> Self {
+        Self { set_forward_us: before.set_forward_us, ..self }
+    }
+
     /// The latest that a boot with this `stamp` can have been.
     pub fn restamp(self, stamp: UnixTime) -> UnixTime {
         UnixTime::from_micros(stamp.as_micros().saturating_add(self.set_forward_us))

@@ -42,6 +42,12 @@ impl<P: Payload> Agreement<P> {
     /// Gives the time of day: before the first poll, and whenever it has changed other than by passing.
     pub fn set_clocks(&mut self, now: Instant, clocks: Clocks) {
         let before = std::mem::replace(&mut self.calendar, Calendar::new(clocks, self.booted_at, now));
+        // More likely the monotonic clock has stood still. So only a bus without its disk moves the stamps, if it has no
+        // survivor or may have been moved.
+        let has_survivor = self.watermark.is_some_and(|watermark| watermark.covers(SessionId::MAX));
+        if !self.was_blank || (has_survivor && self.highest_revision(None) == 0) {
+            self.calendar = self.calendar.with_stamps_of(before);
+        }
         self.dirty |= before != self.calendar;
         if before.booted.is_none() {
             self.heard_undated = self.session;

@@ -109,6 +109,24 @@ fn a_tree_that_loses_every_disk_commits_no_session_again_once_its_clocks_are_put
 }
 
 #[test]
+#[should_panic(expected = "committed again")]
+fn known_issue_old_disks_and_clocks_that_are_put_right_after_the_start_commit_a_session_again() {
+    let mut feeder = Feeder::after(1);
+    let backups = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+    assert!(feeder.commits(2));
+    for (bus, disk) in backups.into_iter().enumerate() {
+        (feeder.buses[bus].clock.1, feeder.buses[bus].disk) = (-8.0, disk);
+        feeder.buses[bus].events.clear();
+        feeder.restart(bus);
+    }
+    feeder.run(5.0);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+    feeder.run(1.0);
+    feeder.run_session(2, 70.0);
+    assert_eq!(feeder.reporters(EventKind::Decide, 2), [], "committed again");
+}
+
+#[test]
 fn a_forecast_from_the_future_is_refused_even_just_after_a_boot_and_is_not_taken_when_its_time_comes() {
     for (number, restarted) in [(2, 0..0), (2, 5..6), (14, 0..BUSES)] {
         let mut feeder = Feeder::after(1);
