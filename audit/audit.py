@@ -5,7 +5,6 @@ promises.md says what is checked, and results.md what was found.
 
 import argparse
 import asyncio
-import contextlib
 import gc
 import json
 import os
@@ -193,23 +192,31 @@ def check(folder):
 
 
 def is_noticed(name, forge, folders):
-    """Whether the check fails on one of these clean records, once it is doctored. Not every record has what a forgery needs."""
+    """Whether the check fails on one of these clean records, once it is doctored. None if none has what the forgery needs."""
+    verdict = None
     for record in map(read, folders):
-        with contextlib.suppress(StopIteration):
+        try:
             forge(record)
-            if any(checks_of(record)[name](record)):
-                return True
-    return False
+        except StopIteration:
+            continue
+        if verdict := any(checks_of(record)[name](record)):
+            break
+    return verdict
 
 
-def unnoticed_forgeries(clean):
-    for needs, (_, suite) in SUITES.items():
+def forgery_verdicts(clean):
+    suites = [(needs, suite) for needs, (_, suite) in SUITES.items()]
+    for needs, suite in [*suites, (("fleet",), fleet.forgeries.QUIET_STORMS)]:
         models = [result for result in clean if set(needs) <= set(result["features"]) and result["buses"] <= 1000]
         folders = [model["folder"] for model in sorted(models, key=lambda model: (len(model["features"]), abs(model["buses"] - 30)))]
         if folders:
-            missed = [name for name, forge in suite.items() if not is_noticed(name, forge, folders)]
-            print(f"{', '.join(needs)}: {len(suite) - len(missed)} of {len(suite)} doctored records failed their checks.", *missed)
-            yield from missed
+            verdicts = {name: is_noticed(name, forge, folders) for name, forge in suite.items()}
+            missed, unmade = ([name for name in suite if verdicts[name] is verdict] for verdict in (False, None))
+            made = len(suite) - len(unmade)
+            print(f"{', '.join(needs)}: {made - len(missed)} of {made} doctored records failed their checks.", *missed)
+            if unmade:
+                print("    No record has what these forgeries need:", *unmade)
+            yield from verdicts.values()
 
 
 def report(title, results):
@@ -241,7 +248,7 @@ def main():
 
     clean = [result for result in results if not result["breaches"]]
     print(f"\n{len(clean)} of {len(results)} trials kept every promise.")
-    missed = list(unnoticed_forgeries(clean))
+    missed = not all(list(forgery_verdicts(clean)))
     if not arguments.out and not arguments.recheck:
         for result in clean:
             shutil.rmtree(result["folder"])

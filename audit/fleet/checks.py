@@ -94,7 +94,7 @@ def only_the_holder_acts(record):
 
 @check
 def devices_keep_their_setpoints(record):
-    """Through takeovers and handbacks. A timer runs out only at a device out of reach or without supply, or under more faults than are borne."""
+    """Through takeovers and handbacks. A timer runs out only at a device out of reach or without supply, or whose bus a storm has hit since that session."""
     for held, release in record.releases():
         is_for_a_commit = any(session > held["session"] and record.decided(session) <= release["time"] for session in record.commits)
         is_excused = is_for_a_commit or record.may_forget(held, release) or record.is_undone_release(held)
@@ -107,7 +107,9 @@ def devices_keep_their_setpoints(record):
                 span = change["time"] - DEADLINE_S / 2, change["time"]
                 networks = record.networks[max(0, record.layout_at(span[0])):record.layout_at(span[1]) + 1]
                 is_supplied = all(change["bus"] in network.index for network in networks)
-                if is_supplied and not record.was_unreachable(device, *span) and not record.is_stormy(*span):
+                issued = record.issues[max(record.sessions_of(held), default=min(record.issues))]["time"]
+                is_lost = record.is_stormy(*span) and record.was_hit(device, issued, change["time"])
+                if is_supplied and not record.was_unreachable(device, *span) and not is_lost:
                     yield f"the timer of device {device} ran out at {change['time']:.3f}, although it was in reach"
 
 
@@ -128,7 +130,7 @@ def healthy_homes_keep_their_leases(record):
     is_slow = any(issue["kind"] == "slow" for issue in record.issues.values())
     for time, node, home in record.lease_ends:
         is_beyond_range = record.lag_s(time - 5, time + GRACE_S) > (0 if is_slow else LONGEST_DELAY_S)
-        is_disturbed = record.faults_between(node, time - 10, time) or record.is_stormy(time, time)
+        is_disturbed = record.faults_between(node, time - 10, time) or record.may_lack_majority(time - 10, time)
         layout = record.layout_at(time)
         is_supplied = any(record.node_of[bus] == home for bus in record.networks[layout].buses)
         is_behind = layout and any((note["node"], note["layout"]) == (node, layout) and note["time"] > time for note in record.notes["install"])
@@ -176,11 +178,13 @@ def left_out_devices_fall_back(record):
 
 @check
 def only_lost_devices_are_left_out(record):
-    """So a device that answers again joins the next session. In a storm, a late write can also get one left out."""
+    """So a device that answers again joins the next session. In a storm, a late write or a takeover can also get one left out."""
     for session in record.commits:
         span = record.issues[session]["time"] - 4, record.decided(session)
+        is_stormy = record.is_stormy(record.issues[session]["time"], span[1])
         for device in record.left_out(session):
-            if not record.was_unreachable(device, *span) and not record.is_stormy(span[0] - DEADLINE_S / 4, span[1]):
+            is_lost = is_stormy and record.was_hit(device, span[0] - DEADLINE_S / 4, span[1])
+            if not record.was_unreachable(device, *span) and not is_lost:
                 yield f"session {session} left out device {device}, which was in reach"
 
 

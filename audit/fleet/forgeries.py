@@ -60,6 +60,7 @@ def holders_report(record):
 
 def left_out_devices_fall_back(record):
     """The timers of the lost devices never run out."""
+    session_of(record, "degraded")
     record.notes["device"] = [change for change in record.notes["device"] if change["cause"] != "timer"]
 
 
@@ -93,3 +94,42 @@ def doubt_needs_a_vote(record):
 def nodes_stay_up_and_bounded(record):
     """A store is never swept."""
     record.notes["store"][0].update(records=100_000, bytes=100_000 * 300)
+
+
+def spare_the_storms(record):
+    """They are still called storms, but have struck no host and delayed no write."""
+    session_of(record, "storm")
+    record.faults.clear()
+    record.notes["split"].clear()
+    record.gains = {home: gains[:1] for home, gains in record.gains.items()}
+    record.lease_ends.clear()
+    record.writes_to.clear()
+    record.notes["reach"].clear()
+    record.notes["lag"].clear()
+
+
+def end_a_lease_in_a_quiet_storm(record):
+    spare_the_storms(record)
+    record.lease_ends.append((record.issues[session_of(record, "storm")]["time"], 0, 0))
+
+
+def run_a_timer_out_in_a_quiet_storm(record):
+    spare_the_storms(record)
+    change = first_setpoint(record)
+    time = record.issues[session_of(record, "storm")]["time"]
+    record.history = {change["device"]: [change | dict(time=time - 1), change | dict(time=time, p=None, cause="timer")]}
+    record.orders.clear()
+
+
+def leave_a_device_out_in_a_quiet_storm(record):
+    spare_the_storms(record)
+    session = next(session for session in record.commits if record.issues[session]["kind"] == "storm")
+    record.voted[session][record.network.devices[0]] = None
+    record.commits = {session: record.commits[session]}
+
+
+QUIET_STORMS = dict(
+    healthy_homes_keep_their_leases=end_a_lease_in_a_quiet_storm,
+    devices_keep_their_setpoints=run_a_timer_out_in_a_quiet_storm,
+    only_lost_devices_are_left_out=leave_a_device_out_in_a_quiet_storm,
+)

@@ -120,7 +120,7 @@ class FleetRecord(Record):
         return writes
 
     def may_be_cut_off(self, node, time):
-        return bool(self.faults_between(node, time - LEASE_S, time)) or self.is_stormy(time, time)
+        return bool(self.faults_between(node, time - LEASE_S, time)) or self.may_lack_majority(time - LEASE_S, time)
 
     def is_still_cut_off(self, node, bus, time):
         """Whether this host has held the bus's lease, and may have been cut off ever since another gained it."""
@@ -143,7 +143,7 @@ class FleetRecord(Record):
     def may_forget(self, held, release):
         """Whether the bus went to a controller whose copy of its records need not show the first order."""
         has_moved = len(self.holders(held["bus"], held["time"], release["time"])) > 1
-        return has_moved and (self.is_struck_after(held) or self.is_stormy(held["time"], release["time"]))
+        return has_moved and (self.is_struck_after(held) or self.may_lack_majority(held["time"] - LEASE_S, release["time"]))
 
     def is_undone_release(self, order):
         """Whether this was a write that the audit had held up since before the device was released. It must be put right."""
@@ -152,11 +152,35 @@ class FleetRecord(Record):
         return bool(earlier) and earlier[-1]["session"] is None and writes[-1]["arrived"] < earlier[-1]["time"]
 
     def is_stormy(self, start, end):
-        """Whether more faults than a fleet is said to bear may have overlapped in this time."""
+        """Whether this time is in a storm or an outage. That alone excuses nothing."""
         ends = [issue["time"] for issue in self.issues.values() if issue["kind"] == "healing"]
         stormy = (issue["time"] for issue in self.issues.values() if issue["kind"] in ("storm", "outage"))
         spans = ((time - 15, min((one for one in ends if one > time), default=math.inf)) for time in stormy)
         return any(first <= end and start <= last for first, last in spans)
+
+    def may_lack_majority(self, start, end):
+        """Whether more faults than a fleet is said to bear may have overlapped in this time: two hosts struck, or a partition."""
+        struck = [node for node in self.candidates if self.faults_between(node, start, end)]
+        is_split = any(note["began"] <= end and start <= note["time"] for note in self.notes["split"])
+        return self.is_stormy(start, end) and (len(struck) > 1 or is_split)
+
+    def has_changed_hands(self, bus, start, end):
+        """Whether the bus's holder was struck in this time, or the lease ended or was gained, or had no holder."""
+        home = self.node_of[bus]
+        ends = [(time, node) for time, node, shard in self.lease_ends if shard == home and time <= end]
+        holders = self.holders(bus, start, end)
+        gained = max((time for time, _ in self.gains[home] if time <= start), default=math.inf)
+        has_ended = any(time >= gained and node in holders for time, node in ends)
+        return len(holders) != 1 or has_ended or bool(self.faults_between(holders[0], start, end))
+
+    def was_written_late(self, device, start, end):
+        """Whether a write to this device was still unanswered in this time, and so slow that its node may have given up on it."""
+        late = (write for write in self.writes_to[device] if write["time"] - write["arrived"] >= ANSWER_TIME_S / 2)
+        return any(write["arrived"] <= end and start <= write["time"] for write in late)
+
+    def was_hit(self, device, start, end):
+        """Whether anything struck in this time at the device, or at the controller of its bus."""
+        return self.was_written_late(device, start, end) or self.has_changed_hands(self.bus_of[device], start, end)
 
     def lag_s(self, start, end):
         """How long the audit itself was held up, as it can be on an overloaded machine. No link or device works then."""

@@ -65,11 +65,12 @@ class FleetStorm(Storm):
         await self.cut(self.dice.choice([[ends], [ends[::-1]], [ends, ends[::-1]]]), FOR_EVER_S)
 
     async def cut(self, directions, lasts_s):
-        losses = [(direction, 1.0) for direction in directions]
+        losses, began = [(direction, 1.0) for direction in directions], time.time()
         self.bench.losses.extend(losses)
         try:
             await asyncio.sleep(lasts_s)
         finally:
+            self.bench.note("split", began=began)
             for loss in losses:
                 self.bench.losses.remove(loss)
 
