@@ -132,7 +132,7 @@ impl Bus {
             Some(arrived) => controller.on_held_forecast(now, arrived, record.clone()),
             None => controller.on_forecast(now, record.clone()),
         };
-        if taken.as_ref().is_err_and(|why| why.awaits_clocks() || arrived.is_some() && is_early(why)) {
+        if taken.as_ref().is_err_and(|why| why.awaits_clocks() || is_early(why)) {
             self.early = Some((record.clone(), arrived.unwrap_or(now)));
         }
         if arrived.is_none() && matches!(taken, Err(ForecastError::Undated)) {
