@@ -23,9 +23,11 @@ Two times of issue also came to excuse doubt before a vote in a committed sessio
 
 **A kill excused the next incarnation too.** A bus now owes a report each time that it puts the session on record, and that found [a bug](a-restarted-bus-logged-a-forecast-and-never-reported-it.md). Test: `a_bus_that_logs_a_forecast_again_...`.
 
-**More excuses that reached too far.** Each now has a forged record in the record's tests.
+**More excuses that reached too far.** All but the clocks' have a forged record in the record's tests.
 - With standbys, any host's fault excused a fallback at every bus. The bus must now be changing hands.
-- A start with no crash on record waived a report, with no fault at all. Namesakes excused doubt before any bus had voted, and an open switch or a wrong clock excused it at every bus.
+- A start with no crash on record waived a report, with no fault at all. Namesakes excused doubt before any bus had voted, and an open switch excused it at every bus. A wrong clock excused it however small its error.
+  Demanding a restart within the session was too much: in seeds 83031476 and 83032533 a bus of a new fleet doubted session 1, as its neighbour lost a line.
+- A stopped clock excused a provisional vote after any later refusal. That excuse is gone.
 - A woken holder excused a repeated release at any later time, and its one logged apply excused any number of them at a bus without devices.
 
 **The model check** did not ask whether outcomes spread in any search with a change, and one status `forgotten` excused every session. It now judges each session of each tree, by the restarts since that session began.

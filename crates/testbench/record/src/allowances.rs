@@ -44,16 +44,15 @@ pub struct Allowances {
     pub started_s: Option<f64>,
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
-    /// The sessions in which a wall clock was wrong, while takeovers had left too few hosts to outvote it, or in which a
-    /// bundle lacked a line. Their forecasts may look older than every bus of a tree.
+    /// The sessions in which a bundle lacked a line. A bus that has only just started may then take a part of its tree for the whole.
     pub undatable: Vec<Session>,
     /// The sessions that had two times of issue. A bus that restarts cannot rule out that it voted for the other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub namesakes: Vec<Session>,
-    /// By how much the client dated a session too early. The buses can go only by that date.
+    /// By how much a session looked too old: the client dated it too early, or too few hosts were left to outvote a wrong clock.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub backdated_s: BTreeMap<Session, f64>,
-    /// When clocks stood still. [`due_s`](Self::due_s) and [`has_refused`](Self::has_refused) are all that this excuses.
+    /// When clocks stood still. [`due_s`](Self::due_s) is all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,
 }
 
@@ -63,7 +62,7 @@ pub struct Allowances {
 pub struct FaultTimes {
     /// Those at each bus.
     pub by_bus: BTreeMap<BusId, Vec<Outage>>,
-    /// Those that count at every bus: with standbys, a lease rests on other machines.
+    /// With standbys, those of all hosts once more: a lease rests on other machines.
     pub everywhere: Vec<Outage>,
     /// The real forecasts that came late, wrongly dated, or never.
     pub held_up: BTreeSet<(Session, BusId)>,
@@ -105,8 +104,6 @@ pub struct StoppedClock {
     pub from_s: f64,
     /// When it went on.
     pub until_s: f64,
-    /// The forecasts that the bus refused afterwards, as being from the future.
-    pub refused: Vec<Session>,
 }
 
 /// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
@@ -139,11 +136,6 @@ impl Allowances {
             let lost_s = (stop.until_s - stop.from_s.max(from_s)).max(0.0);
             if stop.from_s < due_s { due_s + lost_s } else { due_s }
         })
-    }
-
-    /// Whether a stopped clock made `bus` refuse the real forecast of `session`, so that it may need its provisional one.
-    pub fn has_refused(&self, bus: BusId, session: Session) -> bool {
-        self.stopped_clocks.iter().any(|stop| stop.bus == bus && stop.refused.contains(&session))
     }
 
     /// Those of the record in a folder, or the default ones if it lacks the file.

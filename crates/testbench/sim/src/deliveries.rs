@@ -101,9 +101,13 @@ impl Deliveries {
         }
     }
 
-    /// Whether some wall clock was wrong during the session that was `issued` then.
-    pub fn has_wrong_wall_clock(&self, issued: Instant) -> bool {
-        self.is_hit(issued, |effect| matches!(effect, Effect::WallClock { .. }))
+    /// The most by which a wall clock was wrong during the session that was `issued` then.
+    pub fn wall_error_s(&self, issued: Instant) -> f64 {
+        let error_s = |fault: &ScheduledFault| match fault.effect {
+            Effect::WallClock { ahead_s } if self.overlaps(fault, issued..issued + DEADLINE) => ahead_s.abs(),
+            _ => 0.0,
+        };
+        self.scheduled_faults.iter().flatten().map(error_s).fold(0.0, f64::max)
     }
 
     /// Whether some bundle lacked a line then. All of the smaller tree that it describes may have restarted.

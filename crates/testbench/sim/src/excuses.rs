@@ -68,13 +68,11 @@ pub fn fault_times(spells: &[Spell], sites: &[Site], has_standbys: bool) -> Faul
         let (bus, hit) = (sites[*bus].bus, hit_of(*effect));
         let outage =
             Outage { hit, from_s: span_s.start, until_s: Some(span_s.end).filter(|end| end.is_finite()) };
-        let outages = if has_standbys && hit == Hit::Host {
-            &mut times.everywhere
-        } else {
-            times.by_bus.entry(bus).or_default()
-        };
-        if outages.last() != Some(&outage) {
-            outages.push(outage);
+        let everywhere = (has_standbys && hit == Hit::Host).then_some(&mut times.everywhere);
+        for outages in everywhere.into_iter().chain([times.by_bus.entry(bus).or_default()]) {
+            if outages.last() != Some(&outage) {
+                outages.push(outage);
+            }
         }
         times.held_up.extend(held_up.map(|session| (session, bus)));
     }
@@ -247,12 +245,14 @@ mod tests {
     use super::*;
     use crate::{Faults, Trial, trial};
     use feederwide_grid::generate::{Recipe, generate};
+    use feederwide_record::AssumedRow;
 
     /// What is found in a run with one fault in session 2, once `change` has tampered with it.
     fn found(fault: &str, change: impl Fn(&mut Trial)) -> String {
         let case =
             generate(&Recipe { buses: 12, depth: 4, sessions: 3, start_hour: 12.0, ..Recipe::default() })
-                .unwrap();
+                .unwrap()
+                .with_persistence_forecasts();
         let bus = case.sites().iter().rfind(|site| !site.devices.is_empty()).unwrap().bus;
         let script =
             format!("[[fault]]\nsession = 2\nwho = {{ buses = [{bus}] }}\n{}", fault.replace("; ", "\n"));
@@ -260,7 +260,8 @@ mod tests {
         let mut trial = trial(&case, &options).unwrap();
         assert_eq!(trial.findings, []);
         change(&mut trial);
-        trial.summary.fault_times = fault_times(&trial.summary.spells, case.sites(), false);
+        let by_bus = fault_times(&trial.summary.spells, case.sites(), false).by_bus;
+        trial.summary.fault_times.by_bus = by_bus;
         let Trial { summary, record, .. } = &trial;
         let verdict = feederwide_record::verify(&case, record, &summary.allowances(&options)).unwrap();
         let excuses = Excuses { network: case.network(), options: &options, summary, record };
@@ -280,6 +281,20 @@ mod tests {
         assert!(found(LOSS, later).contains("was left out"));
         assert!(found(LOSS, elsewhere).contains("was left out"));
         assert!(found(KILL, elsewhere).contains("fell back"));
+    }
+
+    #[test]
+    fn a_fault_of_a_host_holds_up_no_simulated_forecast() {
+        let assumes = |trial: &mut Trial| {
+            let bus = trial.record.events.iter().find(|row| row.kind == Kind::Crash).unwrap().bus;
+            trial.record.assumed.push(AssumedRow {
+                session: Session(2),
+                bus,
+                device: None,
+                fallback_mw: None,
+            })
+        };
+        assert!(found(PAUSE, assumes).contains("was not held up"));
     }
 
     #[test]

@@ -8,7 +8,6 @@ use crate::run::{LONGEST_STRETCH, Run};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
-use feederwide_controller::ForecastError;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -62,14 +61,7 @@ impl<'a, S: Sink> Observer<'a, S> {
         let bus = self.case.sites()[entry.bus].bus;
         if let HostEvent::ClockStopped(span) = entry.what {
             let (from_s, until_s) = (entry.at.as_secs_f64(), (entry.at + span).as_secs_f64());
-            self.stopped_clocks.push(StoppedClock { bus, from_s, until_s, refused: Vec::new() });
-        } else if let HostEvent::Refused(
-            session,
-            ForecastError::FromTheFuture(_) | ForecastError::SeemsEarly(_),
-        ) = entry.what
-            && let Some(stop) = self.stopped_clocks.iter_mut().rfind(|stop| stop.bus == bus)
-        {
-            stop.refused.push(session);
+            self.stopped_clocks.push(StoppedClock { bus, from_s, until_s });
         }
         entry.record(self.case.network(), &mut self.recorder)
     }
@@ -85,13 +77,18 @@ impl<'a, S: Sink> Observer<'a, S> {
                 outcome.outcome = Verdict::Withheld;
             }
         }
-        let is_undatable = |&session: &Session| {
-            let issued = self.deliveries.issued(session);
-            self.deliveries.has_open_switch(issued)
-                || self.deliveries.beginnings(session).into_iter().any(|began| {
-                    self.deliveries.has_wrong_wall_clock(began) && self.takeovers.leaves_few_hosts(began)
-                })
-        };
+        let is_undatable =
+            |&session: &Session| self.deliveries.has_open_switch(self.deliveries.issued(session));
+        let mut backdated_s = self.deliveries.backdated_s();
+        for session in run.posed.sessions() {
+            let beginnings = self.deliveries.beginnings(session).into_iter();
+            let unchecked =
+                beginnings.filter(|&began| is_undatable(&session) || self.takeovers.leaves_few_hosts(began));
+            let error_s = unchecked.map(|began| self.deliveries.wall_error_s(began)).fold(0.0, f64::max);
+            if error_s > 0.0 {
+                *backdated_s.entry(session).or_default() += error_s;
+            }
+        }
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
         let spells = self.deliveries.spells();
         let summary = Summary {
@@ -101,7 +98,7 @@ impl<'a, S: Sink> Observer<'a, S> {
                 .filter(|&session| self.deliveries.has_namesake(session))
                 .collect(),
             started_s: run.started_s(),
-            backdated_s: self.deliveries.backdated_s(),
+            backdated_s,
             fault_times: fault_times(&spells, self.case.sites(), self.has_standbys),
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,

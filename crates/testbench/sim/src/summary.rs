@@ -23,7 +23,7 @@ pub struct Summary {
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
     pub takeovers: Vec<Takeover>,
-    /// The sessions in which takeovers had left too few hosts to outvote a wrong wall clock, or a bundle lacked a line.
+    /// The sessions in which a bundle lacked a line.
     pub undatable: Vec<Session>,
     /// The sessions that had two times of issue.
     #[serde(skip)]
@@ -31,7 +31,7 @@ pub struct Summary {
     /// When the hosts were first started, which is before the first forecast.
     #[serde(skip)]
     pub started_s: f64,
-    /// By how much a session was dated too early.
+    /// By how much a session looked too old.
     #[serde(skip)]
     pub backdated_s: BTreeMap<Session, f64>,
     /// When faults had the clock of a running controller stand still.

@@ -1,7 +1,7 @@
 //! Which faults can excuse something in one tree. `docs/study/simulation.md` lists what they excuse.
 
-use super::{Allowances, History};
-use crate::{AFTERMATH_S, FaultTimes, Hit, Outage};
+use super::{Allowances, History, NEVER};
+use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage};
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
 use std::ops::Range;
@@ -36,32 +36,50 @@ impl<'a> Faults<'a> {
         self.hit(buses, span_s, |hit| hit != Hit::Forecast)
     }
 
-    /// Whether a fault that can keep `bus` from its devices does.
+    /// Whether a fault of the host of `bus` does, or with standbys of any host.
+    pub fn hit_host(&self, bus: usize, span_s: Range<f64>) -> bool {
+        self.hit(bus..bus + 1, span_s, |hit| hit == Hit::Host)
+    }
+
+    /// Whether a fault that can keep `bus` from its devices does. That of another host can only by costing it its controller.
     pub fn hit_devices(&self, bus: usize, span_s: Range<f64>) -> bool {
-        self.hit_near(bus..bus + 1, span_s)
+        self.any(|times| {
+            let mut own = times.by_bus.get(&self.history.bus_id(bus)).into_iter().flatten();
+            own.any(|outage| outage.hit != Hit::Forecast && self.bears(outage, &span_s))
+                || (self.hit_host(bus, span_s.clone()) && self.is_changing_hands(bus, &span_s))
+        })
+    }
+
+    /// That lasts from when a controller of `bus` stops or starts until the aftermath of the bus's next apply.
+    fn is_changing_hands(&self, bus: usize, span_s: &Range<f64>) -> bool {
+        let until_s = span_s.end + self.allowances.clock_error_s;
+        let last = self.history.changes.iter().rfind(|&&(time_s, at, _)| at == bus && time_s <= until_s);
+        last.is_some_and(|&(changed_s, ..)| {
+            let mut own = self.history.moves.iter().filter(|event| event.bus == bus);
+            let applied = own.find(|event| event.kind == Kind::Apply && event.time_s > changed_s);
+            span_s.start < applied.map_or(NEVER, |event| event.time_s + AFTERMATH_S)
+        })
     }
 
     /// Whether a fault kept the real forecast of `session` from `bus`.
     pub fn held_up(&self, session: Session, bus: usize) -> bool {
         let (id, span_s) = (self.history.bus_id(bus), self.since_issue(session, DEADLINE.as_secs_f64()));
         self.any(|times| {
-            times.held_up.contains(&(session, id))
-                || self.allowances.has_refused(id, session)
-                || (times.is_posted && self.hit(bus..bus + 1, span_s, |hit| hit == Hit::Host))
+            times.held_up.contains(&(session, id)) || (times.is_posted && self.hit_host(bus, span_s))
         })
     }
 
     fn hit(&self, buses: impl Iterator<Item = usize>, span_s: Range<f64>, counts: fn(Hit) -> bool) -> bool {
-        let (from_s, until_s) = (span_s.start - self.first_issue_s, span_s.end - self.first_issue_s);
-        let bears = |outage: &Outage| {
-            counts(outage.hit)
-                && outage.from_s <= until_s
-                && outage.until_s.is_none_or(|ended_s| from_s < ended_s + AFTERMATH_S)
-        };
+        let bears = |outage: &Outage| counts(outage.hit) && self.bears(outage, &span_s);
         self.any(|times| {
             let own = buses.filter_map(|bus| times.by_bus.get(&self.history.bus_id(bus)));
             times.everywhere.iter().chain(own.flatten()).any(bears)
         })
+    }
+
+    fn bears(&self, outage: &Outage, span_s: &Range<f64>) -> bool {
+        let (from_s, until_s) = (span_s.start - self.first_issue_s, span_s.end - self.first_issue_s);
+        outage.from_s <= until_s && outage.until_s.is_none_or(|ended_s| from_s < ended_s + AFTERMATH_S)
     }
 
     /// Of a run that is only known to have had faults, anything may be true.

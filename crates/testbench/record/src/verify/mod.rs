@@ -138,7 +138,7 @@ fn judge(histories: &[History], allowances: &Allowances, progress: Progress) -> 
     let mut verdict = Verdict::default();
     let trees = Vec::from_iter(histories.iter().map(|history| (history, Faults::new(history, allowances))));
     for (history, faults) in &trees {
-        let (breaches, longest_changeover_s) = switching::check(history, allowances.clock_error_s);
+        let (breaches, longest_changeover_s) = switching::check(history, allowances);
         verdict.breaches.extend(breaches.into_iter().chain(left_out::check(history, allowances, faults)));
         verdict.breaches.extend(steps::check(history, allowances, faults));
         verdict.breaches.extend(applied::check(history, allowances));

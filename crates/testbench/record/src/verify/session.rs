@@ -7,6 +7,7 @@ use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 const DEADLINE_S: f64 = tolerance::DEADLINE.as_secs_f64();
 
@@ -352,22 +353,32 @@ impl SessionCheck<'_> {
         });
         let has_namesake = may_be_unknown && self.allowances.namesakes.contains(&self.session);
         let issued_s = self.faults.since_issue(self.session, 0.0).start;
+        let first_vote_s = earliest(&voted);
         let may_have_voted = |bus: usize| {
             let has_started = |&(time_s, at, change): &(f64, usize, Change)| {
                 at == bus && change.is_start() && (issued_s..=doubted[bus]).contains(&time_s)
             };
-            has_namesake && self.history.changes.iter().any(has_started)
+            // While no bus has voted, any survivor rules out a vote for the namesake.
+            has_namesake
+                && first_vote_s <= doubted[bus] + self.allowances.clock_error_s
+                && self.history.changes.iter().any(has_started)
         };
         let is_voteless =
             Vec::from_iter((0..voted.len()).map(|bus| voted[bus] > doubted[bus] && !may_have_voted(bus)));
         let is_voteless = |bus: usize| is_voteless[bus];
         let voteless = (0..voted.len()).filter(|&bus| is_voteless(bus));
         let Some(first_s) = voteless.map(|bus| doubted[bus]).reduce(f64::min) else { return };
-        let looks_old =
-            self.have_all_restarted_by(first_s) || self.allowances.undatable.contains(&self.session);
-        if !(may_be_unknown && looks_old) {
-            self.forbid(Promise::SafeFailure, "was in doubt without having voted", is_voteless);
+        if may_be_unknown && self.have_restarted_by(0..voted.len(), first_s) {
+            return;
         }
+        let may_be_apart = may_be_unknown && self.allowances.undatable.contains(&self.session);
+        let is_new = |bus: usize| {
+            let started_s = self.last_change(doubted[bus], Change::is_start)[bus];
+            !self.has_voted(bus, started_s..issued_s) || self.have_restarted_by(bus..bus + 1, doubted[bus])
+        };
+        let offends =
+            Vec::from_iter((0..voted.len()).map(|bus| is_voteless(bus) && !(may_be_apart && is_new(bus))));
+        self.forbid(Promise::SafeFailure, "was in doubt without having voted", |bus| offends[bus]);
     }
 
     /// Whether a bus that says so in this `doubt` can have waited a minute, after a restart, for buses that a fault kept away.
@@ -375,11 +386,7 @@ impl SessionCheck<'_> {
         doubt.is_out_of_touch && {
             let waited_s = doubt.time_s - (DEADLINE_S - UNNOTICED_LEAP_S)..doubt.time_s;
             let started_s = self.last_change(doubt.time_s, Change::is_start)[doubt.bus];
-            let mut events = self.history.sessions.values().flat_map(|own| &own.events);
-            let has_voted = events.any(|event| {
-                (event.bus, event.kind) == (doubt.bus, Kind::Converged)
-                    && (started_s..doubt.time_s - DEADLINE_S - REPORT_GRACE_S).contains(&event.time_s)
-            });
+            let has_voted = self.has_voted(doubt.bus, started_s..doubt.time_s - DEADLINE_S - REPORT_GRACE_S);
             started_s.is_finite()
                 && started_s <= waited_s.start
                 && !has_voted
@@ -387,8 +394,18 @@ impl SessionCheck<'_> {
         }
     }
 
-    /// Whether every bus started between the date on the forecast and `until_s`.
-    fn have_all_restarted_by(&self, until_s: f64) -> bool {
+    /// In any session. A vote at the very instant of a start is the former controller's.
+    fn has_voted(&self, bus: usize, span_s: Range<f64>) -> bool {
+        let mut events = self.history.sessions.values().flat_map(|own| &own.events);
+        events.any(|event| {
+            (event.bus, event.kind) == (bus, Kind::Converged)
+                && span_s.start < event.time_s
+                && event.time_s < span_s.end
+        })
+    }
+
+    /// Whether all these `buses` started between the date on the forecast and `until_s`.
+    fn have_restarted_by(&self, mut buses: Range<usize>, until_s: f64) -> bool {
         let Allowances { period_s, first_issue_s, clock_error_s, .. } = *self.allowances;
         let known_s =
             first_issue_s.map_or(NEVER, |first_s| first_s + period_s * (f64::from(self.session.0) - 1.0));
@@ -410,8 +427,7 @@ impl SessionCheck<'_> {
         let had_voted = |bus: usize| {
             votes.clone().any(|vote| vote.bus == bus && (started[bus]..resumed[bus]).contains(&vote.time_s))
         };
-        (0..started.len())
-            .all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
+        buses.all(|bus| started[bus] >= issued_s || (resumed[bus] >= issued_s && !had_voted(bus)))
     }
 
     /// Every bus said how the session stood within 60 s of taking it up, unless it was stopped. So did one that took it up again.
@@ -432,6 +448,7 @@ impl SessionCheck<'_> {
     }
 
     /// A pause only puts the report off until the bus wakes. A controller that is stopped before then owes none.
+    /// A start shows that only if the record has the crash, or a fault can have kept that out of it.
     fn report_due_s(&self, bus: usize, began_s: f64) -> f64 {
         let mut due_s = self.allowances.due_s(self.history.bus_id(bus), began_s, DEADLINE_S + REPORT_GRACE_S);
         let mut is_down = false;
@@ -442,6 +459,7 @@ impl SessionCheck<'_> {
             match change {
                 Change::Paused => {}
                 Change::Resumed => due_s = due_s.max(time_s + REPORT_GRACE_S),
+                _ if change.is_start() && !is_down && !self.faults.hit_host(bus, began_s..time_s) => {}
                 _ if time_s > began_s || (time_s == began_s && change.is_crash()) => return NEVER,
                 _ => {}
             }

@@ -1,10 +1,9 @@
 //! Replaying which session each bus applies, and what its devices were told meanwhile.
 
-use super::{Breach, Change, Event, History, NEVER, Promise};
+use super::{Allowances, Breach, Change, Event, History, NEVER, Promise};
 use crate::Kind;
 use feederwide_model::Session;
 use std::iter::zip;
-use std::ops::RangeInclusive;
 
 /// A device may hear of an order this much before or after its bus recorded giving it.
 const ORDER_SLACK_S: f64 = 1e-3;
@@ -13,13 +12,14 @@ const ORDER_SLACK_S: f64 = 1e-3;
 const LEASE_S: f64 = 5.0;
 
 /// The first breach of each check, and the longest time for which a bus applied nothing.
-pub fn check(history: &History, clock_error_s: f64) -> (Vec<Breach>, f64) {
-    let mut replay = Replay::new(history, clock_error_s);
+pub fn check(history: &History, allowances: &Allowances) -> (Vec<Breach>, f64) {
+    let mut replay = Replay::new(history, allowances);
     let switched = zip(&history.moves, next_releases_s(history))
         .try_for_each(|(event, next_release_s)| replay.step(event, next_release_s));
     let unfinished = replay.buses.iter().filter_map(|bus| Some(history.end_s - bus.released_at_s?));
     let longest_changeover_s = unfinished.fold(replay.longest_changeover_s, f64::max);
-    (switched.err().into_iter().chain(stray_order(history, clock_error_s)).collect(), longest_changeover_s)
+    let stray = stray_order(history, allowances.clock_error_s);
+    (switched.err().into_iter().chain(stray).collect(), longest_changeover_s)
 }
 
 /// For each move, when its bus next released; infinite if it never did.
@@ -59,24 +59,26 @@ struct BusState {
     released_at_s: Option<f64>,
     /// When it first applied that.
     newest_since_s: f64,
+    /// When it last did, unless it has released since.
+    reapplied_s: Option<f64>,
 }
 
 struct Replay<'a> {
     history: &'a History<'a>,
-    clock_error_s: f64,
+    allowances: &'a Allowances,
     buses: Vec<BusState>,
     longest_changeover_s: f64,
 }
 
 impl<'a> Replay<'a> {
-    fn new(history: &'a History, clock_error_s: f64) -> Self {
+    fn new(history: &'a History, allowances: &'a Allowances) -> Self {
         let buses = vec![BusState::default(); history.tree.buses.len()];
-        Self { history, clock_error_s, buses, longest_changeover_s: 0.0 }
+        Self { history, allowances, buses, longest_changeover_s: 0.0 }
     }
 
     fn step(&mut self, event: &Event, next_release_s: f64) -> Result<(), Breach> {
         let &Event { time_s, bus, kind, session, .. } = event;
-        let history = self.history;
+        let (history, allowances) = (self.history, self.allowances);
         let breach = |promise, what: &str| {
             let detail = format!("bus {} {what} at {time_s:.3} s", history.bus_id(bus));
             Err(history.breach(promise, session, detail))
@@ -84,22 +86,15 @@ impl<'a> Replay<'a> {
         // A controller that restarts applies its session again, which begins no new spell.
         let resumed = self.buses[bus].applying.filter(|own| own.session == session);
         let spell = resumed.unwrap_or(Spell { session, applied_s: time_s, released_s: next_release_s });
-        let clashes = |theirs: Spell| spell.clashes_with(theirs, self.clock_error_s);
+        let clashes = |theirs: Spell| spell.clashes_with(theirs, allowances.clock_error_s);
         let rival = history.neighbours(bus).find(|&other| self.buses[other].applying.is_some_and(clashes));
         let state = &mut self.buses[bus];
         if kind == Kind::Release {
-            let since_apply_s = state.newest_since_s - self.clock_error_s..=time_s + self.clock_error_s;
-            let is_unapplied = || {
-                session == state.newest
-                    && was_never_in_force(
-                        history,
-                        bus,
-                        session,
-                        [state.newest_since_s, time_s],
-                        self.clock_error_s,
-                    )
-            };
-            if session <= state.newest && !may_have_forgotten(history, bus, since_apply_s) && !is_unapplied()
+            let applied_s = state.reapplied_s.take().filter(|_| session == state.newest);
+            let is_unapplied = |applied_s| was_never_in_force(history, allowances, event, applied_s);
+            if session <= state.newest
+                && !may_have_forgotten(history, allowances, event, state.newest_since_s)
+                && !applied_s.is_some_and(is_unapplied)
             {
                 return breach(Promise::SafeFailure, "dropped its setpoints for no newer session");
             }
@@ -120,45 +115,47 @@ impl<'a> Replay<'a> {
         if session > state.newest {
             state.newest_since_s = time_s;
         }
-        (state.applying, state.newest) = (Some(spell), session);
+        (state.applying, state.newest, state.reapplied_s) = (Some(spell), session, Some(time_s));
         let changeover_s = time_s - state.released_at_s.take().unwrap_or(time_s);
         self.longest_changeover_s = self.longest_changeover_s.max(changeover_s);
         Ok(())
     }
 }
 
-/// Whether a controller of `bus` may not know what it has applied: one that starts in this time, or one that wakes in it
-/// and may have a successor.
-fn may_have_forgotten(history: &History, bus: usize, span_s: RangeInclusive<f64>) -> bool {
-    let mut own = history.changes.iter().filter(|&&(_, at, _)| at == bus);
-    let has_standbys = own.clone().any(|(.., change)| matches!(change, Change::StartedOn(_)));
-    own.any(|&(time_s, _, change)| {
-        span_s.contains(&time_s) && (change.is_start() || (has_standbys && change == Change::Resumed))
-    })
+/// Whether the controller that makes this `release` may not know what its bus applied at `applied_s`: it has started since,
+/// or has woken since and has a successor.
+fn may_have_forgotten(history: &History, allowances: &Allowances, release: &Event, applied_s: f64) -> bool {
+    let span_s = applied_s - allowances.clock_error_s..=release.time_s + allowances.clock_error_s;
+    let mut own = history.changes.iter().filter(|&&(_, at, _)| at == release.bus);
+    own.any(|&(time_s, _, change)| span_s.contains(&time_s) && change.is_start())
+        || woke_with_successor_s(history, allowances, release.bus, release.time_s)
+            .is_some_and(|woken_s| span_s.contains(&woken_s))
 }
 
-/// Whether `bus` was logged as applying `session` by a holder that had just woken and had a successor already, and none
-/// of its devices was told before the release. The successor then has nothing to keep.
-fn was_never_in_force(
-    history: &History,
-    bus: usize,
-    session: Session,
-    [applied_s, released_s]: [f64; 2],
-    clock_error_s: f64,
-) -> bool {
-    let before = history
-        .changes
-        .iter()
-        .rev()
-        .filter(|&&(time_s, at, _)| at == bus && time_s <= applied_s + clock_error_s);
+/// When a holder of `bus` woke that still believes in its lease at `time_s`, although another has started since a pause.
+fn woke_with_successor_s(history: &History, allowances: &Allowances, bus: usize, time_s: f64) -> Option<f64> {
+    let error_s = allowances.clock_error_s;
+    let own =
+        history.changes.iter().filter(|&&(changed_s, at, _)| at == bus && changed_s <= time_s + error_s);
+    let mut since_pause = own.clone().skip_while(|(.., change)| *change != Change::Paused);
+    let &(woken_s, ..) = own.clone().rfind(|(.., change)| *change == Change::Resumed)?;
+    let is_believed = time_s <= allowances.due_s(history.bus_id(bus), woken_s, LEASE_S) + error_s;
+    (is_believed && since_pause.any(|(.., change)| matches!(change, Change::StartedOn(_)))).then_some(woken_s)
+}
+
+/// Whether the apply just before this `release` was logged by a holder that had just woken and had a successor already, and
+/// none of the bus's devices was told. The successor then has nothing to keep.
+fn was_never_in_force(history: &History, allowances: &Allowances, release: &Event, applied_s: f64) -> bool {
+    let (&Event { bus, session, time_s: released_s, .. }, error_s) = (release, allowances.clock_error_s);
+    let before =
+        history.changes.iter().rev().filter(|&&(time_s, at, _)| at == bus && time_s <= applied_s + error_s);
     let mut since_pause = before.take_while(|(.., change)| *change != Change::Paused);
     let mut alive = since_pause.clone().take_while(|(.., change)| !change.is_crash());
     let mut orders = history.sessions[&session].orders.iter();
-    alive.any(|&(time_s, _, change)| {
-        change == Change::Resumed && applied_s <= time_s + LEASE_S + clock_error_s
-    }) && since_pause.any(|(.., change)| matches!(change, Change::StartedOn(_)))
+    alive.any(|&(time_s, _, change)| change == Change::Resumed && applied_s <= time_s + LEASE_S + error_s)
+        && since_pause.any(|(.., change)| matches!(change, Change::StartedOn(_)))
         && !orders.any(|order| {
-            order.time_s.is_some_and(|told_s| told_s <= released_s + clock_error_s)
+            order.time_s.is_some_and(|told_s| told_s <= released_s + error_s)
                 && history.device(order.device).1 == bus
         })
 }

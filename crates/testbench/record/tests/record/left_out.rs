@@ -3,7 +3,9 @@
 use crate::script::Script;
 use crate::{with_fault, with_faults};
 use feederwide_model::{BusId, Session};
-use feederwide_record::{Allowances, AssumedRow, FallbackRow, Hit, Record, SetpointRow, verify_folder};
+use feederwide_record::{
+    Allowances, AssumedRow, EventRow, FallbackRow, Hit, Kind, Record, SetpointRow, verify_folder,
+};
 
 /// Session 2 leaves out the device that prefers to inject most. Its cap is 0.
 fn script() -> Script {
@@ -75,4 +77,40 @@ fn only_a_fault_at_its_bus_and_time_excuses_it() {
     assert_found(with_fault(Hit::Device, bus, 300.0), "fell back at 100.000 s", |record| {
         record.fallbacks.push(FallbackRow { time_s: 100.0, ..record.fallbacks[0] })
     });
+}
+
+/// The bus releases for session 1 at 11 s and for session 2 at 311 s. That is decided at 310 s.
+#[test]
+fn a_fault_excuses_an_earlier_fallback_only_if_that_is_the_release_for_its_session() {
+    let script = script();
+    let (bus, device) = script.case.network().devices()[script.left_out.unwrap()];
+    let is_found = |time_s: f64, is_told: bool| {
+        let fault = with_fault(Hit::Device, script.case.sites()[bus].bus, 350.0);
+        let verdict = script.verdict(fault, |record| {
+            record.fallbacks[0].time_s = time_s;
+            let own = record.setpoints.iter_mut().filter(|row| row.device == device.id && !is_told);
+            own.for_each(|row| row.time_s = None);
+        });
+        verdict.breaches.iter().any(|breach| breach.detail.contains("fell back"))
+    };
+    assert!(!is_found(311.0, true) && !is_found(310.5, true) && !is_found(11.0, false));
+    assert!(is_found(309.0, true) && is_found(11.0, true) && is_found(100.0, false) && is_found(313.0, true));
+}
+
+/// The bus applies session 1 at 12 s.
+#[test]
+fn with_standbys_another_hosts_fault_excuses_it_only_while_its_bus_changes_hands() {
+    let script = script();
+    let bus = script.case.sites()[script.case.network().devices()[script.left_out.unwrap()].0].bus;
+    let is_found = |fault_s: f64, started: Option<(f64, BusId)>| {
+        let mut allowances = with_fault(Hit::Host, BusId(bus.0 + 1), fault_s);
+        let times = allowances.fault_times.as_mut().unwrap();
+        times.everywhere = times.by_bus[&BusId(bus.0 + 1)].clone();
+        let start = started.map(|(time_s, bus)| EventRow::new(time_s, bus, Kind::Restart, None));
+        let verdict = script.verdict(allowances, |record| record.events.extend(start));
+        verdict.breaches.iter().any(|breach| breach.detail.contains("was left out"))
+    };
+    assert!(!is_found(290.0, Some((295.0, bus))));
+    assert!(is_found(290.0, None) && is_found(290.0, Some((295.0, BusId(bus.0 + 1)))));
+    assert!(is_found(290.0, Some((0.5, bus))) && is_found(100.0, Some((295.0, bus))));
 }

@@ -34,6 +34,19 @@ fn add(record: &mut Record, time_s: f64, kind: Kind, session: u32) {
     record.events.push(EventRow::new(time_s, BUS, kind, Some(Session(session))));
 }
 
+/// The holder of `bus` is paused at 290 s, and a standby starts.
+fn add_pause(record: &mut Record, bus: BusId, started_s: f64, woken_s: f64) {
+    for (time_s, kind, reason) in [
+        (290.0, Kind::Crash, "pause"),
+        (started_s, Kind::Restart, "host 1"),
+        (woken_s, Kind::Restart, "pause"),
+    ] {
+        record
+            .events
+            .push(EventRow { reason: Some(reason.into()), ..EventRow::new(time_s, bus, kind, None) });
+    }
+}
+
 fn remove(record: &mut Record, kind: Kind, session: u32) {
     record.events.retain(|row| !is(row, kind, session));
 }
@@ -209,15 +222,83 @@ fn a_pause_puts_a_report_off_only_until_the_bus_wakes() {
 
 #[test]
 fn namesakes_excuse_doubt_without_a_vote_only_at_a_bus_that_has_restarted() {
-    let count = |restarted: BusId| {
+    let count = |restarted: BusId, voted_s: f64| {
         let plant = |record: &mut Record| {
+            record.events.push(EventRow::new(voted_s, BusId(9), Kind::Converged, Some(Session(3))));
             record.events.push(EventRow::new(605.0, restarted, Kind::Crash, None));
             record.events.push(EventRow::new(610.0, restarted, Kind::Restart, None));
             add(record, 640.0, Kind::InDoubt, 3);
         };
         verdict_with(Allowances { namesakes: vec![Session(3)], ..with_faults() }, plant).breaches.len()
     };
-    assert_eq!([count(BUS), count(BusId(7))], [0, 1]);
+    assert_eq!([count(BUS, 603.0), count(BusId(7), 603.0), count(BUS, 645.0)], [0, 1, 1]);
+}
+
+#[test]
+fn an_open_switch_excuses_doubt_without_a_vote_only_at_a_bus_that_has_not_voted_since_its_start() {
+    let count = |restarted: BusId, time_s: f64| {
+        let plant = |record: &mut Record| {
+            record.events.extend(
+                [Kind::Crash, Kind::Restart].map(|kind| EventRow::new(time_s, restarted, kind, None)),
+            );
+            add(record, 640.0, Kind::InDoubt, 3);
+        };
+        verdict_with(Allowances { undatable: vec![Session(3)], ..with_faults() }, plant).breaches.len()
+    };
+    assert_eq!(
+        [count(BUS, 610.0), count(BusId(7), 610.0), count(BUS, 590.0), count(BUS, 290.0)],
+        [0, 1, 0, 1]
+    );
+}
+
+#[test]
+fn a_start_with_no_crash_waives_a_report_only_after_a_fault_of_that_host() {
+    let is_found = |allowances| {
+        let plant = |record: &mut Record| {
+            remove(record, Failed, 3);
+            add(record, 630.0, Kind::Restart, 0);
+        };
+        verdict_with(allowances, plant)
+            .breaches
+            .iter()
+            .any(|breach| breach.detail.contains("reported nothing"))
+    };
+    assert!(!is_found(with_fault(Hit::Host, BUS, 620.0)) && !is_found(with_faults()));
+    assert!(
+        is_found(with_fault(Hit::Host, BusId(7), 620.0)) && is_found(with_fault(Hit::Device, BUS, 620.0))
+    );
+    assert!(is_found(with_fault(Hit::Host, BUS, 640.0)) && is_found(Allowances::default()));
+}
+
+/// The bus applies session 2 at 312 s.
+#[test]
+fn a_woken_holder_may_repeat_a_release_only_while_it_has_a_successor_and_believes_in_its_lease() {
+    let is_found = |started_s: f64, woken_s: f64| {
+        let verdict = verdict_with(with_faults(), |record| {
+            add_pause(record, BUS, started_s, woken_s);
+            add(record, 400.0, Release, 2);
+        });
+        verdict.breaches.iter().any(|breach| breach.detail.contains("no newer session"))
+    };
+    assert!(!is_found(295.0, 396.0));
+    assert!(is_found(295.0, 394.0) && is_found(280.0, 396.0) && is_found(410.0, 396.0));
+}
+
+/// The bus applies session 2 at 312 s, and has no device that could tell which holder did.
+#[test]
+fn a_woken_holders_apply_excuses_one_release_and_none_of_the_successors_own_apply() {
+    let bus = Script::new().case.sites().iter().find(|site| site.devices.is_empty()).unwrap().bus;
+    let is_found = |moves: &[(f64, Kind)]| {
+        let verdict = verdict_with(with_faults(), |record| {
+            add_pause(record, bus, 300.0, 311.0);
+            let rows = moves.iter().map(|&(time_s, kind)| EventRow::new(time_s, bus, kind, Some(Session(2))));
+            record.events.extend(rows);
+        });
+        verdict.breaches.iter().any(|breach| breach.detail.contains("no newer session"))
+    };
+    assert!(!is_found(&[(320.0, Release), (321.0, Apply)]));
+    assert!(is_found(&[(320.0, Release), (321.0, Apply), (330.0, Release)]));
+    assert!(is_found(&[(320.0, Release), (330.0, Release)]));
 }
 
 /// Session 3 is issued at 600 s, and only one bus has restarted.
@@ -323,7 +404,7 @@ fn a_failure_must_be_reported_and_in_time() {
 #[test]
 fn a_report_may_be_late_by_just_the_time_that_its_clock_stood_still() {
     let is_excused = |bus, from_s: f64, for_s: f64| {
-        let stopped_clocks = vec![StoppedClock { bus, from_s, until_s: from_s + for_s, refused: Vec::new() }];
+        let stopped_clocks = vec![StoppedClock { bus, from_s, until_s: from_s + for_s }];
         let late = |record: &mut Record| last(record, Failed, 3).time_s = 662.5;
         verdict_with(Allowances { stopped_clocks, ..with_faults() }, late).breaches.is_empty()
     };
@@ -405,16 +486,7 @@ fn a_successor_may_release_only_what_a_woken_holder_has_told_no_device() {
     let site = case.sites().iter().find(|site| !site.devices.is_empty()).unwrap();
     let is_found = |started_s: f64, woken_s: f64, told_s: Option<f64>| {
         let verdict = verdict_with(with_faults(), |record| {
-            for (time_s, kind, reason) in [
-                (290.0, Kind::Crash, "pause"),
-                (started_s, Kind::Restart, "host 1"),
-                (woken_s, Kind::Restart, "pause"),
-            ] {
-                record.events.push(EventRow {
-                    reason: Some(reason.into()),
-                    ..EventRow::new(time_s, site.bus, kind, None)
-                });
-            }
+            add_pause(record, site.bus, started_s, woken_s);
             for row in record.setpoints.iter_mut().filter(|row| row.session == Session(2)) {
                 if site.devices.iter().any(|device| device.id == row.device) {
                     row.time_s = told_s;
