@@ -246,7 +246,7 @@ fn an_open_switch_excuses_doubt_without_a_vote_only_at_a_bus_that_has_not_voted_
         verdict_with(Allowances { undatable: vec![Session(3)], ..with_faults() }, plant).breaches.len()
     };
     assert_eq!(
-        [count(BUS, 610.0), count(BusId(7), 610.0), count(BUS, 590.0), count(BUS, 290.0)],
+        [count(BUS, 610.0), count(BusId(7), 610.0), count(BUS, 303.0), count(BUS, 290.0)],
         [0, 1, 0, 1]
     );
 }
