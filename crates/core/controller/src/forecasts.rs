@@ -26,7 +26,7 @@ const UNRECORDED_MAX: usize = 4;
 pub enum ForecastKind {
     /// It starts its session.
     Real,
-    /// It stands in if the real one does not come. Its prices and trees are ignored: the session's own are used.
+    /// It stands in if the real one does not come. Its prices, jump factor and trees are ignored: the session's own are used.
     Provisional,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! An older session's forecast must never stand in, since that would put stale values into a newer session. But a client
 //! may have sent a *provisional* forecast for this very session, one period early. After [`WAIT`] the bus solves on that,
-//! with the prices and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
+//! with the prices, the jump factor and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
 //!
 //! A bus that has refused the real forecast knows better, and drops the provisional one.
 //!
@@ -34,6 +34,7 @@ impl Controller {
         let forecast = Forecast {
             energy_price: header.energy_price,
             loss_price: header.loss_price,
+            jump_factor: header.jump_factor,
             ..record.forecast.clone()
         };
         let trees = Vec::from_iter(self.tree_wide.named_in(header.session));
@@ -59,6 +60,7 @@ impl Controller {
         let due = self.waiting_since.get_or_insert((session, now)).1 + WAIT;
         self.tree_wide.named_in(session)?;
         let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
+        self.site.check_jump_factor(header.jump_factor).ok()?;
         let record =
             self.forecasts.iter().find(|record| record.stands_in_for(session.number(), header.issued))?;
         Some((due.max(now), record, header))

@@ -117,12 +117,12 @@ impl Controller {
         let newest_real = checkpoint.as_ref().map_or(SessionId(0), |saved| saved.newest_real);
         let trees = checkpoint.as_ref().map(|saved| saved.trees.clone()).unwrap_or_default();
         let (header, checkpoint) = checkpoint.map(|saved| (saved.header, saved.iterate)).unzip();
+        let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
         let mut tree_wide = TreeWide::new(Settings { method, policy }, &site, now);
-        if let Some(header) = header {
-            tree_wide.set_header(header, now);
+        if let Some((saved, forecast)) = header.zip(iteration.forecast()) {
+            tree_wide.set_header(SessionHeader::of(saved.session, forecast, saved.issued), now);
         }
 
-        let iteration = Iteration::boot(&site, method, checkpoint, &mut links, now);
         let first_vote = blake3::derive_key("feederwide 1 first vote", &entropy);
         let forecast = header.map(|SessionHeader { session, issued, .. }| {
             let arrival = if session == newest_real { Arrival::Real } else { Arrival::Provisional };

@@ -35,13 +35,17 @@ pub(crate) struct SessionHeader {
     pub loss_price: f64,
     /// This tells two versions of a forecast apart, even if their prices are equal.
     pub issued: UnixTime,
+    /// Few sessions have one, so it comes last in an announcement, and is saved only in the forecast.
+    #[serde(skip)]
+    pub jump_factor: Option<f64>,
 }
 
 impl SessionHeader {
     pub fn of(session: SessionId, forecast: &Forecast, issued: UnixTime) -> Self {
         // Adding zero turns -0 into 0, so that equal prices have equal bytes.
         let (energy_price, loss_price) = (forecast.energy_price + 0.0, forecast.loss_price + 0.0);
-        Self { session, energy_price, loss_price, issued }
+        let jump_factor = forecast.jump_factor.filter(|&factor| factor > 1.0);
+        Self { session, energy_price, loss_price, issued, jump_factor }
     }
 
     pub fn difference(&self, other: &Self) -> Option<Parameter> {
@@ -49,8 +53,10 @@ impl SessionHeader {
             None
         } else if (self.energy_price, self.loss_price) != (other.energy_price, other.loss_price) {
             Some(Parameter::Prices)
+        } else if self.issued != other.issued {
+            Some(Parameter::IssueTime)
         } else {
-            (self.issued != other.issued).then_some(Parameter::IssueTime)
+            (self.jump_factor != other.jump_factor).then_some(Parameter::JumpFactor)
         }
     }
 }
@@ -68,6 +74,8 @@ pub(crate) enum Parameter {
     Prices,
     #[strum(to_string = "another time of issue")]
     IssueTime,
+    #[strum(to_string = "another jump factor")]
+    JumpFactor,
 }
 
 /// A hash of all the parameters. It guards against mistakes and not against lies, so four bytes are enough.
@@ -76,7 +84,7 @@ pub(crate) struct Digest([u8; 4]);
 
 impl Digest {
     pub fn of(settings: &Settings, header: &SessionHeader) -> Self {
-        let hash = blake3::hash(&encode(&(settings, header), Vec::new()));
+        let hash = blake3::hash(&encode(&(settings, header, header.jump_factor), Vec::new()));
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
 }

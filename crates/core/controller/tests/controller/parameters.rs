@@ -29,6 +29,21 @@ fn a_session_in_which_any_bus_has_other_prices_fails_by_name() {
 }
 
 #[test]
+fn a_session_in_which_one_bus_alone_has_a_jump_factor_fails_by_name() {
+    let mut feeder = Feeder::after(1);
+    feeder.give(3, Forecast { jump_factor: Some(2.0), ..forecast(2) }).unwrap();
+    feeder.offer_to_all_but(2, 3);
+    feeder.run(1.0);
+    feeder.restart(3);
+    assert_fails(&mut feeder, Cause::DifferentPrices, "has another jump factor");
+
+    feeder.give(3, Forecast { jump_factor: Some(1.0), ..forecast(3) }).unwrap();
+    feeder.offer_to_all_but(3, 3);
+    feeder.run(5.0);
+    assert!(feeder.is_applying(3), "a factor of 1 is the same as none");
+}
+
+#[test]
 fn two_versions_of_a_forecast_are_told_apart_by_their_times_of_issue() {
     let mut feeder = Feeder::after(1);
     feeder.offer(2, 1..BUSES);

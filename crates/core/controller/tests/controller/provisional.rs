@@ -2,7 +2,7 @@
 
 use crate::feeder::{BUSES, Feeder, forecast, wall_clock};
 use feederwide_controller::{EventKind, ForecastError, ForecastKind};
-use feederwide_model::{DeviceId, DeviceRange, Forecast, Session};
+use feederwide_model::{DeviceId, DeviceRange, Forecast, Jumps, Session};
 
 const BUS: usize = 4;
 
@@ -36,6 +36,25 @@ fn it_starts_no_session_outlives_a_restart_and_is_used_only_after_a_wait() {
     assert_eq!(provisional_setpoint(&feeder), Some(20.0));
     assert_eq!(feeder.status(BUS).forecast, Session(1), "a client must see that the real one is missing");
     assert!(feeder.reported(BUS, EventKind::Forecast, 2).is_none());
+}
+
+#[test]
+fn it_stands_in_only_with_the_limits_that_the_real_jump_factor_leaves() {
+    // The bus's band is from 0.9 to 1.1, and no device can take it to 1.08.
+    for (factor, is_applied) in [(1.1, true), (2.8, false), (4.0, false)] {
+        let mut feeder = Feeder::after(1);
+        let jumps =
+            Jumps { peaks: None, own_mva: 0.0, pushes_pu: [0.1, 0.0], headroom: 0.0, current_pu: 0.0 };
+        feeder.buses[BUS].config.site.jumps = Some(Box::new(jumps));
+        feeder.restart(BUS);
+        feeder.run(1.0);
+        give_provisional(&mut feeder, 2).unwrap();
+        for bus in (0..BUSES).filter(|&bus| bus != BUS) {
+            feeder.give(bus, Forecast { jump_factor: Some(factor), ..forecast(2) }).unwrap();
+        }
+        feeder.run(61.0);
+        assert_eq!(feeder.is_applying(2), is_applied, "{factor}");
+    }
 }
 
 fn assert_fails_for_want_of_a_forecast(feeder: &mut Feeder, session: u32) {

@@ -147,7 +147,7 @@ components:
         issued_unix_s: { type: number, minimum: 0, description: When it was first sent. It expires 15 minutes later. }
         trees: { type: array, items: { type: integer }, description: Ignored. Those of the real forecast count. }
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
-        jump_factor: { type: number, minimum: 1, description: As for a real forecast. }
+        jump_factor: { type: number, minimum: 1, description: Required as for a real forecast. That of the real one counts. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Taken:
       type: object

@@ -48,8 +48,6 @@ impl Case {
             let Some(forecast) = self.provisional_at(session, bus) else { continue };
             conditions.loads[bus] = forecast.load;
             conditions.ranges[self.network.devices_at(bus)].copy_from_slice(&forecast.ranges);
-            conditions.jump_factors.remove(&bus);
-            conditions.jump_factors.extend(forecast.jump_factor.map(|factor| (bus, factor)));
             conditions.phase_loads.remove(&bus);
             if !forecast.phase_loads.is_empty() {
                 conditions.phase_loads.insert(bus, forecast.phase_loads);
