@@ -354,6 +354,32 @@ def test_a_node_takes_loads_that_could_jump_further_only_with_their_factor(circu
     assert highest_under(node.setpoint_of(2), master, "edit load.town kvar=6000") < 1.051
 
 
+def test_a_factor_below_a_loads_ratio_is_taken_only_from_those_who_have_the_case(circuit, command, node_of, tmp_path):
+    shed = "new line.shed bus1=a bus2=b r1=0.01 x1=0.01 r0=0.01 x0=0.01 c1=0 c0=0\nnew load.shed bus1=b kv=12.47 kw=3 kvar=3 model=4 cvrvars=4"
+    case = from_opendss(town_with_a_jump(circuit, shed))
+    case.forecast.loc[case.forecast["bus"] == 3, ["p_kw", "q_kvar"]] *= 3
+    node = node_of(case)
+    assert node.forecast["jump_factor"] < 1.1
+    assert "jump_factor is too small" in node.post(node.forecast | {"jump_ratio": None})
+    node.commit(node.forecast)
+
+    case.forecast.assign(session=2).to_csv(tmp_path / "rows.csv", index=False)
+    command("publish", "bundles", "rows.csv", "--session", "2", "--energy-price", "80", "--loss-price", "50", "--case", "case", cwd=tmp_path)
+    node.setpoint_of(2)
+
+
+def test_no_provisional_forecast_stands_in_for_one_that_was_refused_for_its_heavy_loads(circuit, node_of):
+    node = node_of(town_with_a_large_farm(circuit)[1])
+    unpriced = {name: value for name, value in node.forecast.items() if "price" not in name}
+    assert "error" not in node.ask("provisional-forecasts", unpriced | {"issued_unix_s": time.time()})
+    real = node.forecast | {"issued_unix_s": time.time()}
+    heavy = [row | {"q_kvar": 2 * row["q_kvar"]} for row in real["rows"] if row["bus"] == 2 and "q_kvar" in row]
+    devices = [row for row in real["rows"] if "device" in row]
+    assert "jump_factor is missing" in node.ask("forecasts", real | {"buses": [2], "rows": heavy + devices})
+    assert json.loads(node.ask("buses/2"))["provisional_forecast"] == 0
+    assert json.loads(node.ask("buses/1"))["provisional_forecast"] == 1
+
+
 def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_of, tmp_path):
     case = from_opendss(circuit("new storage.depot bus1=a kv=12.47 kva=100 kwrated=100 kwhrated=10 %stored=50 %idlingkw=0"), energy_price=500.0)
     case.forecast[["p_min_kw", "p_max_kw"]] = -100.0, 100.0
@@ -364,7 +390,7 @@ def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_o
     assert node.commit(node.forecast | {"session": 2, "rows": read})["p_kw"] == pytest.approx(4.8, abs=0.1)
 
     command("provision", "case", "--out", "brokered", "--broker", "127.0.0.1:1", cwd=tmp_path)
-    for cells, is_unread in [({}, True), (reading, False)]:
+    for cells, is_unread in [({}, True), ({"capacity_kwh": 10}, True), (reading, False)]:
         case.forecast.assign(**cells).to_csv(tmp_path / "rows.csv", index=False)
         said = command("publish", "brokered", *PUBLISH[2:], check=False, cwd=tmp_path)
         assert "is issued" in said and ("for want of a soc" in said) == is_unread

@@ -153,42 +153,42 @@ impl Args {
         let name = || table.display().to_string();
         let mut whole =
             Submission::from_csv(heading, &fs::read(table).with_context(name)?).with_context(name)?;
-        whole.jump_factor = Some(1.0); // until the rows are known to be sound
+        let unread = whole.idle_unread(&fleet.batteries);
         let forecasts = fleet.check(&whole).with_context(name)?;
-        whole.jump_factor = self.jump_factor(fleet, table, whole.session, &forecasts)?;
+        let peaks = fleet.peaks().into_iter();
+        let sure = Peaks::sure_factor(peaks.map(|(bus, own)| (own, &forecasts[&bus].phase_loads[..])));
+        whole.jump_factor = match self.case.as_ref().filter(|_| sure.is_some()) {
+            Some(folder) => jump_factor_by_case(folder, fleet, table, whole.session, &forecasts)?,
+            None => sure,
+        };
+        whole.jump_ratio = sure.filter(|_| sure > whole.jump_factor);
         if let Some(factor) = whole.jump_factor.filter(|&factor| factor > 1.0) {
             let hint = if self.case.is_none() { " With --case that may be less." } else { "" };
             say!("{}: the limits are narrowed for loads of {factor:.2} times their peaks.{hint}", name())?;
         }
-        if let unread @ [first, ..] = &whole.idle_unread(&fleet.batteries)[..] {
+        if let Some(first) = unread.first() {
             let (table, count) = (table.display(), unread.len());
             say!("{table}: {count} batteries get no real power for want of a soc, such as device {first}.")?;
         }
         Ok(whole)
     }
+}
 
-    /// The roster has no lines, so only the case can tell how far lighter loads make up for the heaviest.
-    fn jump_factor(
-        &self,
-        fleet: &Fleet,
-        table: &Path,
-        session: Session,
-        forecasts: &BTreeMap<BusId, Forecast>,
-    ) -> Result<Option<f64>> {
-        let (peaks, loads) = (fleet.peaks(), |bus| &forecasts[&bus].phase_loads[..]);
-        let sure = Peaks::sure_factor(peaks.iter().map(|(&bus, &own)| (own, loads(bus))));
-        let Some(folder) = self.case.as_ref().filter(|_| sure.is_some()) else { return Ok(sure) };
-        let case = Case::read_without_sessions(folder)?;
-        let own = case.sites().iter().filter_map(|site| Some((site.bus, site.peaks()?)));
-        ensure!(
-            BTreeMap::from_iter(own) == peaks,
-            "{} is not the case that the roster is for",
-            folder.display()
-        );
-        let factor = case.jump_factor(|bus| loads(case.sites()[bus].bus));
-        factor.iter().try_for_each(|&factor| case.check_jump_factor(table, session, factor))?;
-        Ok(factor)
-    }
+/// The roster has no lines, so only the case can tell how far lighter loads make up for the heaviest.
+fn jump_factor_by_case(
+    folder: &Path,
+    fleet: &Fleet,
+    table: &Path,
+    session: Session,
+    forecasts: &BTreeMap<BusId, Forecast>,
+) -> Result<Option<f64>> {
+    let (peaks, loads) = (fleet.peaks(), |bus| &forecasts[&bus].phase_loads[..]);
+    let case = Case::read_without_sessions(folder)?;
+    let own = case.sites().iter().filter_map(|site| Some((site.bus, site.peaks()?)));
+    ensure!(BTreeMap::from_iter(own) == peaks, "{} is not the case that the roster is for", folder.display());
+    let factor = case.jump_factor(|bus| loads(case.sites()[bus].bus));
+    factor.iter().try_for_each(|&factor| case.check_jump_factor(table, session, factor))?;
+    Ok(factor)
 }
 
 fn print_outcomes(fleet: &Fleet, batch: &Batch, outcomes: &[Outcome]) -> std::io::Result<()> {

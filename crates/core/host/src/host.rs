@@ -197,6 +197,21 @@ impl<T: Tap> Host<T> {
         Ok(())
     }
 
+    /// Notes one bus's share of a forecast that the caller has refused, so that no provisional one stands in for it.
+    pub fn on_refused_forecast(
+        &mut self,
+        now: Instant,
+        bus: BusId,
+        record: &ForecastRecord,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(place) = self.place_of(bus) else { return };
+        self.tell_controller(place, |controller| controller.on_refused_forecast(record));
+        if self.buses[place].held.withdraw_for(record) {
+            self.buses[place].write_held(&mut self.disk, now, out);
+        }
+    }
+
     /// This many of the writes since the boot are durable.
     pub fn on_synced(&mut self, now: Instant, writes: u64) {
         self.disk.on_synced(writes, now);

@@ -167,10 +167,12 @@ impl<'a> Division<'a> {
         buses: &[usize],
         at: impl Fn(usize) -> Option<Forecast>,
     ) -> Submission {
-        let (mut covered, mut rows, mut jump_factor) = (Vec::new(), Vec::new(), None);
+        let (mut covered, mut rows, mut jump_factor, mut jump_ratio) = (Vec::new(), Vec::new(), None, None);
         for (site, forecast) in buses.iter().filter_map(|&bus| Some((&self.case.sites()[bus], at(bus)?))) {
             covered.push(site.bus);
             jump_factor = forecast.jump_factor;
+            let ratio = jump_factor.and(site.peaks()).map(|peaks| peaks.ratio(&forecast.phase_loads));
+            jump_ratio = ratio.into_iter().chain(jump_ratio).reduce(f64::max);
             rows.extend(Row::all_of(site, &forecast));
         }
         Submission {
@@ -178,6 +180,7 @@ impl<'a> Division<'a> {
             trees: self.trees_of(buses),
             buses: Some(covered),
             jump_factor,
+            jump_ratio: jump_ratio.filter(|&ratio| Some(ratio) > jump_factor),
             rows,
             ..Submission::default()
         }

@@ -78,7 +78,8 @@ impl Fleet {
 
     /// Gives each host the rows of its buses, and the fingerprints of their trees.
     pub fn cut(&self, whole: &Submission) -> Batch {
-        let &Submission { session, issued_unix_s, energy_price, loss_price, jump_factor, .. } = whole;
+        let &Submission { session, issued_unix_s, energy_price, loss_price, jump_factor, jump_ratio, .. } =
+            whole;
         let topic = if whole.kind() == ForecastKind::Real { Topic::Forecast } else { Topic::Provisional };
         let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
         whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));
@@ -93,6 +94,7 @@ impl Fleet {
                 trees,
                 buses,
                 jump_factor,
+                jump_ratio,
                 rows,
             };
             serde_json::to_vec(&own).expect("plain data always serialises")

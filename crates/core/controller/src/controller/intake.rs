@@ -55,7 +55,12 @@ impl Controller {
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
         let taken =
             self.check_order(&record, now).and_then(|()| self.take_forecast(now, now, record.clone()));
-        taken.inspect_err(|_| _ = self.forecasts.withdraw_for(&record))
+        taken.inspect_err(|_| self.on_refused_forecast(&record))
+    }
+
+    /// Drops the provisional forecast that would stand in for a real one which has been refused.
+    pub fn on_refused_forecast(&mut self, record: &ForecastRecord) {
+        self.forecasts.withdraw_for(record);
     }
 
     fn check_order(&self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {

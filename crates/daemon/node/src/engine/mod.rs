@@ -202,6 +202,14 @@ impl Engine {
         (refusals, self.store.all_synced())
     }
 
+    /// Tells each bus of its share of a forecast that has been refused.
+    pub fn note_refused(&mut self, records: &[(BusId, ForecastRecord)]) {
+        for (bus, record) in records {
+            self.host.on_refused_forecast(clock::read().instant, *bus, record, &mut self.outputs);
+        }
+        self.carry_out_all();
+    }
+
     /// Reads the keys again. Changes nothing unless everything can be read.
     pub fn reload_keys(&mut self) -> Result<()> {
         let bundle = Bundle { keys: Keys::read(&self.bundle.dir)?, ..self.bundle.clone() };

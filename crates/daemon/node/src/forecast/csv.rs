@@ -58,6 +58,7 @@ impl Submission {
             trees: parse_list("trees", heading.trees.as_deref(), Fingerprint)?.unwrap_or_default(),
             buses: parse_list("buses", heading.buses.as_deref(), BusId)?,
             jump_factor: heading.jump_factor,
+            jump_ratio: None,
             rows: rows(body, heading.session).map_err(BadForecast)?,
         })
     }

@@ -57,8 +57,19 @@ impl Intake {
         kind: ForecastKind,
     ) -> Result<impl Future<Output = Result<usize, NotTaken>> + use<>, NotTaken> {
         submission.buses.get_or_insert_with(|| self.default_buses(&submission.rows));
-        submission.idle_unread(&self.batteries);
+        let unread = submission.idle_unread(&self.batteries);
         let records = submission.records(kind, &self.sites)?;
+        let shares = BTreeMap::from_iter(records.iter().map(|(bus, record)| (*bus, &record.forecast)));
+        if let Some(why) =
+            self.sites.iter().find_map(|site| submission.check_jumps(site, shares.get(&site.bus)?).err())
+        {
+            self.engine.ask(move |engine| engine.note_refused(&records)).await;
+            return Err(BadForecast(why).into());
+        }
+        if let Some(first) = unread.first() {
+            let (session, count) = (submission.session.0, unread.len());
+            tracing::warn!(session, count, %first, "batteries get no real power for want of a soc");
+        }
         let buses = records.len();
         let (refusals, saved) = self.engine.ask(|engine| engine.take_forecasts(records)).await;
         Ok(async move {

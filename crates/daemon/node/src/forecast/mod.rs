@@ -24,6 +24,9 @@ const LATEST_UNIX_S: f64 = 1e11;
 /// that it stops by itself while it is out of reach.
 const IDLE_KW: f64 = 1e-6;
 
+/// A client may round the ratio of a load to its peak by this much.
+const RATIO_ROUNDING: f64 = 0.005;
+
 /// A forecast that cannot be used. The text names the row and the value.
 #[derive(Debug, thiserror::Error)]
 #[error("{0:#}")]
@@ -56,6 +59,9 @@ pub struct Submission {
     /// In a case from OpenDSS, how many times their peaks the loads that jump count as. It is required if any bus is above its `allowed_ratio`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub jump_factor: Option<f64>,
+    /// The greatest ratio of a load to its peak that the factor allows for, if the lines have shown that to be more than the factor itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub jump_ratio: Option<f64>,
     /// The loads and devices. A bus without a load row consumes nothing; every device needs a row.
     pub rows: Vec<Row>,
 }
@@ -217,9 +223,27 @@ impl Submission {
             let device = row.device.filter(|device| row.soc.is_none() && batteries.contains(device))?;
             let (least, most) = row.p_min_kw.zip(row.p_max_kw).filter(|(least, most)| least <= most)?;
             [row.p_min_kw, row.p_max_kw] = [least, most].map(|kw| Some(kw.clamp(-IDLE_KW, IDLE_KW)));
+            row.capacity_kwh = None;
             Some(device)
         };
         self.rows.iter_mut().filter_map(idle).collect()
+    }
+
+    /// Refuses a bus's `share` if its loads could jump further than the limits of the session would allow for.
+    fn check_jumps(&self, site: &Site, share: &Forecast) -> Result<()> {
+        site.check_jump_factor(self.jump_factor).map_err(anyhow::Error::msg)?;
+        let own = site.peaks().map(|peaks| (peaks, &share.phase_loads[..]));
+        let Some(ratio) = Peaks::sure_factor(own.into_iter()) else { return Ok(()) };
+        let fault = match self.jump_factor {
+            None => "missing",
+            Some(factor) if self.jump_ratio.unwrap_or(factor) + RATIO_ROUNDING < ratio => "too small",
+            Some(_) => return Ok(()),
+        };
+        bail!(
+            "jump_factor is {fault}, and a load of bus {} is {ratio:.3} times its peak in jump_of_kva, for which the limits do not \
+             allow: give every node the greatest such ratio of any bus, or let `publish` do that",
+            site.bus
+        )
     }
 
     /// Each chosen bus's share, if this was sent as a forecast of that `kind`. One bad row refuses them all.
@@ -236,9 +260,6 @@ impl Submission {
         }
         let wanted = Vec::from_iter(sites.iter().map(RowsWanted::of));
         let mut forecasts = self.forecasts(&wanted, &BTreeSet::new()).map_err(BadForecast)?;
-        let mut chosen = sites.iter().filter(|site| forecasts.contains_key(&site.bus));
-        let has_limits = |site: &Site| site.check_jump_factor(self.jump_factor).map_err(anyhow::Error::msg);
-        chosen.try_for_each(has_limits).map_err(BadForecast)?;
         let record = |site: &Site| {
             let forecast = forecasts.remove(&site.bus)?;
             Some((site.bus, ForecastRecord::new(site, kind, issued, self.trees.clone(), forecast)))
@@ -246,7 +267,7 @@ impl Submission {
         Ok(sites.iter().filter_map(record).collect())
     }
 
-    /// Refuses what a node with these buses would refuse, apart from missing `trees` and the rows of `ignored` buses.
+    /// Refuses what a node with these buses would refuse, apart from missing `trees`, the `jump_factor` and the rows of `ignored` buses.
     /// Returns each bus's share.
     pub fn check(
         &self,
@@ -355,14 +376,6 @@ impl<'a> Draft<'a> {
         let ranges = self.wanted.devices.iter().zip(self.ranges).map(|(device, range)| {
             range.with_context(|| format!("device {device} at bus {} has no row", self.wanted.bus))
         });
-        let own = self.wanted.peaks.iter().map(|peaks| (peaks, &self.phase_loads[..]));
-        if let Some(ratio) = Peaks::sure_factor(own).filter(|_| submission.jump_factor.is_none()) {
-            bail!(
-                "jump_factor is missing, and a load of bus {} is {ratio:.2} times its peak in jump_of_kva, for which the limits do not \
-                 allow: give every node the greatest such ratio of any bus",
-                self.wanted.bus
-            );
-        }
         Ok(Forecast {
             session: submission.session,
             energy_price: submission.energy_price.unwrap_or_default(),

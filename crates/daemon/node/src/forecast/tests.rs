@@ -115,7 +115,9 @@ fn a_battery_without_a_reading_is_idle_but_not_taken_to_stop_by_itself() {
         submission.idle_unread(&batteries.iter().copied().collect());
         forecasts_of(&submission, &sites()).map(|all| all[0].1.ranges[0])
     };
-    for (cells, is_sure) in [("0,-8,8,,", true), ("-3,-8,8,,", false), ("3,2,8,,", false)] {
+    for (cells, is_sure) in
+        [("0,-8,8,,", true), ("0,-8,8,20,", true), ("-3,-8,8,,", false), ("3,2,8,,", false)]
+    {
         let idle = range(cells, &[battery.id]).unwrap();
         assert!(idle.p_min.abs().max(idle.p_max.abs()) < 1e-8, "{idle:?}");
         assert_eq!(battery.has_sure_fallback(idle), is_sure, "{cells}");

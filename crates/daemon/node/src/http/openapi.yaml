@@ -137,6 +137,7 @@ components:
         trees: { type: array, minItems: 1, items: { type: integer, minimum: 0, maximum: 17592186044415 }, description: "The fingerprints of the trees that it is meant for, as in the file trees beside the bundles. A bus in another tree does not vote." }
         buses: { type: array, items: { type: integer }, description: The buses it is for; by default all of the node's. }
         jump_factor: { type: number, minimum: 1, description: "In a case from OpenDSS, the greatest ratio of any load to its peak in the roster. It is required if any is above its allowed_ratio, and is the same for every node. The limits are narrowed for it." }
+        jump_ratio: { type: number, description: "Only from publish and provision: that greatest ratio, where the case's lines show that a smaller jump_factor is enough." }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     ProvisionalForecast:
       type: object
@@ -148,6 +149,7 @@ components:
         trees: { type: array, items: { type: integer }, description: Ignored. Those of the real forecast count. }
         buses: { type: array, items: { type: integer }, description: As for a real forecast. }
         jump_factor: { type: number, minimum: 1, description: Required as for a real forecast. That of the real one counts. }
+        jump_ratio: { type: number, description: As for a real forecast. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
     Taken:
       type: object
