@@ -15,19 +15,23 @@ And a bus that loses a device in the same change shows the rest as `released` wh
 **Why the order is enough.** Both ends of the switch get a new neighbour, so their controllers start anew and release. Neither applies again before a commit on the new network, which needs a forecast that names it.
 
 **A section that is switched out** still kept its setpoints: until its timers ran out if its host was reloaded, and for good if not. Now `sites.json` lists the buses that a host has lost that way.
-At the reload the host releases their devices, with what is left of its lease. It keeps each link to such a child on another host, only to say *farewell* on it (`host/src/parting.rs`). A bus that hears that from its parent
+At the reload the host releases their devices, with what is left of its lease. Its bundle keeps each link to such a child on another host, with the key and the addresses, only to say *farewell* on it (`host/src/parting.rs`). A bus that hears that from its parent
 releases, tells its children, and applies nothing until its parent takes it back or restarts. A release cannot break promise 2, whoever asks for it.
 Waiting out the section's timers beside the switch was not chosen: it would hold up the next session by 45 s, and a host that runs on renews them.
 
 **What no controller can prevent.**
-- *A section that cannot be told,* because its link is down too. It sees what it would if only the link were cut, where promise 3 has it keep its setpoints, and the rest must commit without it.
+- *A section that cannot be told,* because its link or its host is down too. It sees what it would if only the link were cut, where promise 3 has it keep its setpoints, and the rest must commit without it.
 - *A tie between two live trees.* Each must commit on its own, so they can hold different sessions. The run in which someone closes the tie looks the same to every controller as the one in which nobody does.
   When the hosts reload, both ends release. The buses behind them keep their setpoints, as after any change, and no two adjacent ones differ.
 
-**What is left to mend.** A feeding host that restarts says no farewell, since its new bundle has neither the link's key nor the child's address (`known_issue_a_host_that_restarts_with_its_new_bundle...`).
-Keeping those in the bundle has not been tried.
+**Bugs of that fix.** At first the farewell was the running controller's link, kept at the reload. So a host that restarted said none, nor did a standby that took over. Now it is a new incarnation of the parent, with its shard's epoch,
+so that a stale one is fenced off like any other (`a_host_that_restarts_with_its_new_bundle_says_farewell`, `a_standby_says_farewell_only_once...`, `a_stale_farewell_releases_nothing`). `rotate-keys` deletes its key, since the other end has no bundle to rotate.
+And a device that the same reload moved from the section to a supplied bus stayed with the section's driver, whose end would have crashed the node (`a_device_that_moves_out_of_a_switched_out_section...`).
+
+**What is left to mend.** A host that restarts with its new bundle no longer knows its own devices in the section, so they run out by their timers, as if it had stayed down
+(`known_issue_a_host_that_restarts_leaves_its_own_switched_out_devices...`). Keeping their sites in the bundle has not been tried.
 
 **Tests.** `change_says_when_a_real_switch_may_be_closed`, `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`, `a_host_releases_the_buses_that_a_reload_switches_out`
 and `a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out`. The model check shows the tie: `known_issue_a_switch_that_closes_by_itself_...`.
 
-**Cost.** Supply comes back later, by a reload and a release. There is a new field in the bundle and a new value on lane 4. A branch beyond the section that a tie feeds anew loses its setpoints until the next commit, if the farewell reaches it first.
+**Cost.** Supply comes back later, by a reload and a release. There are two new fields in the bundle and a new value on lane 4. A branch beyond the section that a tie feeds anew loses its setpoints until the next commit, if the farewell reaches it first.

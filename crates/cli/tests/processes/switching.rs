@@ -245,6 +245,30 @@ fn a_section_that_is_switched_out_drops_its_setpoints_although_its_host_keeps_th
     });
 }
 
+/// A later change keeps what it needs for that, and a rotation leaves none of the old keys.
+#[test]
+fn a_section_is_told_so_too_by_a_host_that_restarts() {
+    let (bench, hosts) = two_running_feeders("--links lan");
+    hosts[2].kill();
+    change(&bench, &hosts, "--open 1");
+    change(&bench, &hosts, "--remove-device 7");
+    hosts[2].start();
+    wait_until("its buses have been told", || {
+        buses(&hosts[3..4]).iter().filter(|bus| bus["phase"] == "local_control").count() == 3
+    });
+    let has_key = || {
+        feederwide_node::Keys::read(&hosts[2].path(""))
+            .unwrap()
+            .links
+            .contains_key(&feederwide_model::BusId(8))
+    };
+    assert!(has_key());
+    bench.succeed("rotate-keys bundles");
+    assert!(!has_key());
+    bench.succeed(&format!("validate {}", hosts[2].bundle));
+    assert!(change(&bench, &hosts, "").is_empty());
+}
+
 #[test]
 fn with_standbys_a_section_is_switched_out_and_back_in() {
     a_section_is_switched_out_and_back_in("--links lan --failover");

@@ -4,8 +4,8 @@
 //! Each passes the news on to its children, and keeps its devices released for as long as its parent says so.
 
 use crate::overloads::OVERLOAD_LANE;
-use feederwide_link::{Link, Transmission};
-use feederwide_model::Instant;
+use feederwide_link::{Address, Identity, Link, LinkKeys, Transmission};
+use feederwide_model::{Epoch, Instant};
 use std::time::Duration;
 
 /// The value that says so. It shares the lane of the overloads, of which such a section has none.
@@ -16,8 +16,15 @@ pub(crate) const UNSUPPLIED: &[u8] = b"unsupplied";
 pub struct Farewell(Link);
 
 impl Farewell {
-    pub(crate) fn new(mut link: Link, now: Instant) -> Self {
-        link.stop_offering();
+    /// A new incarnation of the end that sends to `address`.
+    pub fn new(
+        address: Address,
+        keys: LinkKeys,
+        rate_bit_s: Option<u64>,
+        identity: Identity,
+        now: Instant,
+    ) -> Self {
+        let mut link = Link::new(address, keys, rate_bit_s, identity, now);
         link.offer(OVERLOAD_LANE, UNSUPPLIED, Duration::ZERO, now);
         Self(link)
     }
@@ -25,6 +32,11 @@ impl Farewell {
     /// Takes any bytes that claim to come from the child.
     pub fn on_datagram(&mut self, now: Instant, datagram: &[u8]) {
         self.0.receive(datagram, &mut Vec::new(), now);
+    }
+
+    /// The higher epoch that the child follows, if it does.
+    pub fn rival(&self) -> Option<Epoch> {
+        self.0.rival()
     }
 
     /// The next train, if one is due.

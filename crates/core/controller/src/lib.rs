@@ -44,7 +44,7 @@ pub use devices::{DeviceCondition, OtherCap};
 pub use farewell::Farewell;
 pub use feederwide_agreement::{LONGEST_LEAD, OUT_OF_TOUCH, Phase};
 pub use feederwide_link::{
-    Address, Counters, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION, addressee, version_of,
+    Address, Counters, Identity, Key, LinkKeys, LinkStatus, Transmission, WIRE_VERSION, addressee, version_of,
 };
 pub use feederwide_solver::{Estimate, Message, Method, Solver};
 pub use followed::Followed;

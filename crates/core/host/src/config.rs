@@ -4,7 +4,7 @@ use crate::bus::Bus;
 use crate::schedule::Schedule;
 use crate::shard::{Shard, clock_epoch};
 use crate::{Host, Now, Output, Tap};
-use feederwide_controller::{ClockId, LinkKeys, Method};
+use feederwide_controller::{Address, ClockId, LinkKeys, Method};
 use feederwide_failover::{Failover, Group};
 use feederwide_model::{BusId, DeviceId, DeviceTiming, HostId, Policy, Site, UnixTime};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,8 @@ pub struct Config {
     pub adjacent: BTreeMap<BusId, HostId>,
     /// The buses that it could run, or that were next to one, until they were switched out.
     pub unsupplied: BTreeSet<BusId>,
+    /// The links over which its shards fed those of other shards.
+    pub former_links: Vec<FormerLink>,
     /// Its number and its groups. A host that is in no group runs its buses on its own authority.
     pub failover: feederwide_failover::Config,
 }
@@ -56,6 +58,19 @@ pub struct BusConfig {
     pub earlier_caps: Vec<(DeviceId, f64)>,
 }
 
+/// A link to a child that has been switched out, and whose host may still run it.
+#[derive(Clone, Copy, Debug)]
+pub struct FormerLink {
+    /// From the parent to the child.
+    pub address: Address,
+    /// As they were then.
+    pub keys: LinkKeys,
+    /// The parent's shard.
+    pub home: HostId,
+    /// Whether that has standbys. If not, it is this host's own, which may be in no group any more.
+    pub has_standbys: bool,
+}
+
 impl<T: Tap> Host<T> {
     /// Whether `config` lacks a change that this host has taken, and so must not be [reloaded](Self::reload). That would
     /// cost the session under way. Only fleets with standbys count their changes, and undoing one counts as another.
@@ -68,10 +83,8 @@ impl<T: Tap> Host<T> {
     /// Leases are kept in the groups that are the same. Only the controllers whose sites or settings differ start anew.
     /// The others carry on, with their setpoints.
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
-        let Config { settings, mut buses, adjacent, unsupplied, failover } = config;
-        if !self.shards.is_empty() {
-            self.part_from(&unsupplied, now.instant, out);
-        }
+        let Config { settings, mut buses, adjacent, unsupplied, former_links, failover } = config;
+        self.part_from(&unsupplied, former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
         };

@@ -94,7 +94,7 @@ impl<T: Tap> Host<T> {
             failover: Failover::boot(config.failover.host, entropy.draw(), clock_epoch(now), now.instant),
             disk: Disk::default(),
             strays: Strays::default(),
-            partings: Partings::default(),
+            partings: Partings::new(now.instant),
             newly_followed: BTreeSet::new(),
             saved_refills: None,
             schedule: Schedule::default(),
@@ -124,9 +124,9 @@ impl<T: Tap> Host<T> {
             return Ok(());
         }
         let Address { to, from } = addressee(datagram).ok_or(Refusal::Stray)?;
-        if let Some(farewell) = self.partings.farewells.get_mut(&Address { to: from, from: to }) {
+        if let Some((_, farewell)) = self.partings.farewells.get_mut(&Address { to: from, from: to }) {
             farewell.on_datagram(now, datagram);
-            self.review_due = self.review_due.min(farewell.wake());
+            self.review_due = now;
             return Ok(());
         }
         let place = self.place_of(to).ok_or(Refusal::Stray)?;

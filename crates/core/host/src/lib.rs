@@ -42,7 +42,7 @@ mod schedule;
 mod shard;
 mod status;
 
-pub use config::{BusConfig, Config, Settings};
+pub use config::{BusConfig, Config, FormerLink, Settings};
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use status::{BusStatus, Status};

@@ -2,9 +2,12 @@
 //!
 //! The rest of their tree commits without them, and the switch can close again at any time. So they must not keep their
 //! setpoints. The host releases the devices of its own, with what is left of its lease, and says [`Farewell`] to the others.
+//!
+//! A farewell is an incarnation of the former parent, so it has that shard's epoch and is said only by the host that runs the shard.
 
-use crate::{Asker, Host, Output, Tap};
-use feederwide_controller::{Address, Farewell, Order, Ticket, Transmission};
+use crate::shard::{YOUTH, clock_epoch};
+use crate::{Asker, BusConfig, FormerLink, Host, Now, Output, Tap};
+use feederwide_controller::{Address, Farewell, Identity, Order, Ticket, Transmission};
 use feederwide_model::{BusId, DeviceId, Epoch, Instant, Train};
 use feederwide_supervisor::{Answer, Output as Supervised, Supervisor, Terms};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +19,13 @@ const LONGEST_RELEASE: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Partings {
     /// They last until the child is supplied again, since its host may be out of reach for now.
-    pub farewells: BTreeMap<Address, Farewell>,
+    links: Vec<FormerLink>,
+    /// Those that this host speaks on, with their epochs.
+    pub farewells: BTreeMap<Address, (Epoch, Farewell)>,
+    /// For a shard that has no buses left: above the epochs that it may have had.
+    least_epoch: Epoch,
+    /// Without standbys, until when it may outbid a rival, which may be a predecessor whose clock was ahead.
+    young_until: Instant,
     releases: BTreeMap<BusId, Release>,
 }
 
@@ -31,6 +40,10 @@ struct Release {
 }
 
 impl Partings {
+    pub fn new(now: Instant) -> Self {
+        Self { young_until: now + YOUTH, ..Self::default() }
+    }
+
     /// Returns whether the answer was for one of its supervisors.
     pub fn on_answer(&mut self, asker: Asker, answer: Answer) -> bool {
         let release = self.releases.get_mut(&asker.bus).filter(|release| release.epoch == asker.epoch);
@@ -40,7 +53,7 @@ impl Partings {
     /// Returns when to be polled again if no input comes first.
     pub fn poll(&mut self, now: Instant, out: &mut Vec<Output>) -> Instant {
         let mut wake = Instant::NEVER;
-        for (&address, farewell) in &mut self.farewells {
+        for (&address, (_, farewell)) in &mut self.farewells {
             while let Some(Transmission { datagram, copies, gap, host }) = farewell.poll(now) {
                 let train = Train { payload_bytes: datagram.len(), copies, gap };
                 out.push(Output::ToBus { address, host, datagram, train });
@@ -69,24 +82,68 @@ impl Partings {
 }
 
 impl<T: Tap> Host<T> {
-    /// Just before a reload, after which these buses are `unsupplied`.
-    pub(crate) fn part_from(&mut self, unsupplied: &BTreeSet<BusId>, now: Instant, out: &mut Vec<Output>) {
-        self.partings.farewells.retain(|address, _| unsupplied.contains(&address.to));
-        self.partings.end_releases(out);
+    /// Just before a reload, after which these buses are `unsupplied`, and it has the buses that are `left`.
+    pub(crate) fn part_from(
+        &mut self,
+        unsupplied: &BTreeSet<BusId>,
+        links: Vec<FormerLink>,
+        left: &[BusConfig],
+        now: Instant,
+        out: &mut Vec<Output>,
+    ) {
+        let partings = &mut self.partings;
+        let epochs = self.shards.iter().filter_map(|shard| shard.epoch());
+        let epochs =
+            epochs.chain(std::mem::take(&mut partings.farewells).into_values().map(|(epoch, _)| epoch));
+        partings.least_epoch =
+            epochs.map(|epoch| Epoch(epoch.0.saturating_add(1))).fold(partings.least_epoch, Epoch::max);
+        partings.links = links;
+        partings.end_releases(out);
+        // A device that has moved to one of those has its supervisor there.
+        let has_moved = |device| left.iter().any(|bus| bus.site.equipment().any(|id| id == device));
         for place in 0..self.buses.len() {
             let bus = &self.buses[place];
             let site = &bus.config.site;
-            let Some(running) = bus.running.as_ref().filter(|_| self.shards[bus.shard].may_act(now)) else {
+            if unsupplied.contains(&site.bus)
+                && bus.running.is_some()
+                && self.shards[bus.shard].may_act(now)
+                && !site.equipment().any(has_moved)
+            {
+                self.release_for_good(place, now);
+            }
+        }
+    }
+
+    /// Starts and stops farewells with the shards that they speak for.
+    pub(crate) fn review_farewells(&mut self, now: Now) {
+        let partings = &mut self.partings;
+        let rival = partings.farewells.values().filter_map(|(_, farewell)| farewell.rival()).max();
+        let may_outbid =
+            now.instant < partings.young_until && partings.links.iter().all(|link| !link.has_standbys);
+        if let Some(rival) = rival.filter(|_| may_outbid) {
+            partings.least_epoch = Epoch(rival.min(Epoch::highest_credible(now.wall)).0 + 1);
+            partings.farewells.retain(|_, (epoch, _)| *epoch >= partings.least_epoch);
+            partings.young_until = now.instant;
+            // The child will accept no lower one from its parent, when that is back.
+            self.shards.iter_mut().for_each(|shard| shard.raise_epoch_to(partings.least_epoch));
+        }
+        for &FormerLink { address, keys, home, has_standbys } in &partings.links {
+            let present = partings.farewells.get(&address).map(|&(epoch, _)| epoch);
+            let epoch = match self.shards.iter().find(|shard| shard.home == home || !has_standbys) {
+                Some(shard) => shard.epoch().filter(|_| shard.may_act(now.instant)),
+                None if has_standbys && self.failover.lease(home, now.instant).is_none() => None,
+                None => present.or(Some(clock_epoch(now).max(partings.least_epoch))),
+            };
+            let Some(epoch) = epoch else {
+                partings.farewells.remove(&address);
                 continue;
             };
-            for port in site.child_ports() {
-                let address = Address { to: site.neighbours[port], from: site.bus };
-                if unsupplied.contains(&address.to) && !self.is_in_shard(address.to, bus.shard) {
-                    self.partings.farewells.insert(address, running.controller.farewell(port, now));
-                }
-            }
-            if unsupplied.contains(&site.bus) {
-                self.release_for_good(place, now);
+            if present != Some(epoch) {
+                let host = if has_standbys { self.number } else { home };
+                let identity = Identity { epoch, host, entropy: self.entropy.draw() };
+                let farewell =
+                    Farewell::new(address, keys, self.settings.link_rate_bit_s, identity, now.instant);
+                partings.farewells.insert(address, (epoch, farewell));
             }
         }
     }

@@ -19,14 +19,15 @@ impl<T: Tap> Host<T> {
         self.save_refills(now.instant, out);
         self.brief_failover(now.instant, out);
         let mut actions = Vec::new();
-        self.review_due =
-            self.failover.poll(now.instant, &mut actions).min(self.partings.poll(now.instant, out));
+        self.review_due = self.failover.poll(now.instant, &mut actions);
         if self.failover.has_seen_second_copy() && !std::mem::replace(&mut self.has_seen_second_copy, true) {
             self.woke_at = Some(now.instant);
             (0..self.buses.len()).for_each(|place| self.schedule.mark(Task::Supervisor(place)));
         }
         // A shard stops before the datagram leaves that gives up its lease.
         (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
+        self.review_farewells(now);
+        self.review_due = self.review_due.min(self.partings.poll(now.instant, out));
         for action in actions {
             match action {
                 Action::Transmit { to, datagram, train } => {

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// By this time after its start, a shard has heard from its live neighbours.
-const YOUTH: Duration = Duration::from_secs(10);
+pub(crate) const YOUTH: Duration = Duration::from_secs(10);
 
 /// A rival's controllers have higher epochs for each reload that restarted them, and all must be outbid.
 const OUTBID_BY: u64 = 1000;
@@ -112,6 +112,13 @@ impl Shard {
     pub fn raise_epoch(&mut self) {
         if let State::Running(epoch) = &mut self.state {
             epoch.0 = epoch.0.saturating_add(1);
+        }
+    }
+
+    /// Likewise, to at least this.
+    pub fn raise_epoch_to(&mut self, least: Epoch) {
+        if let State::Running(epoch) = &mut self.state {
+            *epoch = least.max(*epoch);
         }
     }
 

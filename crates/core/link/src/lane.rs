@@ -16,7 +16,6 @@ pub(crate) type Version = u64;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Outbox {
     pub bytes: Vec<u8>,
-    is_offered: bool,
     pub version: Version,
     pub latency_budget: Duration,
     pub offered_at: Instant,
@@ -31,19 +30,14 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn offer(&mut self, bytes: &[u8], latency_budget: Duration, now: Instant) {
         bytes.clone_into(&mut self.bytes);
-        (self.version, self.is_offered) = (self.version + 1, true);
+        self.version += 1;
         (self.latency_budget, self.offered_at) = (latency_budget, now);
         self.start_over(now);
     }
 
-    /// Drops the value. The next still gets a higher version.
-    pub fn clear(&mut self) {
-        *self = Self { version: self.version, ..Self::default() };
-    }
-
     /// Sends the value, if there is one, as if for the first time.
     pub fn start_over(&mut self, now: Instant) {
-        if self.is_offered {
+        if self.version > 0 {
             // A value that replaces an unsent one keeps its place in the queue.
             self.due = self.due.filter(|_| self.tries == 0).or(Some(now));
             self.tries = 0;

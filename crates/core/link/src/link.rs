@@ -159,12 +159,6 @@ impl Link {
         self.schedule();
     }
 
-    /// Sends none of the lanes' present values again, not even to a new incarnation.
-    pub fn stop_offering(&mut self) {
-        self.outboxes.iter_mut().for_each(Outbox::clear);
-        self.schedule();
-    }
-
     /// Takes any bytes at all. What is not authentic and new is counted, and has no other effect.
     ///
     /// The datagram is decrypted into `body`.

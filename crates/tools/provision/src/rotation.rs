@@ -45,8 +45,14 @@ pub fn rotate_keys(dir: &Path, transaction: &mut Transaction) -> Result<Rotation
     let bundles = bundles_in(dir)?;
     let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
     // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
-    let mut plans = bundles.iter().filter_map(|bundle| Part::read(bundle).ok()?.failover);
-    let has_standbys = plans.any(|plan| plan.has_standbys());
+    let mut has_standbys = false;
+    for (bundle, keys) in bundles.iter().zip(&mut keys) {
+        let Ok(part) = Part::read(bundle) else { continue };
+        has_standbys |= part.failover.is_some_and(|plan| plan.has_standbys());
+        // The other end of a former link is only in a bundle from before the change, which the rotation replaces.
+        keys.links.values_mut().for_each(|links| links.retain(|other, _| !part.unsupplied.contains(other)));
+        keys.links.retain(|own, _| !part.unsupplied.contains(own));
+    }
     if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.links)).filter(|_| !has_standbys) {
         bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
     }

@@ -7,7 +7,7 @@ use crate::{Caps, Division, fresh_key};
 use anyhow::Result;
 use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, HostId, Site, UnixTime};
-use feederwide_node::{Bundle, Keys, NodeConfig, Part};
+use feederwide_node::{Bundle, FormerLink, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -73,6 +73,14 @@ impl Division<'_> {
                 self.case.unsupplied().iter().filter(|bus| known.contains(bus)).copied().collect();
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
+            if let Some(old) = old.get(&host) {
+                part.former_links = self.former_links(&old.part, &part.unsupplied);
+                for FormerLink { parent, child, .. } in &part.former_links {
+                    if let Some(&key) = old.keys.links.get(parent).and_then(|links| links.get(child)) {
+                        keys.links.entry(*parent).or_default().insert(*child, key);
+                    }
+                }
+            }
             if let Some(plan) = part.failover.as_mut() {
                 if plan.has_standbys() {
                     let counted = plan.shards.keys().map(|&home| (home, revisions[home.0 as usize]));
@@ -105,10 +113,38 @@ impl Division<'_> {
             revisions: BTreeMap::new(),
             peers: peers.collect(),
             unsupplied: BTreeSet::new(),
+            former_links: Vec::new(),
             failover: self.failover_plan(host),
             shrunk_at,
             batteries: self.batteries_at(buses),
         }
+    }
+
+    /// The links from the shards of an `old` part to children in other shards that are now `unsupplied`.
+    fn former_links(&self, old: &Part, unsupplied: &BTreeSet<BusId>) -> Vec<FormerLink> {
+        let mut links = old.former_links.clone();
+        if let Some(plan) = &old.failover {
+            let shard_of = plan.shard_of();
+            for site in &old.sites {
+                let Some(&home) = shard_of.get(&site.bus) else { continue };
+                let children = site.child_ports().map(|port| site.neighbours[port]);
+                for child in children.filter(|child| shard_of.get(child) != Some(&home)) {
+                    let others =
+                        plan.candidates.get(&child).into_iter().flatten().filter(|&&host| host != plan.host);
+                    let hosts = others.map(|&host| (host, String::new())).collect();
+                    links.push(FormerLink { parent: site.bus, home, child, hosts });
+                }
+            }
+        }
+        links.retain(|link| unsupplied.contains(&link.child));
+        let address = |host: HostId| {
+            let entry = self.hosts.get(host.0 as usize).filter(|entry| !entry.is_retired())?;
+            Some((host, entry.address.clone()))
+        };
+        links
+            .iter_mut()
+            .for_each(|link| link.hosts = link.hosts.keys().copied().filter_map(address).collect());
+        links
     }
 
     /// When each bus last lost a device, which is now for those that have one in the `old` shares and no longer in the case.

@@ -13,8 +13,8 @@ use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
 use crate::voting::{Basis, FALLBACK_LANE, FLOW_LANE, Record, Voting};
 use crate::{
-    Action, DeviceCondition, Farewell, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured,
-    Method, Phase, Slot, Status, Ticket,
+    Action, DeviceCondition, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
+    Slot, Status, Ticket,
 };
 use feederwide_agreement::{Arrival, Boot, VoteRate};
 use feederwide_link::{Address, Identity, Link, Received, Transmission};
@@ -322,11 +322,6 @@ impl Controller {
     /// Asks the neighbour on `port` until it answers, so that a [`rival`](Self::rival) shows soon.
     pub fn inquire(&mut self, port: Port, now: Instant) {
         self.links[port].inquire(now);
-    }
-
-    /// For a host that stops this incarnation because the child on `port` has been switched out: what will tell it so.
-    pub fn farewell(&self, port: Port, now: Instant) -> Farewell {
-        Farewell::new(self.links[port].clone(), now)
     }
 
     /// Replaces one link's keys, without interrupting it.

@@ -22,7 +22,7 @@ pub use files::BundleError;
 
 use crate::mqtt::{self, Broker};
 use anyhow::{Result, anyhow, ensure};
-use feederwide_controller::{ClockId, LinkKeys};
+use feederwide_controller::{Address, ClockId, LinkKeys};
 use feederwide_host::{BusConfig, Settings};
 use feederwide_model::{BusId, Device, DeviceId, DeviceTiming, HostId, Site, UnixTime};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,9 @@ pub struct Part {
     /// The buses that were among those or its own until they were switched out.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unsupplied: BTreeSet<BusId>,
+    /// The links over which its shards fed those of other shards. Their keys stay until the next rotation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_links: Vec<FormerLink>,
     /// Its groups and shards. A host has none if it has no standbys, and no other host has a bus next to one of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failover: Option<FailoverPlan>,
@@ -87,6 +90,20 @@ pub struct Part {
     /// Those of its batteries that have a capacity, and so need a reading with each forecast.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
+}
+
+/// A link to a child that has been switched out, and whose host may not know that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerLink {
+    /// The bus that fed it.
+    pub parent: BusId,
+    /// The shard of that.
+    pub home: HostId,
+    /// The bus.
+    pub child: BusId,
+    /// The `host:port` of each other host that could run it.
+    pub hosts: BTreeMap<HostId, String>,
 }
 
 /// Shared keys, by own bus and then by neighbour, or likewise for hosts.
@@ -242,10 +259,16 @@ impl Bundle {
         let keys = plan.peers().into_iter().map(key).collect::<Result<_, _>>()?;
         let homes = plan.candidates.iter().filter_map(|(&bus, hosts)| Some((bus, *hosts.first()?)));
         let adjacent = homes.filter(|_| !plan.has_standbys()).collect();
+        let former_link = |&FormerLink { parent, home, child, .. }| {
+            let (address, keys) =
+                (Address { to: child, from: parent }, *self.keys.links.get(&parent)?.get(&child)?);
+            Some(feederwide_host::FormerLink { address, keys, home, has_standbys: plan.has_standbys() })
+        };
+        let former_links = self.part.former_links.iter().filter_map(former_link).collect();
         let FailoverPlan { host, groups, revisions, .. } = plan;
         let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s };
         let unsupplied = self.part.unsupplied.clone();
-        Ok(feederwide_host::Config { settings, buses, adjacent, unsupplied, failover })
+        Ok(feederwide_host::Config { settings, buses, adjacent, unsupplied, former_links, failover })
     }
 
     fn check(&self) -> Result<(), BundleError> {
@@ -289,11 +312,13 @@ impl Part {
 
     /// The `host:port` of each other host that it knows of.
     pub(crate) fn host_addresses(&self) -> BTreeMap<HostId, &str> {
-        let Some(plan) = &self.failover else { return BTreeMap::new() };
+        let former = self.former_links.iter().flat_map(|link| &link.hosts);
+        let former = former.map(|(&host, address)| (host, address.as_str()));
+        let Some(plan) = &self.failover else { return former.collect() };
         let home_of = |bus| plan.candidates.get(bus)?.first();
         let homes = self.peers.iter().filter_map(|(bus, address)| Some((home_of(bus)?, address)));
         let others = homes.chain(&plan.addresses).filter(|(host, _)| **host != plan.host);
-        others.map(|(&host, address)| (host, address.as_str())).collect()
+        former.chain(others.map(|(&host, address)| (host, address.as_str()))).collect()
     }
 
     fn check(&self) -> Result<()> {
@@ -312,6 +337,12 @@ impl Part {
                 };
                 ensure!(is_reachable, "bus {bus}: its neighbour {neighbour} has no address or no link back");
             }
+        }
+        for FormerLink { child, .. } in &self.former_links {
+            ensure!(
+                self.unsupplied.contains(child),
+                "bus {child} has a former link, but is not listed as unsupplied"
+            );
         }
         self.failover.iter().try_for_each(|plan| plan.check(&self.sites, &self.host_addresses()))
     }

@@ -57,7 +57,8 @@ impl Devices {
             self.shard_of.extend(site.equipment().map(|device| (device, shard_of[&site.bus])));
         }
         let sites = former.sites.into_values().flatten().filter(|site| part.unsupplied.contains(&site.bus));
-        let sites = Vec::from_iter(sites);
+        let has_moved = |device| self.shard_of.contains_key(&device);
+        let sites = Vec::from_iter(sites.filter(|site| !site.equipment().any(has_moved)));
         self.shard_of.extend(sites.iter().flat_map(Site::equipment).map(|device| (device, UNSUPPLIED)));
         self.unsupplied = former.driver.filter(|_| !sites.is_empty()).map(|driver| (driver, sites));
         former.running.into_keys().for_each(|home| self.start(home));
@@ -113,5 +114,24 @@ impl Devices {
     /// Who is waiting for the answer that `device` has given.
     pub fn take_asker(&mut self, device: DeviceId) -> Option<Asker> {
         self.asked.remove(&device).map(|(asker, ..)| asker)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Part;
+    use feederwide_model::{BusId, Device, DeviceKind};
+
+    /// The driver of the buses that are switched out soon stops, and a request to it then would end the node.
+    #[test]
+    fn a_device_that_moves_out_of_a_switched_out_section_belongs_to_its_new_bus() {
+        let (id, mut devices) = (DeviceId(7), Devices::default());
+        let at = |bus| {
+            vec![Site { devices: vec![Device::new(id, DeviceKind::Solar, 0.01)], ..Site::new(BusId(bus)) }]
+        };
+        devices.load(None, &Part { sites: at(2), ..Part::default() });
+        devices.load(None, &Part { sites: at(1), unsupplied: [BusId(2)].into(), ..Part::default() });
+        assert_eq!(devices.shard_of[&id], HostId::default());
     }
 }

@@ -24,7 +24,6 @@ pub(crate) struct Routes {
 
 impl Routes {
     /// A name keeps the address that it had in the `former` routes, since the name server may be out of reach by now.
-    /// So does a link to a bus that has been switched out, over which the host says farewell.
     pub fn new(bundle: &Bundle, former: Option<&Self>) -> Result<Self> {
         let (part, own) = (&bundle.part, bundle.config.links.listen);
         let (mut hosts, mut named) = (HashMap::new(), HashMap::new());
@@ -47,10 +46,11 @@ impl Routes {
             .sites
             .iter()
             .flat_map(|site| site.neighbours.iter().map(|&to| Address { to, from: site.bus }));
-        let farewells = former.iter().flat_map(|former| &former.links);
-        let farewells = farewells.filter(|(address, _)| part.unsupplied.contains(&address.to));
-        let links = (links.map(|address| (address, destinations(address))))
-            .chain(farewells.map(|(&address, destinations)| (address, destinations.clone())));
-        Ok(Self { links: links.collect(), hosts, named })
+        let farewells = part.former_links.iter().map(|link| {
+            let peers = link.hosts.keys().map(|host| (Some(*host), Destination::Peer(hosts[host].clone())));
+            (Address { to: link.child, from: link.parent }, peers.collect())
+        });
+        let links = links.map(|address| (address, destinations(address))).chain(farewells).collect();
+        Ok(Self { links, hosts, named })
     }
 }

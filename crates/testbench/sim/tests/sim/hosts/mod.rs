@@ -2,10 +2,10 @@
 
 mod fleet;
 
-use feederwide_controller::{Cause, Phase, Slot};
+use feederwide_controller::{Address, Cause, Phase, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
-use feederwide_host::Config;
+use feederwide_host::{BusConfig, Config, FormerLink};
 use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session, UnixTime};
 use fleet::Fleet;
 use std::ops::Range;
@@ -282,9 +282,9 @@ fn cut_all(fleet: &mut Fleet, is_cut: bool) {
     fleet.machines.iter_mut().for_each(|machine| machine.is_cut = is_cut);
 }
 
-/// Five machines restart, but for those that stay `off`. Machines 3 and 4 have got their seats in the group of machine 0 by
-/// a refill, and then the `retired` have left that group. They restart twice if any stay off.
-fn restart_after_a_refill(retired: &[u32], off: &[usize]) -> Fleet {
+/// Five machines restart once for each list of those that stay `off`. Machines 3 and 4 have got their seats in the group of machine 0 by
+/// a refill, and then the `retired` have left that group.
+fn restart_after_a_refill(retired: &[u32], off: &[&[usize]]) -> Fleet {
     let mut fleet = with_standbys();
     for machine in 0..5 {
         let config = &mut fleet.machines[machine].config;
@@ -296,15 +296,12 @@ fn restart_after_a_refill(retired: &[u32], off: &[usize]) -> Fleet {
             config.failover.groups.remove(0);
             config.buses.retain(|bus| bus.home != HostId(0));
         }
-        fleet.kill(machine);
     }
-    if !off.is_empty() {
-        (0..5).for_each(|machine| fleet.start(machine));
-        fleet.run_for(40);
+    for off in off {
         (0..5).for_each(|machine| fleet.kill(machine));
+        (0..5).filter(|machine| !off.contains(machine)).for_each(|machine| fleet.start(machine));
+        fleet.run_for(40);
     }
-    (0..5).filter(|machine| !off.contains(machine)).for_each(|machine| fleet.start(machine));
-    fleet.run_for(40);
     fleet.run_session(2);
     fleet
 }
@@ -312,13 +309,19 @@ fn restart_after_a_refill(retired: &[u32], off: &[usize]) -> Fleet {
 #[test]
 fn a_group_restarts_although_most_of_those_have_retired_that_it_had_before_a_refill() {
     for retired in [&[][..], &[2]] {
-        assert_eq!(restart_after_a_refill(retired, &[]).held(0..5), [Some(2)], "{retired:?}");
+        assert_eq!(restart_after_a_refill(retired, &[&[]]).held(0..5), [Some(2)], "{retired:?}");
     }
 }
 
 #[test]
 fn a_refilled_group_that_restarts_bears_as_many_failures_as_before() {
-    assert_eq!(restart_after_a_refill(&[], &[2]).held(0..5), [Some(2)], "five hosts bear a failure");
+    assert_eq!(restart_after_a_refill(&[], &[&[], &[2]]).held(0..5), [Some(2)], "five hosts bear a failure");
+}
+
+/// The former member that is off could have its old bundle, and grant a lease together with the retired hosts.
+#[test]
+fn a_refill_that_has_never_been_in_effect_does_not_count_after_a_restart() {
+    assert_eq!(restart_after_a_refill(&[], &[&[2], &[2]]).held([0]), [None]);
 }
 
 #[test]
@@ -840,6 +843,13 @@ fn a_commit_after_an_undone_change_outlives_a_lost_disk() {
 fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -> Config {
     let mut config = fleet.config(machine, has_standbys);
     config.unsupplied = (first..fleet.homes.len() as u64).map(BusId).collect();
+    for BusConfig { site, keys, home, .. } in config.buses.iter().filter(|bus| bus.site.bus.0 + 1 >= first) {
+        let child = site.bus.0 + 1;
+        if fleet.homes.get(child as usize).is_some_and(|&other| other != home.0 as usize) {
+            let address = Address { to: BusId(child), from: site.bus };
+            config.former_links.push(FormerLink { address, keys: keys[0], home: *home, has_standbys });
+        }
+    }
     config.buses.retain(|bus| bus.site.bus.0 < first);
     config.adjacent.retain(|bus, _| bus.0 < first);
     for bus in config.buses.iter_mut().filter(|bus| bus.site.bus.0 == first - 1) {
@@ -872,15 +882,92 @@ fn a_standby_that_takes_over_a_switched_out_bus_is_told_so_too() {
     assert_eq!(fleet.held(1..5), [None]);
 }
 
+/// It may be left without buses, and its clock may be behind its last start.
+#[test]
+fn a_host_that_restarts_with_its_new_bundle_says_farewell() {
+    for (homes, first) in [([0, 0, 1, 1], 2), ([2, 0, 1, 1], 1)] {
+        for wall_lag_s in [0.0, 200.0] {
+            let mut fleet = Fleet::new(chains(&[4]), &homes, false);
+            fleet.run_session(1);
+            fleet.machines[0].config = switched_out(&fleet, 0, first, false);
+            fleet.machines[0].wall_lag_s = wall_lag_s;
+            fleet.start(0);
+            fleet.run_for(5);
+            assert_eq!(fleet.held(2..4), [None], "the section is released: {homes:?} {wall_lag_s}");
+            fleet.machines[0].wall_lag_s = 0.0;
+            fleet.reload(0, fleet.config(0, false));
+            fleet.run_for(30);
+            fleet.run_session(2);
+            assert_eq!(fleet.held(0..4), [Some(2)], "{homes:?} {wall_lag_s}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "the section is released")]
-fn known_issue_a_host_that_restarts_with_its_new_bundle_says_no_farewell() {
-    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 1], false);
+fn known_issue_a_host_that_restarts_leaves_its_own_switched_out_devices_to_their_timers() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 0, 0], false);
     fleet.run_session(1);
     fleet.machines[0].config = switched_out(&fleet, 0, 2, false);
     fleet.start(0);
-    fleet.run_for(60);
+    fleet.run_for(10);
     assert_eq!(fleet.held(2..4), [None], "the section is released");
+}
+
+/// The home of bus 0 dies before it reloads. The section's buses stay where they are, with the old bundles.
+#[test]
+fn a_standby_says_farewell_only_once_it_runs_the_former_parent() {
+    let mut fleet = with_standbys();
+    let standbys = fleet.machines[0].config.failover.groups[0].standbys.clone();
+    for machine in standbys.iter().map(|host| host.0 as usize) {
+        let (old, mut config) = (fleet.config(machine, true), switched_out(&fleet, machine, 1, true));
+        config.buses.extend(old.buses.into_iter().filter(|bus| bus.site.bus.0 > 0));
+        config.former_links.retain(|link| link.home == HostId(0));
+        config.unsupplied.clear();
+        fleet.reload(machine, config);
+    }
+    fleet.run_for(20);
+    assert_eq!(fleet.held(0..5), [Some(1)]);
+    fleet.kill(0);
+    fleet.run_for(20);
+    assert_eq!(fleet.held(1..5), [None]);
+}
+
+/// A copy of machine 0 that is cut off still says farewell, when the change has been undone with the old bundle.
+#[test]
+fn a_stale_farewell_releases_nothing() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 1], false);
+    let old = fleet.machines[0].config.clone();
+    fleet.run_session(1);
+    fleet.machines[0].is_cut = true;
+    fleet.reload(0, switched_out(&fleet, 0, 2, false));
+    fleet.machines[0].out_of_reach.insert(0);
+    fleet.run_for(5);
+    fleet.machines[0].config = old;
+    fleet.copy(0);
+    fleet.run_for(60);
+    fleet.run_session(2);
+    assert_eq!(fleet.held(0..4), [Some(2)]);
+    fleet.machines[0].is_cut = false;
+    fleet.run_for(60);
+    assert_eq!(fleet.held(0..4), [Some(2)]);
+}
+
+/// At any moment of a session.
+#[test]
+fn a_section_that_is_switched_out_and_quickly_in_again_rejoins() {
+    for (before, out_for) in [(0, 1), (3, 5), (10, 2), (25, 10), (60, 50)] {
+        let mut fleet = Fleet::new(chains(&[5]), &[0, 0, 1, 1, 2], false);
+        fleet.run_session(1);
+        fleet.publish(2, fleet.wall());
+        (0..before).for_each(|_| fleet.step());
+        fleet.reload(0, switched_out(&fleet, 0, 2, false));
+        (0..out_for).for_each(|_| fleet.step());
+        fleet.reload(0, fleet.config(0, false));
+        fleet.run_for(70);
+        fleet.run_session(3);
+        assert_eq!(fleet.held(0..5), [Some(3)], "{before} {out_for}");
+    }
 }
 
 /// Only machine 0 is reloaded. The section's first machine may be cut off for a while.
