@@ -380,6 +380,14 @@ def test_no_provisional_forecast_stands_in_for_one_that_was_refused_for_its_heav
     assert json.loads(node.ask("buses/1"))["provisional_forecast"] == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a post with a bad row reaches no controller")
+def test_known_issue_no_provisional_forecast_stands_in_for_one_with_a_bad_row(circuit, node_of):
+    node = node_of(town_with_a_large_farm(circuit)[1])
+    node.ask("provisional-forecasts", {name: value for name, value in node.forecast.items() if "price" not in name} | {"issued_unix_s": time.time()})
+    node.post(node.forecast | {"rows": [row for row in node.forecast["rows"] if "device" not in row]})
+    assert json.loads(node.ask("buses/2"))["provisional_forecast"] == 0
+
+
 def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_of, tmp_path):
     case = from_opendss(circuit("new storage.depot bus1=a kv=12.47 kva=100 kwrated=100 kwhrated=10 %stored=50 %idlingkw=0"), energy_price=500.0)
     case.forecast[["p_min_kw", "p_max_kw"]] = -100.0, 100.0
