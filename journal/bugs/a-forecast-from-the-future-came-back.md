@@ -49,6 +49,7 @@ The fix stays, since the old bug shut out right forecasts and gave a solver fals
 | a bus that was away until after the false time kept its commit, and its neighbours erased their records without end, so that no session committed again | a bus erases them for a void commit only once |
 | a backup with a false commit took the tree along, if the survivors had voted in a later session that failed | their outcomes refute it too |
 | neighbours echo a void for good, so after one from far ahead a tree erased its right records whenever all its clocks fell behind | a void covers no session with a higher number (`an_old_void_makes_no_bus...`). Ending the echo was tried: after a rolling restart, a host that came back then made the tree report a committed session as failed (`..._takes_none_along_that_has_restarted`) |
+| it still did if the void's number had been mistyped high as well | a void counts against another session only if a neighbour has an earlier forecast with no lower number (`nor_does_a_void_whose_number...`, and the test after it) |
 | a bus that had restarted just before the false time ignored its neighbours' void, and kept them from reporting | it heeds that even when it has caught up |
 | such a bus did not know how long it had had the false session, and answered 409 for a right forecast that was issued just before that time | a session from the disk that is still 3 s ahead is void, since a right one can have no vote yet. Otherwise the host answers 503 and keeps the forecast, and takes it once a neighbour tells of the void |
 

@@ -205,7 +205,10 @@ impl Controller {
             if is_from_a_disk && self.tree_wide.own_void() != Some(void) {
                 Some(void)
             } else {
-                (covers(void, session) && is_from_the_future()).then_some(session)
+                // The void's number may have been wrong too, so it alone tells nothing of another session.
+                let is_void =
+                    void == session || (covers(void, session) && self.tree_wide.is_gainsaid(session));
+                (is_void && is_from_the_future()).then_some(session)
             }
         });
     }

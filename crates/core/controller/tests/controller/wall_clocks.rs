@@ -276,10 +276,9 @@ fn known_issue_backups_from_the_lull_of_a_session_from_the_future_come_back_at_i
 }
 
 /// The void is right, and of a session that was dated a year ahead. Its bus has restarted since, so only an echo is left.
-#[test]
-fn an_old_void_makes_no_bus_give_up_a_later_session_when_all_clocks_are_behind() {
+fn fall_behind_after_a_void(number: u32) {
     let mut feeder = Feeder::after(1);
-    let void = SessionId::new(wall_clock(feeder.now, 3e7), Session(2));
+    let void = SessionId::new(wall_clock(feeder.now, 3e7), Session(number));
     feeder.buses[0].controller.set_void(void);
     feeder.run(100.0);
     feeder.restart(0);
@@ -288,4 +287,33 @@ fn an_old_void_makes_no_bus_give_up_a_later_session_when_all_clocks_are_behind()
     feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = -3600.0);
     feeder.run(100.0);
     assert!(feeder.buses.iter().all(|bus| bus.controller.misled_since().is_none()));
+}
+
+#[test]
+fn an_old_void_makes_no_bus_give_up_a_later_session_when_all_clocks_are_behind() {
+    fall_behind_after_a_void(2);
+}
+
+#[test]
+fn nor_does_a_void_whose_number_was_mistyped_too() {
+    fall_behind_after_a_void(2222);
+}
+
+/// All but bus 0 are in session 2, which was dated ahead. Bus 0 has had the next such too, and then the first right one.
+#[test]
+fn a_void_takes_along_an_earlier_session_from_the_future() {
+    let mut feeder = Feeder::after(1);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 3600.0);
+    feeder.run(100.0);
+    let issued = wall_clock(feeder.now, 3600.0);
+    (0..BUSES).for_each(|bus| feeder.give_issued(bus, ForecastKind::Real, forecast(2), issued).unwrap());
+    feeder.run(300.0);
+    let void = SessionId::new(wall_clock(feeder.now, 3600.0), Session(3));
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+    feeder.run(300.0);
+    feeder.restart_with_empty_disk(0);
+    feeder.buses[0].controller.set_void(void);
+    feeder.offer(4, [0]);
+    feeder.run(10.0);
+    assert!(feeder.buses[1].controller.misled_since().is_some());
 }
