@@ -11,7 +11,7 @@ A reading's time is multiplied by the number of units that share a connection.
 A stall that lowers a known limit begins at 5 s again.
 
 That brought a bug. When the 5 s ended in the middle of a round, all the waiting units were let in and turned away again, and some ran out of attempts. With one connection, 30 ms a request and two dead units,
-two or three of the 16 healthy ones went unread in four rounds of four, and none with the former ten minutes. A unit that is let in like that now gets its attempts back (`no_unit_runs_out_of_attempts...`).
+two or three of the 16 healthy ones went unread in four rounds of four, and none with the former ten minutes. A unit that is let in like that now gets its attempts back (`no_unit_runs_out_of_attempts...` in `gateway.rs`, which counts them).
 
 **Cost.** A real limit is found three times before it holds for ten minutes. At a gateway that ignores connections, each time takes two timeouts of 2 s:
 the first two rounds of 18 units took 10.5 s, and later ones 4.8 s.

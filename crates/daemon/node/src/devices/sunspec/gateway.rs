@@ -391,6 +391,9 @@ impl Drop for Route {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Point, PointTable};
+    use std::cell::Cell;
+    use tokio::net::TcpListener;
 
     /// Eight connections are opened at this second, of which `served` are served. Returns the seconds of the narrowing.
     fn crowd(narrowing: &mut Narrowing, second: u64, served: usize) -> u64 {
@@ -406,6 +409,40 @@ mod tests {
         let narrowing = &mut Narrowing::default();
         assert_eq!([0, 300, 600, 1500].map(|second| crowd(narrowing, second, 4)), [5, 60, 600, 600]);
         assert_eq!(crowd(narrowing, 1600, 1), 5);
+    }
+
+    /// The gateway turns this unit away each time, and answers others. Another has its only place before the last attempt.
+    #[tokio::test]
+    async fn no_unit_runs_out_of_attempts_because_a_narrowing_ends_while_it_waits() {
+        for (does_end, expected) in [(false, ATTEMPTS), (true, 2 * ATTEMPTS - 2)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut route = Gateways::new(Duration::ZERO).route(listener.local_addr().unwrap(), 1);
+            let (state, later) = (route.gateway.state.clone(), clock::now() + Duration::from_secs(3600));
+            state.send_modify(|state| {
+                (state.answered_at, state.narrowed) =
+                    (later, Narrowing { width: 1, until: later, ..Narrowing::default() })
+            });
+            let attempts = &Cell::new(0);
+            let (listener, state) = (&listener, &state);
+            let read = |connection: Connection| async move {
+                drop(listener.accept().await);
+                attempts.set(attempts.get() + 1);
+                state.send_modify(|state| state.open += usize::from(attempts.get() == ATTEMPTS - 1));
+                connection.read_point("any", Point { table: PointTable::Input, address: 0, value: 0 }).await
+            };
+            let other = async {
+                drop(state.subscribe().wait_for(|state| state.is_awaited && state.open > 0).await);
+                state.send_modify(|state| {
+                    (state.open, state.narrowed.until) = (0, if does_end { clock::now() } else { later })
+                });
+                std::future::pending::<()>().await
+            };
+            tokio::select! {
+                outcome = route.open(read) => assert!(outcome.is_err()),
+                () = other => {}
+            }
+            assert_eq!(attempts.get(), expected);
+        }
     }
 
     #[test]

@@ -308,19 +308,6 @@ async fn dead_units_that_get_every_connection_first_keep_no_other_from_its_turn(
     JoinSet::from_iter(probes).join_all().await;
 }
 
-/// The dead ones make the round outlast the first narrowing.
-#[tokio::test]
-async fn no_unit_runs_out_of_attempts_because_a_narrowing_ends_while_it_waits() {
-    let probes = [2; 3].map(|dead| async move {
-        let mut rig = Rig::new().await;
-        rig.served().free_connections = 1;
-        rig.served().answer_time = Duration::from_millis(30);
-        rig.served().silent_units = 0..dead;
-        assert_eq!(rig.probe(18).await, usize::from(18 - dead));
-    });
-    JoinSet::from_iter(probes).join_all().await;
-}
-
 #[tokio::test]
 async fn they_do_so_too_if_it_accepts_surplus_connections_and_ignores_them() {
     let probes = [(1, 0), (4, 0), (2, 1)].map(|(connections, dead)| async move {
