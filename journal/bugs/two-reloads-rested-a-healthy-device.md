@@ -13,5 +13,6 @@ At first every third cut in a row still counted as a refusal, so enough reloads 
 
 **Tests.** `reloads_let_no_release_be_confirmed_unseen...` draws orders, outages and reloads at random. It found that last bug, and nothing else in 20,000 seeds. With it go
 `a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off` and `a_device_that_has_outstayed_its_timer_is_not_taken_for_released_after_a_cut_write`, of the supervisor. They do not run the daemon's reload.
+`one_that_is_dead_or_refuses_is_left_out...` shows that reloads hide no real failure.
 
 **Cost.** None is known.

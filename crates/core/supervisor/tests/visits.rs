@@ -496,6 +496,38 @@ fn a_device_is_not_rested_for_two_writes_that_reloads_have_cut_off() {
     assert!(own.is_counted_on(), "{}", own.problem());
 }
 
+/// Reloads cut off four reads and four writes in five.
+#[test]
+fn one_that_is_dead_or_refuses_is_left_out_however_many_reloads_come_between() {
+    for is_dead in [true, false] {
+        let (mut bench, mut own) = Bench::following();
+        bench.release(&mut own);
+        own.apply(2);
+        let mut counts = [0; 2];
+        for _ in 0..600 {
+            (own.now, own.confirmed_at, bench.now) = (own.now + TICK, own.now + TICK, bench.now + TICK);
+            let Some(request) = poll(&mut own) else { continue };
+            let count = &mut counts[usize::from(request == Request::Read)];
+            *count += 1;
+            let answer = match request {
+                _ if *count % 5 != 0 => Err(Failure::interruption(request)),
+                _ if is_dead => Err(Failure::silence(request)),
+                Request::Write { change: Change::Hold(..), .. } => {
+                    Err(Failure { cause: Cause::Faulty("refused".into()), writes: Writes::Settled })
+                }
+                _ => bench.device.serve(bench.now, request).unwrap(),
+            };
+            own.supervisor.on_answer(0, answer);
+        }
+        assert!(!own.is_counted_on(), "{is_dead}");
+        if !is_dead {
+            bench.release(&mut own);
+            bench.run(&mut own, 1500.0);
+            assert!(!own.is_counted_on(), "it is not rested");
+        }
+    }
+}
+
 #[test]
 fn a_device_that_has_outstayed_its_timer_is_not_taken_for_released_after_a_cut_write() {
     let (mut bench, mut own) = Bench::following();
