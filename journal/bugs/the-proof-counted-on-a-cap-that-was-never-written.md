@@ -50,6 +50,8 @@ A restart with an intact disk or a takeover keeps the cap, and at night it makes
 **A cap from an earlier case** was still not covered, if the bus had forgotten it before the device got the new one. `change` now notes each in `sites.json`, and the limits are proved for those too
 (`a_lost_inverter_may_keep_a_lower_cap_that_only...` and `bundles_remember_each_cap...`). The status keeps its `proof_void`, since someone else may have set a cap.
 Provisioning anew started without those notes. `provision` now takes them, and the old caps, from the bundles that it replaces, of any version (`a_new_fleet_knows_the_caps...`). It looks in `bundles` unless `--replaces` names a folder.
+At first it said nothing of that, and skipped a bundle whose folder it was not allowed to enter. It now tells when it takes a cap, and refuses a bundle that it cannot read (`caps_are_neither_taken...`).
+Another network's cap only adds a case to the proof, so it can fail a session with a lost inverter, but cannot make a proof wrong.
 
 Without the old bundles that stays open (`known_issue_a_new_fleet_does_not_know_the_cap...`). Such a fleet looks just like a first one, so the only cure is to prove every unknown inverter down to 0.
 That was tried on eight balanced feeders without any caps. With 1, 2 and 4 lost, it applied 8, 4 and 3 sessions in place of 8, 7 and 5, so it would cost every fleet sessions for caps that it never had.

@@ -8,9 +8,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use feederwide_channel::Profile;
 use feederwide_controller::Method;
 use feederwide_fleet::{Plants, fit_for_bench};
-use feederwide_node::{Endpoint, mqtt};
+use feederwide_node::{Bundle, Endpoint, mqtt};
 use feederwide_provision::{Caps, Division, Host, Settings, provision_broker};
 use feederwide_testnode::EmulationConfig;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -117,6 +118,7 @@ pub fn run(args: &Args) -> Result<Exit> {
     let wrote =
         format!("Wrote {count} bundles of {least} to {most} buses into {out}. They hold secret keys.");
     let mut report = vec![wrote, describe_exposure(&division)];
+    report.extend(describe_earlier_caps(args, &bundles));
     if let Some(address) = &args.broker {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
@@ -130,9 +132,23 @@ fn former_caps(args: &Args) -> Result<Caps> {
     let usual = Path::new(USUAL_FOLDER);
     match &args.replaces {
         Some(dir) => Caps::read(dir)?.with_context(|| format!("{} holds no bundles", dir.display())),
-        None if usual.is_dir() && args.out != usual => Ok(Caps::read(usual)?.unwrap_or_default()),
+        None if usual.is_dir() && args.out != usual => {
+            let hint = "the new fleet takes its earlier caps from bundles. Mend that folder, or move it away if it is not replaced";
+            Ok(Caps::read(usual).context(hint)?.unwrap_or_default())
+        }
         None => Ok(Caps::default()),
     }
+}
+
+/// Another network's devices may have the same numbers, and only the user can tell.
+fn describe_earlier_caps(args: &Args, bundles: &[Bundle]) -> Option<String> {
+    let count = BTreeSet::from_iter(bundles.iter().flat_map(|bundle| bundle.part.earlier_caps.keys())).len();
+    let dir = args.replaces.as_deref().unwrap_or(Path::new(USUAL_FOLDER)).display();
+    (count > 0).then(|| {
+        format!(
+            "Took earlier caps from {dir} for {count} of the devices. If that is another network's, move it away and provision again."
+        )
+    })
 }
 
 /// Says how much of the network an intruder could learn from one machine.

@@ -438,3 +438,20 @@ fn a_new_fleet_knows_the_caps_of_the_one_that_it_replaces() {
     assert_eq!(provision("", "third", " --replaces second").0, "[0.01,0.02,0.03]");
     bench.refuses("provision case --hosts hosts --out fourth --replaces case", "case holds no bundles");
 }
+
+#[test]
+fn caps_are_neither_taken_from_old_bundles_nor_skipped_in_silence() {
+    let (bench, hosts) = two_feeders("--failover");
+    give_an_inverter(&bench, "10");
+    change(&bench, &hosts, "");
+    let tells = |out: &str| {
+        let report = bench.succeed(&format!("provision case --hosts hosts --out {out}"));
+        report.contains("Took earlier caps from bundles for 1 of the devices")
+    };
+    assert!(!tells("same"));
+    give_an_inverter(&bench, "20");
+    assert!(tells("raised"));
+    // Unlike a lack of rights, a folder in its place stops even the superuser.
+    std::fs::create_dir_all(bench.path("bundles/other/sites.json")).unwrap();
+    bench.refuses("provision case --hosts hosts --out unread", "takes its earlier caps from bundles");
+}

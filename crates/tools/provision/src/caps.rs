@@ -6,6 +6,7 @@ use feederwide_node::{Part, SITES_FILE};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 /// Each cap that some bundles give a device, or say that it had before, in MW.
@@ -37,13 +38,16 @@ impl Caps {
         let mut all = None::<Self>;
         for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
             let path = entry?.path().join(SITES_FILE);
-            if path.is_file() {
-                let read = || anyhow::Ok(serde_json::from_slice::<AnyPart>(&fs::read(&path)?)?);
-                let part = read().with_context(|| format!("reading {}", path.display()))?;
-                let devices = part.sites.iter().flat_map(|site| &site.devices);
-                let all = all.get_or_insert_default();
-                devices.for_each(|device| all.note(device.id, device.fallback_mw, &part.earlier_caps));
-            }
+            let part = match fs::read(&path) {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                    continue;
+                }
+                read => read.and_then(|bytes| Ok(serde_json::from_slice::<AnyPart>(&bytes)?)),
+            };
+            let part = part.with_context(|| format!("reading {}", path.display()))?;
+            let devices = part.sites.iter().flat_map(|site| &site.devices);
+            let all = all.get_or_insert_default();
+            devices.for_each(|device| all.note(device.id, device.fallback_mw, &part.earlier_caps));
         }
         Ok(all)
     }
