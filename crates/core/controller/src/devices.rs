@@ -163,7 +163,7 @@ impl Devices {
     /// and its steppers' courses.
     pub fn restore(&mut self, left_out: &[bool], caps_mw: &[Option<f64>], courses: &[Course]) {
         self.states.iter_mut().zip(caps_mw).for_each(|(state, &saved)| state.cap_mw = saved);
-        self.steppers.iter_mut().zip(courses).for_each(|(stepper, &saved)| stepper.course = saved);
+        self.steppers.iter_mut().zip(courses).for_each(|(stepper, &saved)| stepper.restore(saved));
         self.states.iter_mut().zip(left_out).for_each(|(state, &saved)| state.is_left_out = saved);
     }
 
@@ -435,6 +435,18 @@ mod tests {
             let mut repeated = order(1);
             devices.spare_doubted(&mut repeated);
             assert_eq!((devices.doubts(), repeated), (vec![doubt], order(ordered)));
+        }
+    }
+
+    /// The first move may be the step that did not show, with its step back yet to come.
+    #[test]
+    fn after_a_restart_a_doubt_outlasts_one_step() {
+        let (mut former, mut devices) = (with_a_regulator(), with_a_regulator());
+        former.set_condition(0, DeviceCondition::Doubted(0));
+        devices.restore(&[], &[], &former.courses());
+        for (at, doubt) in [(0, Some(0)), (1, Some(1)), (1, Some(1)), (0, None)] {
+            devices.set_condition(0, DeviceCondition::Movable(at));
+            assert_eq!((devices.steppers[0].position(), devices.doubts()), (at, vec![doubt]));
         }
     }
 

@@ -73,6 +73,8 @@ pub(crate) struct Steering {
     barred: Option<Barred>,
     /// Where it stood before its last move.
     came_from: Position,
+    /// Whether its doubt is a former incarnation's, which may have left a step and a step back under way.
+    is_doubt_inherited: bool,
 }
 
 /// An aim that has been given up.
@@ -101,7 +103,12 @@ impl Steering {
             is_feasible: false,
             barred: None,
             came_from: stepper.position,
+            is_doubt_inherited: false,
         }
+    }
+
+    pub fn restore(&mut self, saved: Course) {
+        (self.course, self.is_doubt_inherited) = (saved, saved.is_doubted);
     }
 
     /// The position that the session is solved for.
@@ -195,13 +202,16 @@ impl Steering {
         self.is_probing &= condition == DeviceCondition::Unknown;
         self.condition = Some(condition);
         if let DeviceCondition::Doubted(at) = condition {
-            self.course = Course { is_doubted: true, ..Course::at(at) };
+            self.doubt(at);
         }
         let (DeviceCondition::Movable(at) | DeviceCondition::Fixed(at)) = condition else { return };
         if self.doubted_at() == Some(at) {
             return;
         }
         let Course { found, aim, .. } = self.course;
+        if std::mem::take(&mut self.is_doubt_inherited) && found.abs_diff(at) == 1 {
+            return self.doubt(at);
+        }
         if condition == DeviceCondition::Fixed(at) || !(found.min(aim)..=found.max(aim)).contains(&at) {
             self.course = Course::at(at);
         }
@@ -209,5 +219,9 @@ impl Steering {
             self.came_from = found;
         }
         self.course.found = at;
+    }
+
+    fn doubt(&mut self, at: Position) {
+        (self.course, self.is_doubt_inherited) = (Course { is_doubted: true, ..Course::at(at) }, false);
     }
 }

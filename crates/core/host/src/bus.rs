@@ -111,8 +111,7 @@ impl Bus {
         );
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
         if let Some(timing) = settings.devices.filter(|_| is_needed) {
-            let steppers = Vec::from_iter(site.steppers().iter().map(|stepper| stepper.id));
-            let mut supervisor = Supervisor::new(&site.devices, &steppers, timing, now);
+            let mut supervisor = Supervisor::new(&site.devices, site.steppers(), timing, now);
             if has_lost_device {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);
             }

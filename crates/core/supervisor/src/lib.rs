@@ -32,7 +32,7 @@ pub use status::{DeviceState, DeviceStatus};
 
 use device::{DeviceVisits, Goal};
 use feederwide_controller::{DeviceCondition, Order, Ticket};
-use feederwide_model::{Device, DeviceId, DeviceTiming, Instant, Overload};
+use feederwide_model::{Device, DeviceTiming, Instant, Overload, Stepper};
 use lapse::Lapse;
 use std::time::Duration;
 use stepper::StepperVisits;
@@ -78,9 +78,9 @@ struct Turn<'a> {
 
 impl Supervisor {
     /// Until the first order, it keeps up whatever setpoints it finds in force, and the steppers stay where they are.
-    pub fn new(devices: &[Device], steppers: &[DeviceId], timing: DeviceTiming, now: Instant) -> Self {
+    pub fn new(devices: &[Device], steppers: &[Stepper], timing: DeviceTiming, now: Instant) -> Self {
         let steppers =
-            (devices.len()..).zip(steppers).map(|(at, &id)| StepperVisits::new(at, id, timing, now));
+            (devices.len()..).zip(steppers).map(|(at, &one)| StepperVisits::new(at, one, timing, now));
         let devices = (0..).zip(devices).map(|(at, device)| DeviceVisits::new(at, device, timing, now));
         Self {
             devices: devices.collect(),

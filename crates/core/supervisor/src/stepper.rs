@@ -7,6 +7,7 @@
 //! A step that was accepted and does not show has met a jam or a frozen indicator, and no register tells which. The
 //! position is then doubted until someone else is seen to change it. The next commit is for the position that is shown,
 //! and one *step back* makes that true in both cases. If that one shows, the first was only dropped, and it is sent again.
+//! If the first shows after all, it was only slow, and the step back is given as long.
 //!
 //! A stepper has no register to mark. So each step waits for the lease to be confirmed, as the [`Permit`] of a device
 //! that has been found changed does.
@@ -17,7 +18,7 @@ use crate::{
     Answer, Cause, DeviceState, DeviceStatus, Failure, Output, Reading, Request, Terms, Turn, Writes,
 };
 use feederwide_controller::DeviceCondition;
-use feederwide_model::{DeviceId, DeviceTiming, Instant, Position, Session};
+use feederwide_model::{DeviceTiming, Instant, Position, Session, Stepper, StepperKind};
 use std::time::Duration;
 
 /// A step that has failed voids a session's proof. So no other is proposed for this long.
@@ -25,6 +26,9 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(30 * 60);
 
 /// A position is doubted too after this many steps in a row that got no answer, and did not show.
 const MOST_MISSES: u8 = 3;
+
+/// A move that comes later than this after a step is taken for someone else's.
+const LATEST_STEP: Duration = Duration::from_secs(15 * 60);
 
 const DOUBTED: &str =
     "it has not taken a step, or does not show it, so it gets no other until it is seen to move";
@@ -34,6 +38,7 @@ const WATCH: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub(crate) struct StepperVisits {
+    stepper: Stepper,
     timing: DeviceTiming,
     /// The order, until it has been met or given up.
     goal: Option<(Session, Position)>,
@@ -47,6 +52,8 @@ pub(crate) struct StepperVisits {
     doubted_at: Option<Position>,
     /// The accepted step that has raised the doubt, until a step back has been sent.
     unseen: Option<Step>,
+    /// That step from then on, and how much later the step back was sent, until either has shown.
+    taken_back: Option<(Step, Duration)>,
     permit: Permit,
     /// The request that the driver has, and since when.
     asked: Option<(Request, Instant)>,
@@ -80,8 +87,9 @@ enum Reply {
 }
 
 impl StepperVisits {
-    pub fn new(position: usize, id: DeviceId, timing: DeviceTiming, now: Instant) -> Self {
+    pub fn new(position: usize, stepper: Stepper, timing: DeviceTiming, now: Instant) -> Self {
         Self {
+            stepper,
             timing,
             goal: None,
             step: None,
@@ -90,6 +98,7 @@ impl StepperVisits {
             misses: 0,
             doubted_at: None,
             unseen: None,
+            taken_back: None,
             permit: Permit::default(),
             asked: None,
             answer: None,
@@ -97,14 +106,16 @@ impl StepperVisits {
             needs_reading: false,
             awaits_lease: false,
             is_still: false,
-            reporter: Reporter::new(position, id, now),
+            reporter: Reporter::new(position, stepper.id, now),
         }
     }
 
     /// A release is no `goal`: the stepper stays where it is.
     pub fn assign(&mut self, goal: Option<(Session, Position)>) {
-        (self.goal, self.needs_reading) = (goal, true);
-        self.spare_if_doubted();
+        if std::mem::replace(&mut self.goal, goal) != goal {
+            self.spare_if_doubted();
+        }
+        self.needs_reading = true;
         self.permit.lost();
     }
 
@@ -192,21 +203,35 @@ impl StepperVisits {
         };
         let due = now + self.timing.write_delay;
         self.step = Some(Step { session, from, to, due, reply, is_overdue: false });
-        (self.resting_at, self.unseen) = (None, None);
+        self.resting_at = None;
+        self.taken_back =
+            self.unseen.take().filter(|_| reply != Reply::Refused).map(|first| (first, due - first.due));
+    }
+
+    /// Whether the step back keeps to the stepper's range. A switch has no position beyond its own.
+    fn may_take_back(&self, Step { from, to, .. }: Step) -> bool {
+        let Stepper { kind, lowest, highest, .. } = self.stepper;
+        self.stepper.has(from.saturating_sub(to - from))
+            || (kind, lowest, highest) == (StepperKind::Capacitor, 0, 1)
     }
 
     /// The stepper shows `at`, and this step has shown or never can.
     fn end_step(&mut self, step @ Step { from, to, reply, .. }: Step, at: Position, now: Instant) {
-        if self.doubted_at.is_some() && (at == from || at == to) {
-            // The first step would fail again after each rest, so the doubt goes with it.
-            (self.doubted_at, self.goal) = (Some(at), self.goal.filter(|_| at == to));
-            return;
-        }
         let is_missed = at == from && reply != Reply::Refused;
         self.misses = if is_missed { self.misses + 1 } else { 0 };
-        if is_missed && (reply == Reply::Accepted || self.misses >= MOST_MISSES) {
+        let is_repeated = is_missed && reply == Reply::Lost && self.misses < MOST_MISSES;
+        if self.doubted_at.is_some() && (at == from || at == to) {
+            // The first step would fail again after each rest, so the doubt goes with it.
+            self.doubted_at = Some(at);
+            self.taken_back.take_if(|_| at == to);
+            if self.goal.take_if(|(_, goal)| *goal == at || (at == from && !is_repeated)).is_some() {
+                self.misses = 0;
+            }
+            return;
+        }
+        if is_missed && !is_repeated {
             (self.doubted_at, self.misses) = (Some(at), 0);
-            self.unseen = Some(step).filter(|_| reply == Reply::Accepted);
+            self.unseen = Some(step).filter(|&step| reply == Reply::Accepted && self.may_take_back(step));
             self.spare_if_doubted();
         }
         let is_nearer = |(_, goal): (_, Position)| goal.abs_diff(at) < goal.abs_diff(from);
@@ -224,6 +249,13 @@ impl StepperVisits {
         }
         if self.doubted_at.take_if(|doubted_at| *doubted_at != at).is_some() {
             (self.unseen, self.stuck_until) = (None, now + REST_AFTER_FAILURE);
+            let late =
+                self.taken_back.take().filter(|(first, _)| at == first.to && now < first.due + LATEST_STEP);
+            // A control that was busy may have ignored the step back, so it is no miss if that never shows.
+            self.step = late.map(|(first, gap)| {
+                let due = now + gap + self.timing.write_delay;
+                Step { from: at, to: first.from, due, reply: Reply::Refused, ..first }
+            });
         }
         self.resting_at = (is_alone && self.step.is_none()).then_some(at);
         let is_fresh = self.resting_at.is_some() && !self.needs_reading;

@@ -3,7 +3,9 @@
 //! The agreement's own model check shows that a bus orders only what was committed, and only after its neighbours' release.
 
 use feederwide_controller::{DeviceCondition, Order, Ticket};
-use feederwide_model::{DeviceId, DeviceTiming, Instant, Position, Session};
+use feederwide_model::{
+    Connection, DeviceId, DeviceTiming, Instant, Position, Session, Stepper, StepperKind,
+};
 use feederwide_supervisor::{Contents, Failure, Output, Reading, Request, Supervisor, Terms};
 use std::collections::HashSet;
 use std::hash::{BuildHasher, RandomState};
@@ -25,19 +27,44 @@ struct World {
     booted: Instant,
     request: Option<Request>,
     position: Position,
-    /// The steps that have been sent and not taken: the direction, the last moment for it, and whether it was accepted.
-    under_way: Vec<(Position, Instant, bool)>,
+    under_way: Vec<Sent>,
     /// How far the orders have come.
     stage: usize,
     /// Where the stepper may move to: the last position ordered, until a release has been confirmed.
     licence: Option<Position>,
-    /// The direction of a step that was accepted and dropped, until another has been taken.
-    dropped: Option<Position>,
+    /// A step that was accepted and dropped, until another is sent or the supervisor is replaced.
+    dropped: Option<Sent>,
+    /// Whether a step back has been taken, and no reading has been lost since, nor an accepted step.
+    must_return: bool,
     faults: u8,
 }
 
+/// A step that has been sent and not taken.
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    direction: Position,
+    /// The last moment for it.
+    due: Instant,
+    stage: usize,
+    /// Whether it was accepted from the present supervisor, which had taken none back before.
+    may_be_taken_back: bool,
+    was_accepted: bool,
+    is_back: bool,
+}
+
+const REGULATOR: Stepper = Stepper {
+    id: DeviceId(0),
+    kind: StepperKind::Regulator,
+    connection: Connection::Wye,
+    step: 0.01,
+    lowest: -16,
+    highest: 16,
+    position: 0,
+    wear: 0.0,
+};
+
 fn supervisor(now: Instant) -> Supervisor {
-    Supervisor::new(&[], &[DeviceId(0)], TIMING, now)
+    Supervisor::new(&[], &[REGULATOR], TIMING, now)
 }
 
 impl World {
@@ -53,6 +80,7 @@ impl World {
             stage: 0,
             licence: None,
             dropped: None,
+            must_return: false,
             faults: FAULTS,
         }
     }
@@ -70,7 +98,21 @@ impl World {
     fn answer(&mut self, is_lost: bool) {
         let request = self.request.take().unwrap();
         if let Request::Step { from, to, .. } = request {
-            self.under_way.push((to - from, self.now + TIMING.write_delay, !is_lost));
+            let (direction, due, stage) = (to - from, self.now + TIMING.write_delay, self.stage);
+            // A frozen indicator would have given the same readings, and this step would then be the one that is nearer.
+            let undoes = |first: Sent| first.direction == -direction && first.stage < stage;
+            let is_back = self.dropped.take().is_some_and(undoes) && GOALS[stage] == Some(self.position);
+            let may_be_taken_back = !is_lost && !is_back && !self.must_return;
+            self.under_way.push(Sent {
+                direction,
+                due,
+                stage,
+                may_be_taken_back,
+                was_accepted: !is_lost,
+                is_back,
+            });
+        } else {
+            self.must_return &= !is_lost;
         }
         let contents = Contents { position: self.position, ..Contents::default() };
         let reading = Reading { contents, ..Reading::default() };
@@ -78,17 +120,18 @@ impl World {
     }
 
     fn take_step(&mut self, index: usize) {
-        let to = self.position + self.under_way.remove(index).0;
+        let Sent { direction, is_back, .. } = self.under_way.remove(index);
+        let to = self.position + direction;
         let is_nearer = |goal: Position| goal.abs_diff(to) < goal.abs_diff(self.position);
-        // A frozen indicator would have given the same readings, and this step would then be the one that is nearer.
-        let is_back = self.licence == Some(self.position) && self.dropped == Some(self.position - to);
         assert!(self.licence.is_some_and(is_nearer) || is_back, "a step to {to} in {self:#?}");
-        (self.position, self.dropped) = (to, None);
+        (self.position, self.must_return) = (to, self.must_return || is_back);
     }
 
     fn drop_step(&mut self, index: usize) {
-        let (direction, _, was_accepted) = self.under_way.remove(index);
-        self.dropped = was_accepted.then_some(direction);
+        let sent = self.under_way.remove(index);
+        self.dropped = Some(sent).filter(|sent| sent.may_be_taken_back);
+        // The supervisor must repeat a step that got no answer.
+        self.must_return &= !sent.was_accepted;
     }
 
     /// The world after `event`, and after the poll that follows it.
@@ -102,7 +145,13 @@ impl World {
         for output in outputs {
             match output {
                 Output::Request(_, request) => next.request = Some(request),
-                Output::Confirmed(_) => next.licence = GOALS[next.stage],
+                Output::Confirmed(_) => {
+                    next.licence = GOALS[next.stage];
+                    assert!(
+                        !next.must_return || next.licence == Some(next.position),
+                        "no return in {next:#?}"
+                    );
+                }
                 Output::Extend(..) | Output::Cap(..) | Output::Condition(..) | Output::Problem(..) => {}
             }
         }
@@ -112,6 +161,8 @@ impl World {
     fn successors(&self) -> Vec<Self> {
         let restart = |world: &mut Self| {
             (world.supervisor, world.booted, world.request) = (supervisor(world.now), world.now, None);
+            world.dropped = None;
+            world.under_way.iter_mut().for_each(|sent| sent.may_be_taken_back = false);
             world.order();
         };
         let mut all = vec![self.after(1, Self::order), self.after(1, restart)];
@@ -124,7 +175,7 @@ impl World {
             all.push(self.after(1, |world| world.drop_step(index)));
         }
         let is_prompt =
-            self.request.is_none() && self.under_way.iter().all(|&(_, due, _)| self.now + TICK < due);
+            self.request.is_none() && self.under_way.iter().all(|sent| self.now + TICK < sent.due);
         if is_prompt && self.now < Instant::default() + TICKS * TICK {
             all.push(self.after(0, |world| world.now = world.now + TICK));
         }
@@ -143,14 +194,18 @@ fn every_step_is_towards_the_position_in_force() {
     let start = World::new();
     let (mut pending, mut seen, hasher, mut has_come_back) =
         (vec![start], HashSet::new(), RandomState::new(), false);
+    let mut has_returned = false;
     while let Some(world) = pending.pop() {
-        has_come_back |= world.faults == 0 && world.under_way.iter().any(|&(direction, ..)| direction < 0);
+        has_returned |= world.must_return && world.licence == Some(world.position);
+        has_come_back |=
+            world.faults == 0 && world.under_way.iter().any(|sent| sent.direction < 0 && !sent.is_back);
         pending.extend(
             world.successors().into_iter().filter(|next| seen.insert(hasher.hash_one(format!("{next:?}")))),
         );
     }
     println!("{} states", seen.len());
     assert!(has_come_back, "the search should reach the last order");
+    assert!(has_returned, "and the end of a step back");
 }
 
 #[test]
