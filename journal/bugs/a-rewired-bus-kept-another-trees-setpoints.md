@@ -36,12 +36,26 @@ If every bundle is put back to before the move, no revision records it. A branch
 If both trees have committed meanwhile, the replies name the newest commit and the newest of other buses. A restarted bus releases if those are different sessions, and both have revisions that its tree no longer has.
 
 **Cost.** A session, a revision and a named commit in a recovery reply. Each bus that restarts in such a tree releases until the next commit, since none can tell where the trees meet.
+And once a change from after the commit has been taken back, as by a standby that has missed it, a bus that restarts shows no setpoints until the next commit. Its devices keep them.
 
 **Tests.** `so_does_a_branch_that_comes_back_because_every_bundle_is_restored` and `old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_disks`.
 
 **What is left.** In one run a tree commits a session more than the other, loses every disk that has it, and is joined to the other by old bundles. In another it commits no more, and then promise 3 wants its setpoints kept.
 Disks, bundles and messages are the same. The test is `known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk`. No end releases, so the procedure keeps the real switch open.
 
-Both rules go by the tree's highest revision, so a later change that arrives with the old bundles defeats them (`known_issue_a_later_change_hides_that_old_bundles_join_two_sessions`).
-An attempt also released if unchanged lines led to voters of both commits, and those had one revision, as after one move. That missed this test, whose trees' revisions differ,
-and made four buses release needlessly in `old_disks_apply_nothing_over_a_commit_that_was_made_with_older_bundles`. Such voters may just as well be of one tree at two times.
+## Old bundles that come with a later change
+
+Both rules went by the tree's highest revision, which a later change raises again.
+
+**Fix.** A restarted bus that hears of two trees' different sessions now also releases in two cases that only old bundles can bring about.
+Its disk has a higher revision than its bundle, and both commits are from after that. Or unchanged lines lead to voters of both, which have one revision, and the tree has a later one.
+Without that last condition, four buses released needlessly in `old_disks_apply_nothing_over_a_commit_that_was_made_with_older_bundles`.
+
+**Tests.** `a_later_change_does_not_hide_that_old_bundles_join_two_sessions_if_one_end_has_its_disk` and `..._of_one_revision`.
+
+**Cost.** More buses than the two ends may release. In 500 random histories with such a restore, 32 that had been safe had other setpoints in force, and those that joined two sessions fell from 15 to 8. In 500 without old bundles nothing differed.
+
+**What is left.** In six of the eight, one tree's commit was on no disk of the joined tree, as above. In the other two, a second restore made the switch again, under a revision below that of a commit made meanwhile (`known_issue_bundles_that_are_put_back_twice_join_two_sessions`).
+
+If both ends have lost their disks and the two commits differ in revision, they look like those of one tree before and after a change that took a bus from it, one of them from an old disk.
+There promise 3 wants the setpoints kept, and only the fingerprints differ, which show no bus who voted. The test is `known_issue_two_later_changes_hide_old_bundles_if_both_ends_have_lost_their_disks`.

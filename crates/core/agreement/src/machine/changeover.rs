@@ -71,7 +71,13 @@ impl<P: Payload> Agreement<P> {
     /// Whether old bundles have joined two trees that held different sessions. No site then shows where they meet.
     pub(super) fn may_join_two_sessions(&self) -> bool {
         let (newest, rival) = self.named_commits();
-        rival.session != newest.session && rival.revision.min(newest.revision) > self.highest_revision(None)
+        let (older, highest) = (rival.revision.min(newest.revision), self.highest_revision(None));
+        // A later change elsewhere raises the highest revision again. But this bus's disk may show what has been undone.
+        let is_undone = self.revision < self.commit_record.revision && self.commit_record.revision <= older;
+        // Or lines that no change has made lead to voters of two trees that existed side by side.
+        let is_in_both =
+            newest.is_own && rival.is_own && newest.revision == rival.revision && older < highest;
+        rival.session != newest.session && (older > highest || is_undone || is_in_both)
     }
 
     /// Whether the answers tell of a newer commit than this bus has, of whatever tree, or of a bundle that has been put back

@@ -266,12 +266,20 @@ fn old_bundles_release_nothing_unless_they_join_different_sessions() {
 
 /// Buses 2 and 3 are moved to the other tree, and then only the first commits session 3. Every bundle is put back, and the buses
 /// from 0 on restart with these `disks`. Returns what their devices hold.
-/// If it `is_changed`, the old bundles come with a later change of bus 0.
-fn held_after_old_bundles_join_two_sessions(disks: [&str; 4], is_changed: bool) -> Vec<Option<u32>> {
+/// If it `is_changed`, the old bundles come with a later change of bus 0. Bus 5 may have been changed again before session 2.
+fn held_after_old_bundles_join_two_sessions(
+    disks: [&str; 4],
+    is_changed: bool,
+    has_two_revisions: bool,
+) -> Vec<Option<u32>> {
     let mut feeder = split_before(4);
     assert!(feeder.commits(1));
     let old = Vec::from_iter(feeder.buses.iter().map(|bus| (bus.config.clone(), bus.disk.clone())));
-    switch(&mut feeder, &[(1, &[0]), (2, &[5, 3]), (5, &[4, 2])]);
+    for change @ (bus, _) in [(1, &[0][..]), (2, &[5, 3]), (5, &[4, 2])] {
+        rewire(&mut feeder, change);
+        feeder.buses[bus].config.revision = 10 + u64::from(bus == 5 && has_two_revisions);
+        feeder.restart(bus);
+    }
     assert!(feeder.commits(2));
     feeder.offer(3, 0..2);
     feeder.run(5.0);
@@ -279,7 +287,7 @@ fn held_after_old_bundles_join_two_sessions(disks: [&str; 4], is_changed: bool) 
         feeder.buses[bus].config = old[bus].0.clone();
         if is_changed && bus == 0 {
             feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
-            rewire(&mut feeder, (0, &[1]));
+            feeder.buses[0].config.revision = 12;
         }
         match kind {
             "old" => feeder.buses[bus].disk = old[bus].1.clone(),
@@ -298,21 +306,68 @@ fn held_after_old_bundles_join_two_sessions(disks: [&str; 4], is_changed: bool) 
 #[should_panic(expected = "adjacent buses hold different sessions")]
 fn known_issue_old_bundles_join_two_sessions_if_one_is_on_no_disk() {
     let disks = ["empty", "empty", "sound", "sound"];
-    assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false), &disks);
+    assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false, true), &disks);
+}
+
+#[test]
+fn a_later_change_does_not_hide_that_old_bundles_join_two_sessions_if_one_end_has_its_disk() {
+    for other in ["sound", "old", "empty"] {
+        for disks in [["sound", "sound", other, "sound"], ["sound", other, "sound", "sound"]] {
+            assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true, true), &disks);
+        }
+    }
+}
+
+#[test]
+fn a_later_change_does_not_hide_that_old_bundles_join_two_sessions_of_one_revision() {
+    let kinds = ["sound", "old", "empty"];
+    for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| ["sound", one, other, "sound"])) {
+        assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true, false), &disks);
+    }
 }
 
 #[test]
 #[should_panic(expected = "adjacent buses hold different sessions")]
-fn known_issue_a_later_change_hides_that_old_bundles_join_two_sessions() {
-    let disks = ["sound", "sound", "empty", "sound"];
-    assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true), &disks);
+fn known_issue_two_later_changes_hide_old_bundles_if_both_ends_have_lost_their_disks() {
+    let disks = ["sound", "empty", "empty", "sound"];
+    assert_one_session(&held_after_old_bundles_join_two_sessions(disks, true, true), &disks);
+}
+
+/// The move of buses 2 and 3 is undone by old bundles that come with a later change, and then made again by those from between.
+#[test]
+#[should_panic(expected = "adjacent buses hold different sessions")]
+fn known_issue_bundles_that_are_put_back_twice_join_two_sessions() {
+    let mut feeder = split_before(4);
+    assert!(feeder.commits(1));
+    let bundles = |feeder: &Feeder| [1, 2, 5].map(|bus| (bus, feeder.buses[bus].config.clone()));
+    let before = bundles(&feeder);
+    switch(&mut feeder, &[(1, &[0]), (2, &[5, 3]), (5, &[4, 2])]);
+    assert!(feeder.commits(2));
+    let (moved, disk) = (bundles(&feeder), feeder.buses[2].disk.clone());
+    feeder.buses[0].config.site.devices[0].s_max_mva *= 2.0;
+    switch(&mut feeder, &[(0, &[1])]);
+    for (bus, config) in before {
+        feeder.buses[bus].config = config;
+        feeder.restart(bus);
+    }
+    feeder.offer(3, 0..4);
+    feeder.run(70.0);
+    assert_eq!(feeder.reporters(EventKind::Apply, 3), [0, 1, 2, 3]);
+    feeder.buses[2].disk = disk;
+    for (bus, config) in moved {
+        feeder.buses[bus].config = config;
+        feeder.restart(bus);
+    }
+    feeder.run(70.0);
+    let held = [5, 2].map(|bus| feeder.buses[bus].following.map(|session| session.0));
+    assert_one_session(&held, &["sound", "old"]);
 }
 
 #[test]
 fn old_bundles_join_no_sessions_although_the_ends_of_the_line_have_lost_their_disks() {
     let kinds = ["sound", "old", "empty"];
     for disks in kinds.into_iter().flat_map(|one| kinds.map(|other| ["sound", one, other, "sound"])) {
-        assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false), &disks);
+        assert_one_session(&held_after_old_bundles_join_two_sessions(disks, false, true), &disks);
     }
 }
 
