@@ -4,9 +4,13 @@
 
 **Cause.** `change` counted on from the bundles that it found. So it did for the revisions of shards, by which standbys tell the newer bundle.
 
-**Fix.** A revision is the time of its change in milliseconds, or one more than the highest in the bundles if that is later. So it repeats only if the bundles are old and the clock has gone back too, and `change` then has nothing left to tell by.
+**Fix.** A revision is the time of its change in milliseconds, or one more than the highest in the bundles if that is later.
 A digest of the site would not do: a bus that is moved and moved back has the same site.
 
-**Cost.** A revision takes six bytes instead of one, once a tree or shard has been changed. There is one in each commit, and in a heartbeat for each changed shard that both hosts can run.
+**Cost.** A revision takes six bytes instead of one, once a tree or shard has been changed. There is one in each commit, up to four in a recovery reply, and one in a heartbeat for each changed shard that both hosts can run.
 
 **Tests.** `bundles_from_a_backup_use_no_revision_again` and `a_clock_that_has_gone_back_lowers_no_revision`.
+
+**What is left.** A revision is still too low if the bundles are old and the clock is before an earlier change's date, because it is behind now or was ahead then.
+`change` sees the same bundles and the same clock in a run where the backup is the newest, and no number is sure to be above one that it has never seen.
+The tests are `known_issue_bundles_from_a_backup_use_a_revision_again_after_a_wrong_clock` and `known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints`.

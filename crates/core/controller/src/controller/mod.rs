@@ -33,7 +33,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Config {
     /// Its bus.
     pub site: Site,
-    /// The last change of the network that altered its site, or 0. A fleet's changes are counted from 1.
+    /// The last change of the network that altered its site, or 0. Each change has a higher number than all before it.
     pub revision: u64,
     /// The solver, which must be the same throughout a tree.
     pub method: Method,

@@ -130,18 +130,29 @@ fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_b
     assert_eq!(released, [4], "only bus 4 has changed since the commit");
 }
 
-/// Bus 2 gets a smaller device.
-#[test]
-fn a_bus_that_is_changed_after_the_commit_releases_although_it_has_lost_its_disk() {
+/// Bus 2 gets a smaller device under this `revision`, and loses its disk. The commit has revision 3.
+fn assert_release_after_a_change(revision: u64) {
     let mut feeder = Feeder::after(1);
     switch(&mut feeder, &REWIRED);
     assert!(feeder.commits(2));
     feeder.buses[2].events.clear();
     feeder.buses[2].config.site.devices[0].s_max_mva /= 2.0;
-    rewire(&mut feeder, (2, &[1, 3]));
+    feeder.buses[2].config.revision = revision;
     feeder.restart_with_empty_disk(2);
     feeder.run(70.0);
-    assert_eq!(feeder.buses[2].following, None);
+    assert_eq!(feeder.buses[2].following, None, "it releases with revision {revision}");
+}
+
+#[test]
+fn a_bus_that_is_changed_after_the_commit_releases_although_it_has_lost_its_disk() {
+    assert_release_after_a_change(4);
+}
+
+/// That takes bundles from a backup, and a wrong clock.
+#[test]
+#[should_panic(expected = "it releases with revision 3")]
+fn known_issue_a_bus_that_is_changed_under_a_used_revision_keeps_its_setpoints() {
+    assert_release_after_a_change(3);
 }
 
 /// Bus 2 and those behind it are moved to the other tree, apply session 2 there, and are moved back with these `disks`.
