@@ -25,12 +25,18 @@ And the iterate of `sweep --strained` seed 5243 has no time to settle, and was c
 So under the softer policies, a session that is open after 15 s runs a second solver with every device fixed, and proves its power flow with a second certificate, on two more lanes.
 The centre makes no unproved commit whose bound is over 0.5% above that of the fallbacks. Strict sessions do none of this.
 
-**What that costs.** Such a session fails, so the tree keeps setpoints that were proved for an earlier forecast, and not the fallbacks. Committing the fallbacks would be better, but no bus has voted for them.
+**Only until the first commit.** At first every late session did this. But a session that fails leaves the devices at their last setpoints, and not at their fallbacks.
+A battery went on charging at 80 kW after the load had risen, and its line was 33% over its rating for as long as sessions came. The commit that was held back kept the rating, at 5% over the optimum.
+That is worse than the old bug, so a bus that knows of any commit no longer compares. Test: `cost::cheaper_fallbacks_do_not_keep_a_tree_at_old_setpoints_that_overload_it`.
+
+**What that costs.** Such a session fails, and its devices stay at their fallbacks.
 A commit is also held back if only the slack in its own bound makes it look dearer. 400 strained seeds from 5000 applied 1,017 sessions, and none failed the sweep.
 
 **What failed.** Proving the fallbacks about the iterate's own estimates, without a second solver, mended the battery but not seed 5243: they must then be within 0.02 pu of it, and pass no limit that it keeps.
 
-**Still open.** A deep tree has only that way, since a power flow takes two crossings and its proof half of one more. Nor does the centre wait for the comparison, or a late fault would fail sessions that these policies exist to commit.
+**Still open.** A tree that holds setpoints would have to commit the fallbacks themselves, and no bus has voted for them. That has not been built.
+`cost::known_issue_an_unproved_commit_that_replaces_another_can_cost_more_than_the_fallbacks` shows it.
+A deep tree has only the way that failed, since a power flow takes two crossings and its proof half of one more. Nor does the centre wait for the comparison, or a late fault would fail sessions that these policies exist to commit.
 `cost::known_issue_a_deep_tree_does_not_compare_fallbacks_that_are_far_from_its_iterate` shows a commit at 27% over.
 
 **Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money`,

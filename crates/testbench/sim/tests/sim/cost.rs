@@ -210,6 +210,32 @@ fn an_unproved_commit_does_not_cost_more_than_the_fallbacks() {
     assert_is_withheld(&case, Policy::BestEffort);
 }
 
+/// The battery charges at 80 kW. Then the load rises, so that this overloads the line by a third, and 14 kW would be best.
+fn a_load_comes_while_the_battery_charges() -> Case {
+    crate::obedience::case_of([
+        "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n1,0,1e-4,1e-4,0.105,0.9,1.1\n",
+        "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq\n0,1,battery,100,0,20,3000,0\n",
+        "session,energy_price,loss_price\n1,20,50\n2,20,50\n",
+        "session,bus,device,p_kw,q_kvar,p_min_kw,p_max_kw\n\
+         1,1,,20,0,,\n1,1,0,-80,,-100,100\n2,1,,60,0,,\n2,1,0,14,,-100,100\n",
+    ])
+}
+
+#[test]
+fn cheaper_fallbacks_do_not_keep_a_tree_at_old_setpoints_that_overload_it() {
+    for policy in [Policy::SafeButUnproved, Policy::BestEffort] {
+        let (_, summary) =
+            crate::unchecked(&a_load_comes_while_the_battery_charges(), &with_steps_of_10_kw(policy));
+        assert_eq!(crate::verdicts(&summary.sessions), [Verdict::Applied; 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "over that of the fallbacks")]
+fn known_issue_an_unproved_commit_that_replaces_another_can_cost_more_than_the_fallbacks() {
+    passed(&a_load_comes_while_the_battery_charges(), &with_steps_of_10_kw(Policy::BestEffort));
+}
+
 fn assert_is_withheld(case: &Case, policy: Policy) {
     let only = passed(case, &with_steps_of_10_kw(policy)).summary.sessions.remove(0);
     assert!(only.reason.as_ref().is_some_and(|why| why.contains("fallbacks would cost less")), "{only:?}");

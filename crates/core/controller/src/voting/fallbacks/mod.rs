@@ -4,6 +4,9 @@
 //! a second certificate. Its summaries travel to the centre beside the votes, afresh in each *round*. They can only hold a
 //! commit back, so they are not saved, and nothing waits for them.
 //!
+//! That is done only until the tree's first commit. After it, a failed session leaves the devices at their last setpoints and
+//! not at their fallbacks, and those may break the limits that the unproved ones are proved to keep.
+//!
 //! A deep tree has no time for that power flow. Its iterate stands in, which serves only if the fallbacks are near it.
 
 mod flow;
@@ -91,7 +94,8 @@ impl Fallbacks {
         links: &mut [Link],
         now: Instant,
     ) -> Option<Instant> {
-        if basis.policy == Policy::Strict || agreement.is_session_over() || agreement.has_ring() {
+        let is_wanted = basis.policy > Policy::Strict && agreement.committed() == SessionId(0);
+        if !is_wanted || agreement.is_session_over() || agreement.has_ring() {
             return None;
         }
         let (session, first_at) = (agreement.session(), agreement.time_at_age(LATE)?);
@@ -126,7 +130,8 @@ impl Fallbacks {
     /// At the centre: whether the policy would allow the fallbacks, and their cost is proved to be lower than that of some
     /// `safe` setpoints is.
     pub fn beat(&self, safe: Certificate, basis: Basis) -> bool {
-        let proved = self.prove(basis, basis.iteration.session(), None, |vote| vote.bound_cost());
+        let session = self.told.map(|(session, _)| session).filter(|told| *told == basis.iteration.session());
+        let proved = session.and_then(|session| self.prove(basis, session, None, |vote| vote.bound_cost()));
         proved.is_some_and(|Certificate { cost, .. }| safe.cost - cost > DEARER_SHARE * cost.abs())
     }
 
