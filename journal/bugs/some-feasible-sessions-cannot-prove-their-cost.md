@@ -28,6 +28,9 @@ Of nine feeders at the price that makes their optimum zero, three had committed.
 SimBench's MV-semiurb with added devices failed at six energy prices that put its optimum between -74 and 15. It now commits at five, by 33 s, and not at -6.
 Such a session takes over 25 s. Test: `cost::a_margin_comes_closer_to_its_edge_where_the_optimum_is_near_zero`.
 
+An independent power flow judged 48 such sessions on 16 new feeders, two thirds of them with restarts or takeovers. 32 committed, where 13 had, and no proved commit was over 1%.
+But two that had committed within the floor, at 15% and 17% over, now failed after their faults. A restarted bus narrows 25 s after its own start. Going by the session's age instead gave 34 commits, which is within the noise, so we left it.
+
 Where generation cancels the whole load there is no floor, and 1% of the test's optimum of 0.000004 is beyond any iteration. A floor on the loads without the generation would commit that, but would weaken promise 5.
 We keep the fixes that brought this, since without them such commits were far over the optimum and passed as proved.
 
@@ -35,4 +38,4 @@ We keep the fixes that brought this, since without them such commits were far ov
 `obedience::known_issue_a_curtailed_three_phase_inverter_with_a_fixed_power_factor_can_leave_the_cost_unproved` and `cost::known_issue_an_optimum_near_zero_leaves_no_room_for_a_margin`.
 
 **Two strained feeders.** Of 150 seeds of `sweep --strained --unbalanced` from 6000, the iterate of 6099 does not settle under best effort, and the central solver finds no optimum for a session of 6053.
-Both need their faults, and did so before the changes above. We have not traced either, or tried a fix. Their tests are the two in `seeds` that begin with `known_issue` and end with `a_strained_unbalanced_feeder`.
+Both did so before the changes above. Without any fault, every second session of 6099 fails, though each commits from a cold start. 6053 needs only one device to be left out, and trying each of the central solver's starts did not mend it. We have not traced either. Their tests are the two in `seeds` that begin with `known_issue` and end with `a_strained_unbalanced_feeder`.

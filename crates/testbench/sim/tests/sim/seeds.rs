@@ -80,13 +80,20 @@ fn strained_and_unbalanced(seed: u64) -> (Case, Options) {
 #[test]
 #[should_panic(expected = "the central solver finds no setpoints")]
 fn known_issue_the_central_solver_misses_the_optimum_of_a_strained_unbalanced_feeder() {
-    clean_sweep(6053..6054, strained_and_unbalanced);
+    let (case, options) = strained_and_unbalanced(6053);
+    let case = case.under(options.policy);
+    let optimum = feederwide_central::optimum(&crate::problem_of(&case, 3).without([7]).problem());
+    assert!(optimum.unwrap().is_some(), "the central solver finds no setpoints");
 }
 
 #[test]
 #[should_panic(expected = "has not converged")]
 fn known_issue_best_effort_does_not_settle_on_a_strained_unbalanced_feeder() {
-    clean_sweep(6099..6100, strained_and_unbalanced);
+    let (case, options) = strained_and_unbalanced(6099);
+    let (network, conditions) = case.into_parts();
+    let case = Case::new(network, conditions[..2].to_vec());
+    let (_, summary) = crate::unchecked(&case, &Options { faults: Faults::None, ..options });
+    assert_eq!(summary.sessions[1].reason, None);
 }
 
 #[test]
