@@ -211,6 +211,9 @@ fn known_issue_a_frozen_indicator_stays_wrong_at_the_end_of_the_range() {
 #[test]
 #[should_panic(expected = "nothing shows")]
 fn known_issue_a_restart_repeats_a_step_that_shows_later_than_the_write_delay() {
-    let outcome = run(REGULATOR, Defect::LateIndicator(15), Upset::Restart(11), 300);
-    assert_eq!(outcome.wrong_unseen, 0, "it has gone too far, and nothing shows that");
+    let is_unseen = |&second: &u32| {
+        run(REGULATOR, Defect::LateIndicator(15), Upset::Restart(second), 300).wrong_unseen > 0
+    };
+    let seconds = Vec::from_iter((11..40).filter(is_unseen));
+    assert!(seconds.is_empty(), "after restarts at {seconds:?} it is a step off, and nothing shows that");
 }
