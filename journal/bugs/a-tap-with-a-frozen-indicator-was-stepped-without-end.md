@@ -31,7 +31,7 @@ A return that gets no answer is repeated, and a repeated order no longer ends it
 A control that has come to move only one way gives the same registers as a frozen indicator until the step back, and needs none. It ends a tap further off, which voids one more commit. Later ones are proved where it stands.
 That is the lesser harm, since the frozen one made every later commit wrong. A meter cannot settle it: few buses have one, and the inverters move the voltage at the same moment.
 At the end of the range the same two runs need different actions, and there the operator's limit counts for more, so a frozen indicator stays wrong.
-A new supervisor cannot tell a step that is still to show after `write_delay_s` from one that was never sent, and repeats it. With an indicator that lags by 15 s, 1 of 170 times of restart led to a wrong commit that was shown as sound, with or without the step back.
+A new supervisor cannot tell a step that is still to show after `write_delay_s` from one that was never sent, and repeats it. If the step shows just then, the order for the doubted position undoes it. With an indicator that lags by 15 s, 1 of 170 times of restart led to a wrong commit that was shown as sound, with or without the step back.
 With a lag of 450 s, which keeps a step back under way for longer, 1 did if the stepper was read before the order was repeated, and 23 if not. Without the step back none did.
 A bus that loses its disk, or is changed, cannot tell a jammed stepper from one that was never stepped, so it voids one more commit.
 

@@ -210,7 +210,7 @@ fn known_issue_a_frozen_indicator_stays_wrong_at_the_end_of_the_range() {
 
 #[test]
 #[should_panic(expected = "nothing shows")]
-fn known_issue_a_restart_repeats_a_step_that_shows_later_than_the_write_delay() {
+fn known_issue_a_restart_undoes_a_step_that_shows_later_than_the_write_delay() {
     let is_unseen = |&second: &u32| {
         run(REGULATOR, Defect::LateIndicator(15), Upset::Restart(second), 300).wrong_unseen > 0
     };
