@@ -57,6 +57,7 @@ In another, session 8 was committed on the new network before that restart, and 
 The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is_restored_to_before_the_change`.
 A later commit on another disk stops the release if the tree still has the buses that made it, or if no bus on the way from a voter has been changed since (`a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_bus`).
 Otherwise that commit may be of a tree which this bus was never in.
+That first looked only at the newest commit in the replies, which a moved bus can bring from another tree, as in `gale 551217 fcud`. The rival now counts too (`a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one`).
 
 **A release that its hearer has forgotten.** A bus applies session 2 and loses its disk, and a neighbour that has yet to apply comes back with a disk from before it heard that release. In another run the bus never learnt of the commit, and still has session 1.
 Disks and messages are the same. The neighbour must have a release in the second run, and promise 3 forbids it in the first. Saving each release that is heard would spare only neighbours whose disks are current, at one more sync in each changeover, and was not built.

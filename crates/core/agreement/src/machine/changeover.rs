@@ -53,11 +53,16 @@ impl<P: Payload> Agreement<P> {
     /// Setpoints that were proved for another site must go, whatever was released before.
     fn may_be_rewired(&self) -> bool {
         let committed = self.outcomes.committed();
-        let NamedCommit { session, tree, revision, is_own } = self.foretold;
-        // A bundle that is no newer than the disk may be an old one, whose lines prove nothing.
-        let has_voted =
-            tree.has_buses_of(self.view) || (is_own && self.commit_record.is_before(self.revision));
-        if session > committed && has_voted && self.revision <= revision {
+        let has_voted_in = |NamedCommit { session, tree, revision, is_own }| {
+            // A bundle that is no newer than the disk may be an old one, whose lines prove nothing.
+            let has_voted =
+                tree.has_buses_of(self.view) || (is_own && self.commit_record.is_before(self.revision));
+            session > committed && has_voted && self.revision <= revision
+        };
+        // A moved bus may have brought word of a newer commit. That hides its own tree's, which is then the rival.
+        let is_newest_foreign = !self.foretold.is_own && self.foretold.revision < self.highest_revision(None);
+        if has_voted_in(self.foretold) || (is_newest_foreign && self.rival.is_own && has_voted_in(self.rival))
+        {
             // It has voted since, with the site that it has now.
             return false;
         }

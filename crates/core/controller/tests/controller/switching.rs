@@ -130,6 +130,26 @@ fn a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_b
     assert_eq!(released, [4], "only bus 4 has changed since the commit");
 }
 
+/// Bus 4 is changed for session 2. Then only the other tree commits session 3, and its bus 2 is moved to this one.
+#[test]
+fn a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one() {
+    let mut feeder = two_trees();
+    let disk = feeder.buses[4].disk.clone();
+    feeder.buses[4].config.site.devices[0].s_max_mva *= 2.0;
+    switch(&mut feeder, &[(4, &[3, 5])]);
+    assert!(feeder.commits(2));
+    feeder.offer(3, 0..3);
+    feeder.run(70.0);
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.run(2.0);
+    feeder.buses[4].disk = disk;
+    feeder.restart(4);
+    feeder.run(70.0);
+    let following = feeder.buses.iter().map(|bus| bus.following.map(|session| session.0));
+    assert_eq!(Vec::from_iter(following), [Some(3), None, None, Some(2), Some(2), None]);
+    assert!(feeder.commits(4));
+}
+
 /// Bus 2 gets a smaller device under this `revision`, and loses its disk. The commit has revision 3.
 fn assert_release_after_a_change(revision: u64) {
     let mut feeder = Feeder::after(1);
