@@ -12,6 +12,7 @@ A repeat is judged as of the first arrival, so asking again makes no forecast fr
 `publish` says of a host that cannot compare its clock for 40 s that it did not answer.
 
 While most of a tree's clocks stay over 10 s behind, as after pauses of its machines, every right forecast is refused. That costs those sessions and nothing else, as `restarts::clocks_that_are_mostly_behind_...` shows in the simulator.
+To every bus it looks just like a forecast from the future and a minority of clocks that are ahead. `verify` used to call that "no bus received the forecast". The simulator now counts it as withheld, if most of that tree's clocks were behind by the lead that was refused.
 
 **Tests.** `a_forecast_that_slow_clocks_refused_is_not_taken_once_they_are_set` in the simulator's `hosts`, and `a_forecast_from_the_future_is_refused_even_just_after_a_boot_...` in the controller.
 With real processes, `a_forecast_that_is_refused_as_being_from_the_future_is_not_retained`.

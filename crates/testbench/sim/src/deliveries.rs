@@ -8,7 +8,7 @@ use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
 use feederwide_record::Hit;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ pub(crate) struct Deliveries {
     period: Duration,
     scheduled_faults: Vec<Vec<ScheduledFault>>,
     buses: Vec<Uptime>,
+    trees: Vec<Range<usize>>,
+    machine_of: Vec<usize>,
     /// When each session was last reported as in doubt.
     doubted: BTreeMap<Session, Instant>,
 }
@@ -33,13 +35,23 @@ struct Uptime {
 /// Hosts go on believing a clock that has been put right for a round trip in their group, and one in their tree.
 const SETTLING: Duration = Duration::from_secs(10);
 
+/// A bus's idea of another host's clock can be wrong by this much.
+const MISJUDGED_S: f64 = 3.0;
+
 const FOR_EVER: Instant = Instant::from_micros(u64::MAX);
 
 impl Deliveries {
-    /// Takes the scheduled faults at each bus.
-    pub fn new(period: Duration, scheduled_faults: Vec<Vec<ScheduledFault>>) -> Self {
+    /// Takes the scheduled faults at each bus, the buses of each tree, and each bus's machine.
+    pub fn new(
+        period: Duration,
+        scheduled_faults: Vec<Vec<ScheduledFault>>,
+        trees: Vec<Range<usize>>,
+        machine_of: Vec<usize>,
+    ) -> Self {
         Self {
             period,
+            trees,
+            machine_of,
             buses: vec![Uptime::default(); scheduled_faults.len()],
             scheduled_faults,
             doubted: BTreeMap::new(),
@@ -52,7 +64,7 @@ impl Deliveries {
             self.scheduled_faults[entry.bus].push(ScheduledFault { on: Trigger::Start, after, ..**fault });
         }
         if let HostEvent::Refused(session, why) = &entry.what
-            && self.explains(entry.bus, entry.at, why)
+            && (self.explains(entry.bus, entry.at, why) || self.is_outvoted(entry.bus, entry.at, why))
         {
             self.buses[entry.bus].refused.push(*session);
         }
@@ -99,6 +111,20 @@ impl Deliveries {
             }
             _ => false,
         }
+    }
+
+    /// Whether most clocks of the bus's tree were behind by the lead that it found. To every bus that looks just like a
+    /// forecast from the future and a minority of clocks that are ahead, so it has to refuse.
+    fn is_outvoted(&self, bus: usize, at: Instant, why: &ForecastError) -> bool {
+        let ForecastError::FromTheFuture(lead) = why else { return false };
+        let is_behind = |fault: &ScheduledFault| {
+            matches!(fault.effect, Effect::WallClock { ahead_s } if -ahead_s >= lead.as_secs_f64() - MISJUDGED_S)
+                && self.overlaps(fault, at..at + Duration::from_micros(1))
+        };
+        let tree = self.trees.iter().find(|buses| buses.contains(&bus)).cloned().unwrap_or_default();
+        let all = BTreeSet::from_iter(&self.machine_of[tree.clone()]);
+        let behind = tree.filter(|&bus| self.scheduled_faults[bus].iter().any(is_behind));
+        2 * BTreeSet::from_iter(behind.map(|bus| self.machine_of[bus])).len() > all.len()
     }
 
     /// The most by which a wall clock was wrong during the session that was `issued` then.
@@ -193,4 +219,33 @@ impl Deliveries {
 
 fn is_of_a_clock(scheduled: &ScheduledFault) -> bool {
     matches!(scheduled.effect, Effect::ClockStep { .. } | Effect::WallClock { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of the five machines of the first tree, the first three have two buses each. The second tree has two more.
+    #[test]
+    fn only_most_clocks_of_its_own_tree_explain_a_refusal_and_only_as_far_as_they_are_behind() {
+        let is_explained = |(behind, lead_s, at_s): (Range<usize>, u64, u64)| {
+            let fault = ScheduledFault {
+                bus: 0,
+                device: None,
+                is_aimed_at_machine: true,
+                session: Session(1),
+                on: Trigger::Start,
+                after: Duration::ZERO,
+                lasts: Some(Duration::from_secs(100)),
+                effect: Effect::WallClock { ahead_s: -30.0 },
+            };
+            let faults = (0..10).map(|bus| Vec::from_iter(behind.contains(&bus).then_some(fault))).collect();
+            let machines = vec![0, 0, 1, 1, 2, 2, 3, 4, 5, 6];
+            let deliveries = Deliveries::new(DEADLINE, faults, vec![0..8, 8..10], machines);
+            let why = ForecastError::FromTheFuture(Duration::from_secs(lead_s));
+            deliveries.is_outvoted(7, Instant::default() + Duration::from_secs(at_s), &why)
+        };
+        let cases = [(0..6, 30, 50), (0..4, 30, 50), (6..10, 30, 50), (0..6, 40, 50), (0..6, 30, 200)];
+        assert_eq!(cases.map(is_explained), [true, false, false, false, false]);
+    }
 }

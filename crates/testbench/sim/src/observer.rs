@@ -45,7 +45,12 @@ impl<'a, S: Sink> Observer<'a, S> {
             tally: OutcomeCounter::new(case, options),
             watch: Watch::new(case),
             takeovers: TakeoverLog::new(options.groups(case)?.len()),
-            deliveries: Deliveries::new(options.period, options.scheduled_faults(case)?),
+            deliveries: Deliveries::new(
+                options.period,
+                options.scheduled_faults(case)?,
+                case.network().trees().iter().map(|tree| tree.buses.clone()).collect(),
+                options.machine_of(case)?,
+            ),
             holders: vec![Holders::default(); case.sites().len()],
             stopped_clocks: Vec::new(),
             has_standbys: options.failover,

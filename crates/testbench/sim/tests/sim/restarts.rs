@@ -236,8 +236,7 @@ fn clocks_that_are_mostly_behind_cost_only_the_sessions_until_they_are_set() {
     for failover in [false, true] {
         let options = Options { failover, ..crate::on_machines(5, &faults) };
         let trial = feederwide_sim::trial(&crate::sunny(12, 4, 5), &options).unwrap();
-        let is_refusal = |finding| format!("{finding:?}").contains("no bus received the forecast");
-        assert!(trial.findings.iter().all(is_refusal), "{:?}", trial.findings);
+        assert!(trial.findings.is_empty(), "{:?}", trial.findings);
         let applied = trial.summary.sessions.iter().map(|session| session.decided_s.is_some());
         assert_eq!(Vec::from_iter(applied), [true, true, false, false, true]);
     }
