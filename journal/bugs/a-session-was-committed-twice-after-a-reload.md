@@ -21,7 +21,13 @@ It still rests on the clocks: a host whose time goes back to before the issue as
 Test: `restarts::a_tree_that_loses_every_disk_commits_a_session_once_...`. The controller's `wall_clocks::known_issue_a_tree_that_loses_every_disk_as_its_clocks_go_back...` shows what is left.
 
 That argument did not cover clocks that are behind at the start, and are put right before the forecast is repeated. The boots kept their early stamps, and the session was committed again.
-Now a bus moves all stamps forward by as much as both its own clock and the tree's time have gone forward since. A monotonic clock that has stood still looks the same, so such a bus counts as having booted that much later.
-That gave doubt without a vote and a missing report in sweep seeds 83032683 and 83033676. So only a bus without its disk moves them, and only if it has found no survivor or its tree has been changed.
-Old disks are therefore still open: `known_issue_old_disks_and_clocks_that_are_put_right_...`. A fix must tell a stopped monotonic clock from wall clocks that are set, which the links could.
-Test: `wall_clocks::a_tree_that_loses_every_disk_commits_no_session_again_...`.
+Now a bus moves all stamps forward by as much as the tree's time has gone forward since, if it has found no survivor, or has lost its disk in a tree that has been changed.
+With fewer than three clocks, its own must have gone forward too. At first that was demanded always, and one clock that stayed behind then let the session be committed again.
+
+A monotonic clock that has stood still looks the same, which gave doubt without a vote and a missing report in sweep seeds 83032683 and 83033676. But it shows on the links, and a wall clock that is set does not.
+So a bus with its disk, old or not, leaves out what it has gained while a link showed a jump. A pause that no link shows, as of a tree's only host, still counts as a later boot. Until a session has been dated, that can cost one, which is reported as `in_doubt`.
+
+Tests: the three in `wall_clocks` with `put_right` in their names, and `pause-after-a-restart` in the simulator's `kept`.
+
+**Left.** If one of only two clocks stays behind, each bus sees just what it would in a new fleet of which one clock has gone ahead: `known_issue_one_of_two_clocks_that_stays_behind_...`.
+A bus with an old disk also misses the move if a link shows a jump just as the clocks are set. It could tell that apart only by measuring the jump.

@@ -37,22 +37,50 @@ pub(crate) struct Calendar {
     agreed: Option<Start>,
     pub has_majority: bool,
     pub booted: Option<UnixTime>,
-    /// How far both the host's clock and the tree's time have gone forward since the boot was stamped.
+    /// How far the tree's time has gone forward since the boot was stamped.
     set_forward_us: i64,
+    /// The same when the clocks were last compared.
+    compared_us: i64,
+    /// How much further it has seemed to go, because the monotonic clock has stood still.
+    stood_still_us: i64,
+    /// Whether a link has shown a jump since the clocks were last compared.
+    pub has_link_jumped: bool,
 }
 
 impl Calendar {
     pub fn new(Clocks { own, agreed, has_majority, booted }: Clocks, booted_at: Start, now: Instant) -> Self {
         let zero = |reading: UnixTime| Start::at(now).plus_micros(reading.as_micros().saturating_neg());
-        let boot_by_now = own.min(agreed.unwrap_or(own)) - booted_at.age(now);
+        // Without a majority, the tree's time may be that of one clock which is ahead.
+        let time = agreed.map_or(own, |agreed| if has_majority { agreed } else { agreed.min(own) });
+        let boot_by_now = time - booted_at.age(now);
         let set_forward = booted.map(|stamp| boot_by_now - stamp).filter(|&span| span > CLOCK_ERROR);
         let set_forward_us = set_forward.map_or(0, |span| span.as_micros().try_into().unwrap_or(i64::MAX));
-        Self { own: zero(own), agreed: agreed.map(zero), has_majority, booted, set_forward_us }
+        Self {
+            own: zero(own),
+            agreed: agreed.map(zero),
+            has_majority,
+            booted,
+            set_forward_us,
+            compared_us: 0,
+            stood_still_us: 0,
+            has_link_jumped: false,
+        }
     }
 
-    /// The same, with the stamps left where they were `before`.
-    pub fn with_stamps_of(self, before: Self) -> Self {
-        Self { set_forward_us: before.set_forward_us, ..self }
+    /// The same, with the stamps left where they were `before`, unless they `may_move` and no pause explains the change.
+    pub fn after(mut self, before: Self, may_move: bool) -> Self {
+        self.stood_still_us = before.stood_still_us;
+        if before.has_link_jumped && self.is_agreed() {
+            self.stood_still_us = self.set_forward_us.saturating_sub(before.compared_us).max(0);
+        }
+        self.set_forward_us = match (before.has_link_jumped, may_move) {
+            (true, _) => before.compared_us,
+            (false, true) => self.set_forward_us.saturating_sub(self.stood_still_us).max(0),
+            (false, false) => before.set_forward_us,
+        };
+        self.compared_us = if self.is_agreed() { self.set_forward_us } else { before.compared_us };
+        self.has_link_jumped = before.has_link_jumped && !self.is_agreed();
+        self
     }
 
     /// The latest that a boot with this `stamp` can have been.

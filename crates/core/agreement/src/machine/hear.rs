@@ -41,13 +41,12 @@ impl<P: Payload> Agreement<P> {
 
     /// Gives the time of day: before the first poll, and whenever it has changed other than by passing.
     pub fn set_clocks(&mut self, now: Instant, clocks: Clocks) {
-        let before = std::mem::replace(&mut self.calendar, Calendar::new(clocks, self.booted_at, now));
-        // More likely the monotonic clock has stood still. So only a bus without its disk moves the stamps, if it has no
-        // survivor or may have been moved.
+        // More likely the monotonic clock has stood still. So the stamps move only while the bus has nothing else to go by:
+        // it has no survivor, or has lost its disk and may have been moved.
         let has_survivor = self.watermark.is_some_and(|watermark| watermark.covers(SessionId::MAX));
-        if !self.was_blank || (has_survivor && self.highest_revision(None) == 0) {
-            self.calendar = self.calendar.with_stamps_of(before);
-        }
+        let may_move = !has_survivor || (self.was_blank && self.highest_revision(None) > 0);
+        let before = self.calendar;
+        self.calendar = Calendar::new(clocks, self.booted_at, now).after(before, may_move);
         self.dirty |= before != self.calendar;
         if before.booted.is_none() {
             self.heard_undated = self.session;
@@ -56,6 +55,12 @@ impl<P: Payload> Agreement<P> {
         if !before.is_agreed() && self.calendar.is_agreed() && self.is_centre() {
             self.votes.note(Change::Tallest);
         }
+    }
+
+    /// A link has shown that a monotonic clock has jumped or stood still, and the clocks are being compared again.
+    /// Setting a wall clock has no such effect. A bus without its disk takes no chances, and moves the stamps all the same.
+    pub fn on_link_jump(&mut self) {
+        self.calendar.has_link_jumped = !self.was_blank;
     }
 
     /// The monotonic clock has jumped forward by this `leap`, which has made no session older. Otherwise the bus would

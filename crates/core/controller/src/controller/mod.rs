@@ -174,6 +174,7 @@ impl Controller {
         let received = link.receive(datagram, body, now);
         if link.take_clock_jump() {
             self.tree_wide.compare_clocks_again(now);
+            self.voting.agreement.on_link_jump();
         }
         let is_readable = match received {
             None => {

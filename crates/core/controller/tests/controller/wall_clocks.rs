@@ -108,22 +108,52 @@ fn a_tree_that_loses_every_disk_commits_no_session_again_once_its_clocks_are_put
     }
 }
 
-#[test]
-#[should_panic(expected = "committed again")]
-fn known_issue_old_disks_and_clocks_that_are_put_right_after_the_start_commit_a_session_again() {
-    let mut feeder = Feeder::after(1);
+/// Every bus starts with a clock that is `behind_s`, and with a disk from before session 2, or none.
+/// The clocks of the buses that are `put_right` are then set, and session 2 is repeated.
+fn assert_no_second_commit(
+    mut feeder: Feeder,
+    has_backup: bool,
+    behind_s: f64,
+    put_right: std::ops::Range<usize>,
+) {
     let backups = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
     assert!(feeder.commits(2));
     for (bus, disk) in backups.into_iter().enumerate() {
-        (feeder.buses[bus].clock.1, feeder.buses[bus].disk) = (-8.0, disk);
+        feeder.buses[bus].clock.1 = -behind_s;
+        feeder.buses[bus].disk = if has_backup { disk } else { Default::default() };
         feeder.buses[bus].events.clear();
         feeder.restart(bus);
     }
     feeder.run(5.0);
-    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+    feeder.buses[put_right.clone()].iter_mut().for_each(|bus| bus.clock.1 = 0.0);
     feeder.run(1.0);
     feeder.run_session(2, 70.0);
-    assert_eq!(feeder.reporters(EventKind::Decide, 2), [], "committed again");
+    for kind in [EventKind::Converged, EventKind::Failed] {
+        assert_eq!(feeder.reporters(kind, 2), [], "{kind:?}: {has_backup}, {behind_s} s, {put_right:?}");
+    }
+    assert!(feeder.commits(3));
+}
+
+#[test]
+fn old_disks_and_clocks_that_are_put_right_after_the_start_commit_no_session_again() {
+    [8.0, 3e7]
+        .into_iter()
+        .for_each(|behind_s| assert_no_second_commit(Feeder::after(1), true, behind_s, 0..BUSES));
+}
+
+#[test]
+fn one_clock_that_stays_behind_when_the_rest_are_put_right_gets_no_session_committed_again() {
+    for (has_backup, behind_s) in [(false, 8.0), (false, 3e7), (true, 8.0), (true, 3e7)] {
+        assert_no_second_commit(Feeder::after(1), has_backup, behind_s, 1..BUSES);
+    }
+}
+
+#[test]
+#[should_panic(expected = "Converged: false")]
+fn known_issue_one_of_two_clocks_that_stays_behind_gets_a_session_committed_again() {
+    let mut feeder = Feeder::after(1);
+    (0..BUSES).for_each(|bus| feeder.buses[bus].clock.0 = (bus / 3).to_string());
+    assert_no_second_commit(feeder, false, 8.0, 3..BUSES);
 }
 
 #[test]
