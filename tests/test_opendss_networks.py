@@ -368,6 +368,15 @@ def test_a_factor_below_a_loads_ratio_is_taken_only_from_those_who_have_the_case
     node.setpoint_of(2)
 
 
+def assert_bus_2_does_without_its_provisional_forecast(node, real):
+    """Starts the `real` session at the source alone."""
+    assert "error" not in node.ask("forecasts", real | {"buses": [0], "rows": []})
+    node.wait_for("buses/1", lambda bus: bus["is_provisional"])
+    time.sleep(1)  # Both buses have waited equally long.
+    bus = json.loads(node.ask("buses/2"))
+    assert (bus["session"], bus["is_provisional"]) == (1, False)
+
+
 def test_no_provisional_forecast_stands_in_for_one_that_was_refused_for_its_heavy_loads(circuit, node_of):
     node = node_of(town_with_a_large_farm(circuit)[1])
     unpriced = {name: value for name, value in node.forecast.items() if "price" not in name}
@@ -376,16 +385,16 @@ def test_no_provisional_forecast_stands_in_for_one_that_was_refused_for_its_heav
     heavy = [row | {"q_kvar": 2 * row["q_kvar"]} for row in real["rows"] if row["bus"] == 2 and "q_kvar" in row]
     devices = [row for row in real["rows"] if "device" in row]
     assert "jump_factor is missing" in node.ask("forecasts", real | {"buses": [2], "rows": heavy + devices})
-    assert json.loads(node.ask("buses/2"))["provisional_forecast"] == 0
-    assert json.loads(node.ask("buses/1"))["provisional_forecast"] == 1
+    assert_bus_2_does_without_its_provisional_forecast(node, real)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a post with a bad row reaches no controller")
 def test_known_issue_no_provisional_forecast_stands_in_for_one_with_a_bad_row(circuit, node_of):
     node = node_of(town_with_a_large_farm(circuit)[1])
     node.ask("provisional-forecasts", {name: value for name, value in node.forecast.items() if "price" not in name} | {"issued_unix_s": time.time()})
-    node.post(node.forecast | {"rows": [row for row in node.forecast["rows"] if "device" not in row]})
-    assert json.loads(node.ask("buses/2"))["provisional_forecast"] == 0
+    real = node.forecast | {"issued_unix_s": time.time()}
+    node.ask("forecasts", real | {"buses": [2], "rows": [row for row in real["rows"] if row["bus"] == 2 and "device" not in row]})
+    assert_bus_2_does_without_its_provisional_forecast(node, real)
 
 
 def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_of, tmp_path):

@@ -135,7 +135,7 @@ impl ForecastRecord {
     }
 
     /// Whether it may stand in for the real forecast of `session`, which was `issued` at this time.
-    pub(crate) fn stands_in_for(&self, session: Session, issued: UnixTime) -> bool {
+    fn stands_in_for(&self, session: Session, issued: UnixTime) -> bool {
         let apart = (issued - self.issued).max(self.issued - issued);
         self.kind == ForecastKind::Provisional
             && self.forecast.session == session
@@ -154,6 +154,8 @@ pub struct Forecasts {
     unrecorded: Vec<SessionId>,
     /// The session of the last real one that lacked a device of the one before.
     shrunk_in: SessionId,
+    /// The session of the last real one that was refused, and that a provisional one could stand in for.
+    refused: SessionId,
 }
 
 impl Forecasts {
@@ -203,14 +205,25 @@ impl Forecasts {
         self.unrecorded.retain(|&session| stays(session));
     }
 
-    /// Drops the provisional one that would stand in for a real one which is `refused`. Its rows are known to be outdated.
-    /// Returns whether there was one.
-    pub fn withdraw_for(&mut self, refused: &ForecastRecord) -> bool {
-        let before = self.records.len();
-        if refused.kind == ForecastKind::Real {
-            self.records.retain(|kept| !kept.stands_in_for(refused.forecast.session, refused.issued));
+    /// Notes that a real one was `refused`. If its very session is then run, the provisional rows are known to be outdated.
+    /// They still stand in at any other time of issue, since this one may be a mistake. Returns whether that is news.
+    pub fn note_refused(&mut self, refused: &ForecastRecord) -> bool {
+        let is_news =
+            refused.kind == ForecastKind::Real && self.stand_in(refused.session(), refused.issued).is_some();
+        if is_news {
+            self.refused = refused.session();
         }
-        self.records.len() < before
+        is_news
+    }
+
+    /// The provisional one that may be used in `session`, which was `issued` at this time.
+    pub(crate) fn stand_in(&self, session: SessionId, issued: UnixTime) -> Option<&ForecastRecord> {
+        self.iter().find(|kept| session != self.refused && kept.stands_in_for(session.number(), issued))
+    }
+
+    /// Takes over what the `held` ones say of a refusal.
+    pub(crate) fn recall_refusal(&mut self, held: &Self) {
+        self.refused = held.refused;
     }
 
     fn newest_real(&self) -> Option<&ForecastRecord> {

@@ -182,7 +182,7 @@ impl<T: Tap> Host<T> {
                 now,
             )
         };
-        if taken.is_err() && bus.held.withdraw_for(&record) {
+        if taken.is_err() && bus.held.note_refused(&record) {
             bus.write_held(&mut self.disk, now.instant, out);
         }
         taken?;
@@ -207,7 +207,7 @@ impl<T: Tap> Host<T> {
     ) {
         let Some(place) = self.place_of(bus) else { return };
         self.tell_controller(place, |controller| controller.on_refused_forecast(record));
-        if self.buses[place].held.withdraw_for(record) {
+        if self.buses[place].held.note_refused(record) {
             self.buses[place].write_held(&mut self.disk, now, out);
         }
     }

@@ -13,7 +13,7 @@ use crate::forecasts::HORIZON;
 use crate::pace::Urgency;
 use crate::tree_wide::SessionHeader;
 use crate::voting::Objection;
-use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord};
+use crate::{ClockId, ForecastError, ForecastKind, ForecastRecord, Forecasts};
 use feederwide_agreement::{Arrival, Clocks, Intake};
 use feederwide_certificate::LATE;
 use feederwide_model::{Epoch, Forecast, Instant, Port, Session, SessionId, UnixTime};
@@ -58,9 +58,14 @@ impl Controller {
         taken.inspect_err(|_| self.on_refused_forecast(&record))
     }
 
-    /// Drops the provisional forecast that would stand in for a real one which has been refused.
+    /// Keeps the provisional forecast from standing in for a real one which has been refused.
     pub fn on_refused_forecast(&mut self, record: &ForecastRecord) {
-        self.forecasts.withdraw_for(record);
+        self.forecasts.note_refused(record);
+    }
+
+    /// Just after the boot: learns from the forecasts that its host has `held` which one was refused.
+    pub fn recall_refusal(&mut self, held: &Forecasts) {
+        self.forecasts.recall_refusal(held);
     }
 
     fn check_order(&self, record: &ForecastRecord, now: Instant) -> Result<(), ForecastError> {

@@ -4,7 +4,7 @@
 //! may have sent a *provisional* forecast for this very session, one period early. After [`WAIT`] the bus solves on that,
 //! with the prices, the jump factor and the tree that its neighbours announce. Its votes say so, and the proof is then for that forecast.
 //!
-//! A bus that has refused the real forecast knows better, and drops the provisional one.
+//! A bus that has refused the real forecast of that very session knows better, and does not use the provisional one.
 //!
 //! If the real forecast still comes, it replaces the provisional one at once. A vote that is on its way to the centre
 //! stays valid, so it is the committed vote that tells which of the two the setpoints rest on.
@@ -61,8 +61,7 @@ impl Controller {
         self.tree_wide.named_in(session)?;
         let header = self.tree_wide.newest_header(session).filter(|header| header.session == session)?;
         self.site.check_jump_factor(header.jump_factor).ok()?;
-        let record =
-            self.forecasts.iter().find(|record| record.stands_in_for(session.number(), header.issued))?;
+        let record = self.forecasts.stand_in(session, header.issued)?;
         Some((due.max(now), record, header))
     }
 }

@@ -151,7 +151,26 @@ fn it_does_not_stand_in_for_a_real_one_with_another_time_of_issue() {
 fn it_does_not_stand_in_for_a_real_one_that_the_bus_has_refused() {
     let mut feeder = Feeder::after(1);
     give_provisional(&mut feeder, 2).unwrap();
-    let early = wall_clock(feeder.now, 100.0);
-    feeder.give_issued(BUS, ForecastKind::Real, forecast(2), early).unwrap_err();
-    assert_fails_for_want_of_a_forecast(&mut feeder, 2);
+    let issued = wall_clock(feeder.now, 100.0);
+    feeder.give_issued(BUS, ForecastKind::Real, forecast(2), issued).unwrap_err();
+    feeder.run(100.0);
+    for bus in (0..BUSES).filter(|&bus| bus != BUS) {
+        feeder.give_issued(bus, ForecastKind::Real, forecast(2), issued).unwrap();
+    }
+    feeder.run(61.0);
+    assert_eq!(feeder.failure(0, 2), "bus 4 has no forecast");
+}
+
+#[test]
+fn a_refused_forecast_with_a_false_time_or_without_rows_does_not_keep_it_from_standing_in() {
+    let without_rows = Forecast { ranges: Vec::new(), ..forecast(2) };
+    for (mistake, ahead_s) in [(forecast(2), 100.0), (forecast(2), -100.0), (without_rows, 0.0)] {
+        let mut feeder = Feeder::after(1);
+        give_provisional(&mut feeder, 2).unwrap();
+        feeder.give_issued(BUS, ForecastKind::Real, mistake, wall_clock(feeder.now, ahead_s)).unwrap_err();
+        feeder.run(1.0);
+        feeder.offer_to_all_but(2, BUS);
+        feeder.run(10.0);
+        assert_eq!(provisional_setpoint(&feeder), Some(20.0), "{ahead_s}");
+    }
 }

@@ -129,6 +129,7 @@ fn known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished() {
 
 recovers! {
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
+    a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
     a_bus_need_not_take_the_mistyped_namesake_of_its_session: "mistyped-namesake", 150 s, Uniform, 83001798;
     a_bus_that_resumes_does_not_say_again_that_it_has_no_iterate: "cold-again", 150 s, Field, 42003305;
     a_held_forecast_does_not_push_out_a_newer_one_although_the_clock_is_behind: "older-given-again", 70 s, Field, 83000932;
