@@ -112,10 +112,12 @@ impl History {
                 let has_voted = story.voters() & 1 << bus != 0;
                 let all_restarted =
                     scenario.networks.iter().any(|network| network.members(bus) & !self.restarted == 0);
+                // To a bus that has not caught up, its first start looks just like a restart without its disk.
+                let has_started = scenario.from_boot || self.restarted & 1 << bus != 0;
                 self.demand(
                     has_voted
                         || all_restarted
-                        || (reason == Some(Reason::OutOfTouch) && self.restarted & 1 << bus != 0)
+                        || (reason == Some(Reason::OutOfTouch) && has_started)
                         || (scenario.namesakes && self.restarted & 1 << bus != 0 && self.has_any_vote())
                         || (scenario.second_copy && self.restarted & 1 << bus != 0),
                     Promise::Answered,
