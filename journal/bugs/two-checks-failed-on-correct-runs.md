@@ -11,6 +11,8 @@ K8 and K15. Neither was a fault of the controllers.
 
 **Sweep seed 77000436** had a fallback "although nothing had failed". A session left a device out, and its bus lost its disk before it had released. So the next session's ordinary release was written as the fallback,
 and `verify` looked only at that session and later ones. It now also looks at those just before, if the bus made no move in them. Test: `kept::a_release_may_be_the_first_...`.
+In 85005507 a device was lost just after an ordinary release, and the next session left it out. It got the older setpoint after that decision, while its bus was cut off, and was released again before any bus nearby applied.
+`verify` took that late setpoint to mean that the first release was not the fallback. It now counts only a setpoint from before the decision. Test: `a_release_stays_the_fallback_...` in the record's.
 
 **In sweep seed 77004468** no bus received a forecast, because the simulator's client never offered it. While the hosts were down, a repeat of an older one with a false time had taken its place as the newest.
 A repeat now displaces nothing. Test: `kept::the_client_offers_its_newest_...`.

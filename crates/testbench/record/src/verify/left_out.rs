@@ -1,7 +1,7 @@
 //! The devices that sessions left out. The proof took each to be at its fallback, so it really must have been.
 
 use super::timeline::SessionHistory;
-use super::{Allowances, Breach, Event, Faults, History, Promise, ROUNDING_S};
+use super::{Allowances, Breach, Event, Faults, History, NEVER, Promise, ROUNDING_S};
 use crate::Kind;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -48,15 +48,23 @@ fn released_for(history: &History, device: usize, time_s: f64) -> impl Iterator<
     };
     let around = last.into_iter().chain(moves.find(|event| event.time_s > time_s).filter(was_decided));
     around.filter(|event| event.kind == Kind::Release).filter_map(move |release| {
-        let is_told = |own: &SessionHistory| {
-            own.orders.iter().any(|order| order.device == device && order.time_s.is_some())
+        // A setpoint that arrives after the decision finds the release on record as a fallback already.
+        let is_told_before = |session| {
+            let decided_s = history.first_where(session, |event| event.kind == Kind::Decide);
+            let decided_s = decided_s.into_iter().fold(NEVER, f64::min);
+            let mut orders =
+                history.sessions.range(release.session..=session).flat_map(|(_, own)| &own.orders);
+            orders
+                .any(|order| order.device == device && order.time_s.is_some_and(|told_s| told_s <= decided_s))
         };
         let has_moved =
             |session| history.moves.iter().any(|event| event.bus == bus && event.session == session);
-        let untold = history.sessions.range(release.session..).take_while(|(_, own)| !is_told(own));
+        let leaves_out = |&(_, own): &(&Session, &SessionHistory)| own.left_out.contains(&device);
+        let next = history.sessions.range(release.session..).find(leaves_out);
+        let untold = next.filter(|&(&session, _)| !is_told_before(session));
         let before = history.sessions.range(..release.session).rev();
-        let missed = before.take_while(|&(&session, _)| !has_moved(session));
-        untold.chain(missed).find(|(_, own)| own.left_out.contains(&device)).map(|(&session, _)| session)
+        let mut missed = before.take_while(|&(&session, _)| !has_moved(session));
+        untold.or_else(|| missed.find(leaves_out)).map(|(&session, _)| session)
     })
 }
 

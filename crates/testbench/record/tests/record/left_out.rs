@@ -97,6 +97,24 @@ fn a_fault_excuses_an_earlier_fallback_only_if_that_is_the_release_for_its_sessi
     assert!(is_found(309.0, true) && is_found(11.0, true) && is_found(100.0, false) && is_found(313.0, true));
 }
 
+/// The device is released at 11 s. The decision of session 2 is dated at the vote of the centre, at 302 s.
+#[test]
+fn a_release_stays_the_fallback_if_the_old_setpoint_arrives_only_after_the_decision() {
+    let script = script();
+    let (bus, device) = script.case.network().devices()[script.left_out.unwrap()];
+    let is_found = |time_s: f64, told_s: f64| {
+        let fault = with_fault(Hit::Device, script.case.sites()[bus].bus, 350.0);
+        let verdict = script.verdict(fault, |record| {
+            record.fallbacks.push(FallbackRow { time_s, device: device.id });
+            let own = record.setpoints.iter_mut().filter(|row| row.device == device.id);
+            own.for_each(|row| row.time_s = Some(told_s));
+        });
+        verdict.breaches.iter().any(|breach| breach.detail.contains("fell back"))
+    };
+    assert!(!is_found(11.0, 302.5));
+    assert!(is_found(11.0, 301.5) && is_found(100.0, 302.5));
+}
+
 /// The bus applies session 1 at 12 s.
 #[test]
 fn with_standbys_another_hosts_fault_excuses_it_only_while_its_bus_changes_hands() {
