@@ -27,6 +27,7 @@ Two times of issue also came to excuse doubt before a vote in a committed sessio
 - With standbys, any host's fault excused a fallback at every bus. The bus must now be changing hands.
 - A start with no crash on record waived a report, with no fault at all. Namesakes excused doubt before any bus had voted, and an open switch excused it at every bus. A wrong clock excused it however small its error.
   Demanding a restart within the session was too much: in seeds 83031476 and 83032533 a bus of a new fleet doubted session 1, as its neighbour lost a line.
+  A vote at the very instant of a start counts as the former controller's, but only if that stopped at the same instant.
 - A stopped clock excused a provisional vote after any later refusal. That excuse is gone.
 - A woken holder excused a repeated release at any later time, and its one logged apply excused any number of them at a bus without devices.
 

@@ -394,13 +394,18 @@ impl SessionCheck<'_> {
         }
     }
 
-    /// In any session. A vote at the very instant of a start is the former controller's.
+    /// In any session. A vote at the very instant of a start is the former controller's, if that stopped only then.
     fn has_voted(&self, bus: usize, span_s: Range<f64>) -> bool {
+        let is_formers = |voted_s: f64| {
+            let mut changes = self.history.changes.iter();
+            voted_s == span_s.start
+                && changes.any(|&(time_s, at, change)| (time_s, at) == (voted_s, bus) && change.is_crash())
+        };
         let mut events = self.history.sessions.values().flat_map(|own| &own.events);
         events.any(|event| {
             (event.bus, event.kind) == (bus, Kind::Converged)
-                && span_s.start < event.time_s
-                && event.time_s < span_s.end
+                && span_s.contains(&event.time_s)
+                && !is_formers(event.time_s)
         })
     }
 

@@ -252,6 +252,21 @@ fn an_open_switch_excuses_doubt_without_a_vote_only_at_a_bus_that_has_not_voted_
 }
 
 #[test]
+fn a_vote_at_the_instant_of_a_start_is_not_that_of_a_controller_that_had_died_before() {
+    let is_found = |crashed_s: f64| {
+        let plant = |record: &mut Record| {
+            add(record, 303.0, Kind::Converged, 2);
+            record.events.push(EventRow::new(crashed_s, BUS, Kind::Crash, None));
+            record.events.push(EventRow::new(303.0, BUS, Kind::Restart, None));
+            add(record, 640.0, Kind::InDoubt, 3);
+        };
+        let verdict = verdict_with(Allowances { undatable: vec![Session(3)], ..with_faults() }, plant);
+        verdict.breaches.iter().any(|breach| breach.detail.contains("without having voted"))
+    };
+    assert!(is_found(302.5) && !is_found(303.0));
+}
+
+#[test]
 fn a_start_with_no_crash_waives_a_report_only_after_a_fault_of_that_host() {
     let is_found = |allowances| {
         let plant = |record: &mut Record| {
