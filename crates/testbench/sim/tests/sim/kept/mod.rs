@@ -127,6 +127,15 @@ fn known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished() {
     }
 }
 
+/// Every disk is lost after a change, and the rewired bus releases once a cut has ended and it has caught up. The record
+/// shows that only because the next session leaves its device out.
+#[test]
+#[should_panic(expected = "device 1 fell back")]
+fn known_issue_a_rewired_bus_drops_its_setpoint_when_its_wiped_tree_has_caught_up() {
+    let options = Options { links: Profile::Uniform, seed: 84700053, ..Options::default() };
+    assert_recovers("rewired-and-wiped", options);
+}
+
 recovers! {
     a_pause_is_not_taken_for_clocks_that_are_put_right: "pause-after-a-restart", 20 s, Lan, 83032683;
     a_refusal_loses_no_provisional_forecast_that_was_confirmed: "refused-after-provisional", 20 s, Bursty, 85007307, 7 machines;
