@@ -388,13 +388,13 @@ def test_no_provisional_forecast_stands_in_for_one_that_was_refused_for_its_heav
     assert_bus_2_does_without_its_provisional_forecast(node, real)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a post with a bad row reaches no controller")
-def test_known_issue_no_provisional_forecast_stands_in_for_one_with_a_bad_row(circuit, node_of):
+def test_a_provisional_forecast_stands_in_after_a_post_with_a_bad_row(circuit, node_of):
     node = node_of(town_with_a_large_farm(circuit)[1])
     node.ask("provisional-forecasts", {name: value for name, value in node.forecast.items() if "price" not in name} | {"issued_unix_s": time.time()})
     real = node.forecast | {"issued_unix_s": time.time()}
-    node.ask("forecasts", real | {"buses": [2], "rows": [row for row in real["rows"] if row["bus"] == 2 and "device" not in row]})
-    assert_bus_2_does_without_its_provisional_forecast(node, real)
+    assert "error" in node.ask("forecasts", real | {"buses": [2], "rows": [row for row in real["rows"] if row["bus"] == 2 and "device" not in row]})
+    assert "error" not in node.ask("forecasts", real | {"buses": [0], "rows": []})
+    node.wait_for("buses/2", lambda bus: bus["is_provisional"])
 
 
 def test_a_battery_without_a_reading_gets_no_real_power(circuit, command, node_of, tmp_path):

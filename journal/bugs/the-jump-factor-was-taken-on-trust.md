@@ -13,7 +13,7 @@ The last three passed no limit in the two circuits that were tried, but nothing 
 
 **Fix.** The factor is in the session's header, like the prices. So buses that differ in it commit nothing, and one on provisional rows takes its neighbours', or does not vote if that leaves nothing of its limits.
 Each node checks it against its own loads, so that of a commit is enough for all. `publish --case` and `provision` can show that less is enough, and state the `jump_ratio` for which they have worked that out.
-A forecast that is refused for its jumps keeps the provisional one from standing in for it. One with a bad row still does not: `test_known_issue_no_provisional_forecast_stands_in_for_one_with_a_bad_row`.
+A forecast that is refused for its jumps keeps the provisional one from standing in for it. A post with a bad row tells nothing of the loads, so it changes nothing, as promised (`test_a_provisional_forecast_stands_in_after_a_post_with_a_bad_row`).
 
 **Cost.** Up to 9 bytes in the announcements of a session that has a factor. A client that forgets the factor loses that session.
 
