@@ -123,6 +123,7 @@ impl World {
         let Sent { direction, is_back, .. } = self.under_way.remove(index);
         let to = self.position + direction;
         let is_nearer = |goal: Position| goal.abs_diff(to) < goal.abs_diff(self.position);
+        let is_back = is_back && self.licence == Some(self.position);
         assert!(self.licence.is_some_and(is_nearer) || is_back, "a step to {to} in {self:#?}");
         (self.position, self.must_return) = (to, self.must_return || is_back);
     }
