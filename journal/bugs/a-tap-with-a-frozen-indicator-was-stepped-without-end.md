@@ -33,6 +33,7 @@ That is the lesser harm, since the frozen one made every later commit wrong. A m
 At the end of the range the same two runs need different actions, and there the operator's limit counts for more, so a frozen indicator stays wrong.
 A new supervisor cannot tell a step that is still to show after `write_delay_s` from one that was never sent, and repeats it. If the step shows just then, the order for the doubted position undoes it. With an indicator that lags by 15 s, 1 of 170 times of restart led to a wrong commit that was shown as sound, with or without the step back.
 With a lag of 450 s, which keeps a step back under way for longer, 1 did if the stepper was read before the order was repeated, and 23 if not. Without the step back none did.
+A step that shows after more than 15 minutes is taken for a move by hand, so its step back is not waited for, and one commit is wrong and shown as sound.
 A bus that loses its disk, or is changed, cannot tell a jammed stepper from one that was never stepped, so it voids one more commit.
 
 **What failed.** Not voting while the position is in doubt. It was built, and undone, because it keeps in force the very commit that the jam has made void. On real daemons, after a step down that does not show:
@@ -47,4 +48,4 @@ once, for a later session, from the supervisor whose step was accepted, and with
 
 **What held.** Taps that travel for 6 s or 15 s, a jammed one, and capacitors that close at once or after 40 s: each commit was right or shown as void. So were three-phase inverters on unequal phases, with and without curves.
 
-**Tests.** `one_step_back_puts_a_stepper...` and those around it in `crates/core/supervisor/tests/steps.rs`, those in `defects.rs` beside it, `one_that_does_not_move...` and `those_with_frozen_indicators...` on a real node, and those in `crates/core/controller/src/devices.rs`. Five are known issues.
+**Tests.** `one_step_back_puts_a_stepper...` and those around it in `crates/core/supervisor/tests/steps.rs`, those in `defects.rs` beside it, `one_that_does_not_move...` and `those_with_frozen_indicators...` on a real node, and those in `crates/core/controller/src/devices.rs`. Six are known issues.

@@ -217,3 +217,10 @@ fn known_issue_a_restart_undoes_a_step_that_shows_later_than_the_write_delay() {
     let seconds = Vec::from_iter((11..40).filter(is_unseen));
     assert!(seconds.is_empty(), "after restarts at {seconds:?} it is a step off, and nothing shows that");
 }
+
+#[test]
+#[should_panic(expected = "nothing shows")]
+fn known_issue_a_step_that_shows_after_a_quarter_of_an_hour_is_taken_for_someone_elses() {
+    let outcome = run(REGULATOR, Defect::LateIndicator(1001), Upset::None, 300);
+    assert_eq!(outcome.wrong_unseen, 0, "its step back is forgotten, and nothing shows that");
+}
