@@ -2,7 +2,7 @@
 //!
 //! The second is answered by comparing two *stamps*: the forecast's time of issue, and the boot's time by the tree's
 //! clocks. A monotonic clock that jumps cannot make the boot the earlier, as it could with an age and an uptime.
-//! No bus votes before the time of issue, so every boot after a vote is the later stamp.
+//! No bus votes before the time of issue, so every boot after a vote is the later stamp, by the same tree's clocks.
 //!
 //! If the clocks are set forward later, they may have been behind when the boots were stamped. The stamps then move with them.
 
@@ -117,6 +117,11 @@ impl Calendar {
     /// Whether that is not known to be in the future.
     pub fn is_credible(self, issued: UnixTime, now: Instant) -> bool {
         self.date(issued).is_none_or(|start| start <= Start::at(now + LONGEST_LEAD))
+    }
+
+    /// Whether it may have been before the boot all the same, by the clocks of the client and of another tree.
+    pub fn is_near_boot(self, issued: UnixTime) -> bool {
+        self.booted.is_some_and(|booted| issued - booted < LONGEST_LEAD + CLOCK_ERROR)
     }
 
     /// Whether a session that was known of at `start` cannot have been issued by then, unless the tree's time is behind.

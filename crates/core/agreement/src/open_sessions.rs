@@ -156,9 +156,10 @@ impl<O: Copy> Entry<O> {
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
     fn review_tree(&mut self, now: Instant, past: Past, calendar: Calendar, issued: UnixTime) -> bool {
         let is_fresh = calendar.is_fresh(issued, now);
-        // If all the clocks are behind, it still shows in when the neighbours knew of the session, to the millisecond.
-        let may_be_older =
-            self.start.plus_micros(1000) < past.booted_at || calendar.is_before_issue(self.start, issued);
+        // If all the clocks are behind, it still shows in when the neighbours knew of the session.
+        let may_be_older = calendar.is_near_boot(issued)
+            || self.start < past.booted_at
+            || calendar.is_before_issue(self.start, issued);
         let is_forgotten = past.was_blank && (!is_fresh || (past.is_revised && may_be_older));
         if is_forgotten && self.trees.is_empty() {
             self.first_version = self.first_version.or(past.version);

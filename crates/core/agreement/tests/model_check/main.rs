@@ -130,6 +130,7 @@ keeps_every_promise! {
     deep_change_of_devices_and_two_lost_disks: REFITTED_PAIR { restarts: 2, lossy_disks: true, deadline: true };
     deep_two_lost_disks_at_the_deadline: CHAIN_OF_3 { restarts: 2, lossy_disks: true, deadline: true };
     deep_two_lost_disks_in_a_longer_chain: CHAIN_OF_4 { restarts: 2, lossy_disks: true };
+    deep_two_lost_disks_in_a_longer_changeover: CHAIN_OF_4 { history: 1, restarts: 2, lossy_disks: true, broadcast: true };
     deep_two_lost_disks_in_two_sessions: PAIR { sessions: 2, restarts: 2, lossy_disks: true };
     deep_one_lost_disk_in_two_sessions: CHAIN_OF_3 { sessions: 2, restarts: 1, lossy_disks: true, deadline: true };
     deep_one_lost_disk_with_everything_slow: CHAIN_OF_3 {
