@@ -168,7 +168,8 @@ impl<O: Copy> Entry<O> {
         // The neighbours of a moved bus can tell it nothing of its old tree.
         let is_unanswered = self.part == Part::Unknown && self.failed.is_none() && !self.passed_over;
         let is_stranded = past.is_moved && !is_fresh && self.has_forecast() && is_unanswered;
-        if is_forgotten || is_stranded {
+        // The tree may be revised only later, and the bus must not forget by then what it has seen.
+        if is_forgotten || is_stranded || (past.was_blank && may_be_older) {
             let mut seen = past.view.into_iter().chain(past.saved_view.filter(|_| !self.trees.is_empty()));
             self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
@@ -209,7 +210,10 @@ impl<O: Copy> Entry<O> {
         issued: Option<UnixTime>,
     ) {
         let is_fresh = issued.is_some_and(|issued| calendar.is_fresh(issued, now));
-        let is_ruled_out = past.rules_out_a_vote(self.session, issued, is_fresh);
+        let is_undecided = past.undecided.zip(past.view).is_some_and(|((tree, above), view)| {
+            self.session > above && self.trees.contains(&tree) && self.is_for_other_buses(view)
+        });
+        let is_ruled_out = is_undecided || past.rules_out_a_vote(self.session, issued, is_fresh);
         // An old bundle can cut buses off from those that do know. Once it is too late anyway, they wait for the rest.
         // They may be too few to outvote a wrong clock, so their own must say so too.
         let is_timely =
@@ -260,10 +264,13 @@ impl<O: Copy> Entry<O> {
         }
         let failure = self.failure(past.covers(session, issued));
         // It owes no word on another tree's session that had ended before its boot, nor on a rumour that names no tree.
+        // If its new tree has committed that session too, it answers with its release.
         let is_rumour = self.trees.is_empty() && self.former_tree.flatten().is_none();
         let had_ended = calendar.booted.is_some_and(|booted| booted - session.issued() >= DEADLINE);
         let is_out_of_touch = self.part == Part::OutOfTouch;
-        let is_owed = is_out_of_touch || !(self.foreign_since.is_some() && (had_ended || is_rumour));
+        let is_excused =
+            had_ended || is_rumour || (session == committed && self.forecast < Forecast::OnRecord);
+        let is_owed = is_out_of_touch || !(self.foreign_since.is_some() && is_excused);
         let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| is_owed);
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));

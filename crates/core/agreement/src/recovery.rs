@@ -236,6 +236,8 @@ pub(crate) struct Past {
     pub watermark: Option<Watermark>,
     /// What the answers so far add up to. It is that of the watermark once there is one.
     pub answers: RecoveryReply,
+    /// A tree whose centre it was, and the session above which no neighbour has taken a decision of its former incarnations.
+    pub undecided: Option<(Fingerprint, SessionId)>,
     /// The earliest that it has heard of.
     pub oldest_boot: Option<UnixTime>,
     /// The tree as the bus sees it, if it has heard of every boot in that.

@@ -12,7 +12,7 @@ use crate::{
     Request, Vote,
 };
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_model::{Instant, Port, SessionId, UnixTime};
+use feederwide_model::{Fingerprint, Instant, Port, SessionId, UnixTime};
 
 impl<P: Payload> Agreement<P> {
     pub(super) fn advance(
@@ -75,6 +75,7 @@ impl<P: Payload> Agreement<P> {
             peer.recovery_reply = peer.recovery_reply.map(|reply| reply.within(self.view));
         }
         let border = self.peers.iter().map(Peer::border_watermark).max().unwrap_or_default();
+        self.undecided = self.find_undecided();
         let replies: Vec<_> = self.peers.iter_mut().filter_map(|peer| peer.recovery_reply.take()).collect();
         let watermark = Watermark::new(self.votes.session(), &replies, border, booted);
         self.is_refuted = self.refutes_own_commit(watermark);
@@ -94,6 +95,20 @@ impl<P: Payload> Agreement<P> {
             self.recalled_vote = Some(vote.session);
             self.put_on_record(vote.clone(), out);
         }
+    }
+
+    /// No decision becomes a commit unheard. So a centre that has been rewired can still tell that its old tree has made
+    /// none, if it has lost no neighbour, and each recalls all since the last commit.
+    fn find_undecided(&self) -> Option<(Fingerprint, SessionId)> {
+        let commit = self.commit_record.commit?;
+        let decision = self.commit_record.chosen.as_ref().filter(|vote| vote.is_decision)?;
+        let watermarks = decision.used.iter().map(|&(bus, _)| {
+            let peer = self.peers.iter().find(|peer| peer.bus == bus && peer.committed == commit.session)?;
+            let reply = peer.recovery_reply.filter(|reply| reply.joined <= commit.revision)?;
+            reply.unknown_up_to.and(reply.watermark)
+        });
+        let highest = watermarks.collect::<Option<Vec<_>>>()?.into_iter().max()?;
+        Some((decision.tree, highest.max(commit.session)))
     }
 
     /// Whether every neighbour has answered this bus, which is catching up, and none for a survivor.
@@ -320,6 +335,7 @@ impl<P: Payload> Agreement<P> {
         let answers_so_far = || RecoveryReply::relayed(self.votes.session(), replies);
         Past {
             watermark: self.watermark,
+            undecided: self.undecided,
             booted_at: self.booted_at,
             was_blank: self.was_blank,
             saved_view: self.saved_view(),

@@ -50,6 +50,8 @@ pub struct Agreement<P: Payload> {
     was_blank: bool,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
+    /// See [`Past::undecided`](crate::recovery::Past::undecided).
+    undecided: Option<(Fingerprint, SessionId)>,
     /// See [`is_refuted`](Self::is_refuted).
     is_refuted: bool,
     /// See [`set_sole`](Self::set_sole).
@@ -145,6 +147,7 @@ impl<P: Payload> Agreement<P> {
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
             watermark: None,
+            undecided: None,
             is_refuted: false,
             sole: None,
             is_unsupplied: false,

@@ -13,7 +13,7 @@ use history::Promise;
 use properties::{PROMISES, broken_promise};
 use scenario::{
     Bug, CHAIN_OF_3, CHAIN_OF_4, CHAIN_OF_5, JOINED_PAIRS, MOVED_BUS, MOVED_CENTRE, MOVED_COORDINATOR, PAIR,
-    REFITTED_CHAIN, REFITTED_PAIR, SPLIT_CHAIN, STAR_OF_4, Scenario,
+    REFITTED_CHAIN, REFITTED_PAIR, SPLIT_CHAIN, STAR_OF_4, SWAPPED_LEAF, Scenario,
 };
 use stateright::{Checker, Model};
 use world::Step;
@@ -175,6 +175,13 @@ keeps_every_promise! {
 fn known_issue_a_wiped_bus_doubts_a_session_for_another_network() {
     let scenario = Scenario { history: 1, changed_in: 2, broadcast: true, ..Scenario::on(MOVED_BUS) };
     assert_eq!(search(Scenario { restarts: 1, lossy_disks: true, deadline: true, ..scenario }), None);
+}
+
+#[test]
+#[should_panic(expected = "Answered")]
+fn known_issue_a_bus_that_loses_a_neighbour_doubts_the_interrupted_session() {
+    let scenario = Scenario { history: 1, broadcast: true, deadline: true, ..Scenario::on(SWAPPED_LEAF) };
+    assert_eq!(search(scenario), None);
 }
 
 #[test]

@@ -81,6 +81,7 @@ pub const MOVED_CENTRE: &[Network] = &[CHAIN_OF_3[0], linked(&[(0, 1), (0, 2)])]
 pub const MOVED_BUS: &[Network] = &[linked(&[(0, 1)]), linked(&[(1, 2)])];
 pub const MOVED_COORDINATOR: &[Network] = &[MOVED_BUS[1], MOVED_BUS[0]];
 pub const JOINED_PAIRS: &[Network] = &[TWO_PAIRS, CHAIN_OF_4[0]];
+pub const SWAPPED_LEAF: &[Network] = &[CHAIN_OF_3[0], linked(&[(0, 1), (1, 3)])];
 pub const SPLIT_CHAIN: &[Network] = &[CHAIN_OF_4[0], TWO_PAIRS];
 
 impl Network {

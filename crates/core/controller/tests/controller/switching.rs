@@ -658,6 +658,24 @@ fn known_issue_a_moved_bus_without_a_disk_doubts_a_session_from_just_after_its_b
     assert!(feeder.reported(2, EventKind::Failed, 2).is_some(), "it does not report the failure");
 }
 
+/// Bus 1 is the centre of buses 0 to 2, and is about to decide when the other tree is joined to it.
+#[test]
+fn a_centre_that_gains_a_neighbour_fails_the_interrupted_session() {
+    let mut feeder = two_trees();
+    let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+    feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+    feeder.buses[1].stalled = Some(Vec::new());
+    feeder.offer(2, 0..3);
+    feeder.run(5.0);
+    assert_eq!(feeder.reporters(EventKind::Converged, 2), [0, 2]);
+    feeder.buses[1].stalled = None;
+    feeder.buses[3].config.site.line = feeder.buses[4].config.site.line;
+    switch(&mut feeder, &[(1, &[0, 2, 3]), (3, &[1, 4])]);
+    feeder.run(70.0);
+    assert!(feeder.reported(1, EventKind::InDoubt, 2).is_none(), "it has not voted");
+    assert!((0..3).all(|bus| feeder.reported(bus, EventKind::Failed, 2).is_some()));
+}
+
 #[test]
 fn a_moved_bus_reports_an_earlier_forecast_that_it_gets_after_the_change() {
     let mut feeder = two_trees();
