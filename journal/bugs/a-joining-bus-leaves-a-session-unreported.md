@@ -21,6 +21,7 @@ The tests are `restarts::a_session_that_only_joining_buses_knew_of_is_reported_i
 The test is `kept::a_restarted_bus_whose_clock_is_ahead_logs_a_forecast_before_it_hears_others`.
 
 **The checks.** `verify` accepts doubt without a vote in one more case. The row must give that reason, the bus must have started at least a minute before and not have voted until then, a fault must bear on that minute, and the session must have no commit.
+The minute was at first cut to 51 s for every bus, because leaps of 1.6 and 2 s had failed seeds 91000153 and 91100341. The record now lists the leaps, and only a bus's own shorten its wait.
 `a_bus_is_out_of_touch_only_after_a_restart_and_a_wait` forges records against that. The model check accepts it only from a bus that does not see the session's tree, and now demands a report from a bus that cannot catch up.
 
 **What is left.** A bus shows `joining` with a session that it knows to be committed, and with one whose deadline has not come. Neither is due a report.

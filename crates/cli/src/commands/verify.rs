@@ -78,6 +78,7 @@ impl Circumstances {
             period_s: self.period_s.unwrap_or(recorded.period_s),
             withheld: self.withheld.iter().copied().map(Session).chain(recorded.withheld).collect(),
             stopped_clocks: recorded.stopped_clocks,
+            clock_leaps: recorded.clock_leaps,
         })
     }
 }

@@ -54,6 +54,9 @@ pub struct Allowances {
     pub backdated_s: BTreeMap<Session, f64>,
     /// When clocks stood still. [`due_s`](Self::due_s) is all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,
+    /// When they jumped forward, which can cut short the wait of a bus that is out of touch.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub clock_leaps: Vec<ClockLeap>,
 }
 
 /// The faults of a run.
@@ -106,6 +109,17 @@ pub struct StoppedClock {
     pub until_s: f64,
 }
 
+/// A forward jump of the monotonic clock of a bus's controller.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockLeap {
+    /// The bus.
+    pub bus: BusId,
+    /// When it jumped.
+    pub at_s: f64,
+    /// How far.
+    pub by_s: f64,
+}
+
 /// No faults, one clock, links that take at least 50 ms, and a forecast every five minutes.
 impl Default for Allowances {
     fn default() -> Self {
@@ -125,6 +139,7 @@ impl Default for Allowances {
             namesakes: Vec::new(),
             backdated_s: BTreeMap::new(),
             stopped_clocks: Vec::new(),
+            clock_leaps: Vec::new(),
         }
     }
 }

@@ -41,6 +41,8 @@ pub(crate) enum HostEvent {
     SpedUp(Session, u32),
     /// The controller's clock stands still for this long.
     ClockStopped(Duration),
+    /// It jumps forward by this much.
+    ClockLeapt(Duration),
     /// This fault, which had waited for an event, begins.
     Triggered(Box<ScheduledFault>),
     Down(Outage),
@@ -106,6 +108,7 @@ impl Entry {
             | HostEvent::Shed(..)
             | HostEvent::Refused(..)
             | HostEvent::ClockStopped(_)
+            | HostEvent::ClockLeapt(_)
             | HostEvent::Triggered(_)
             | HostEvent::SpedUp(..)
             | HostEvent::Observation(_) => return Ok(()),

@@ -11,7 +11,7 @@ use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_record::{Breach, Promise, Recorder, Sink, StoppedClock};
+use feederwide_record::{Breach, ClockLeap, Promise, Recorder, Sink, StoppedClock};
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
@@ -34,6 +34,7 @@ pub(crate) struct Observer<'a, S> {
     /// By bus.
     holders: Vec<Holders>,
     stopped_clocks: Vec<StoppedClock>,
+    clock_leaps: Vec<ClockLeap>,
     has_standbys: bool,
 }
 
@@ -53,6 +54,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             ),
             holders: vec![Holders::default(); case.sites().len()],
             stopped_clocks: Vec::new(),
+            clock_leaps: Vec::new(),
             has_standbys: options.failover,
         })
     }
@@ -67,6 +69,8 @@ impl<'a, S: Sink> Observer<'a, S> {
         if let HostEvent::ClockStopped(span) = entry.what {
             let (from_s, until_s) = (entry.at.as_secs_f64(), (entry.at + span).as_secs_f64());
             self.stopped_clocks.push(StoppedClock { bus, from_s, until_s });
+        } else if let HostEvent::ClockLeapt(span) = entry.what {
+            self.clock_leaps.push(ClockLeap { bus, at_s: entry.at.as_secs_f64(), by_s: span.as_secs_f64() });
         }
         entry.record(self.case.network(), &mut self.recorder)
     }
@@ -119,6 +123,7 @@ impl<'a, S: Sink> Observer<'a, S> {
             spells,
             takeovers: self.takeovers.takeovers,
             stopped_clocks: self.stopped_clocks,
+            clock_leaps: self.clock_leaps,
             ..Summary::default()
         };
         Ok((self.recorder.finish()?, summary))

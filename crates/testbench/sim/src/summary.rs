@@ -4,7 +4,7 @@ use crate::{Faults, Meters, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
 use feederwide_model::{Policy, Session};
 use feederwide_plant::{Score, Totals};
-use feederwide_record::{Allowances, Breach, FaultTimes, StoppedClock};
+use feederwide_record::{Allowances, Breach, ClockLeap, FaultTimes, StoppedClock};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -36,6 +36,9 @@ pub struct Summary {
     pub backdated_s: BTreeMap<Session, f64>,
     /// When faults had the clock of a running controller stand still.
     pub stopped_clocks: Vec<StoppedClock>,
+    /// When they had it jump forward.
+    #[serde(skip)]
+    pub clock_leaps: Vec<ClockLeap>,
     /// Each fault that came about.
     #[serde(skip)]
     pub spells: Vec<crate::Spell>,
@@ -70,6 +73,7 @@ impl Summary {
             undatable: self.undatable.clone(),
             withheld: withheld.map(|session| session.session).collect(),
             stopped_clocks: self.stopped_clocks.clone(),
+            clock_leaps: self.clock_leaps.clone(),
         }
     }
 

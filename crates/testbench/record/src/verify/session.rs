@@ -384,8 +384,14 @@ impl SessionCheck<'_> {
     /// Whether a bus that says so in this `doubt` can have waited a minute, after a restart, for buses that a fault kept away.
     fn was_out_of_touch(&self, doubt: &Event) -> bool {
         doubt.is_out_of_touch && {
-            let waited_s = doubt.time_s - (DEADLINE_S - UNNOTICED_LEAP_S)..doubt.time_s;
             let started_s = self.last_change(doubt.time_s, Change::is_start)[doubt.bus];
+            let leaps = self.allowances.clock_leaps.iter().filter(|leap| {
+                leap.bus == self.history.bus_id(doubt.bus)
+                    && leap.by_s <= UNNOTICED_LEAP_S
+                    && (started_s.max(doubt.time_s - DEADLINE_S)..=doubt.time_s).contains(&leap.at_s)
+            });
+            let gained_s: f64 = leaps.map(|leap| leap.by_s).sum();
+            let waited_s = doubt.time_s - (DEADLINE_S - REPORT_GRACE_S - gained_s)..doubt.time_s;
             let has_voted = self.has_voted(doubt.bus, started_s..doubt.time_s - DEADLINE_S - REPORT_GRACE_S);
             started_s.is_finite()
                 && started_s <= waited_s.start

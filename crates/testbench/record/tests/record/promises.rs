@@ -356,8 +356,18 @@ fn a_bus_is_out_of_touch_only_after_a_restart_and_a_wait() {
         Allowances { fault_times: Some(Default::default()), ..with_faults() }
     ));
     // Another bus has restarted, or this one too late, or so early that it has voted since.
-    for restart in [None, Some((590.0, BusId(7))), Some((610.0, BUS)), Some((290.0, BUS))] {
+    for restart in [None, Some((590.0, BusId(7))), Some((601.5, BUS)), Some((610.0, BUS)), Some((290.0, BUS))]
+    {
         assert!(!is_excused(restart, reason, with_faults()), "{restart:?}");
+    }
+    // Only a leap of its own clock shortens the wait, by no more than its size, and only if it is too short to notice.
+    let after_leap = |(bus, at_s, by_s)| {
+        let clock_leaps = vec![feederwide_record::ClockLeap { bus, at_s, by_s }];
+        is_excused(Some((604.0, BUS)), reason, Allowances { clock_leaps, ..with_faults() })
+    };
+    assert!(after_leap((BUS, 620.0, 4.0)));
+    for leap in [(BUS, 620.0, 2.0), (BusId(7), 620.0, 4.0), (BUS, 602.0, 4.0), (BUS, 620.0, 10.0)] {
+        assert!(!after_leap(leap), "{leap:?}");
     }
 }
 

@@ -245,8 +245,9 @@ impl Machine {
                 let has_controller = |&(place, bus): &(usize, &Bus)| {
                     bus.outage.is_none() || (bus.outage == Some(Outage::Pause) && self.is_running(place, now))
                 };
-                for (_, bus) in self.buses.iter().enumerate().filter(has_controller).filter(|_| by_s < 0.0) {
-                    queue.log(bus.index, HostEvent::ClockStopped(Duration::from_secs_f64(-by_s)));
+                for (_, bus) in self.buses.iter().enumerate().filter(has_controller) {
+                    let step = if by_s < 0.0 { HostEvent::ClockStopped } else { HostEvent::ClockLeapt };
+                    queue.log(bus.index, step(Duration::from_secs_f64(by_s.abs())));
                 }
             }
             _ => {}
