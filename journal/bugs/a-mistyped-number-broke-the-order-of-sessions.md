@@ -25,7 +25,8 @@ A number that was typed one too high is free again once it is committed, since t
 - A number that jumps is no longer refused, so it shows in the logs.
 - A client that skips exactly one number, and posts that session again with a fresh time after its commit, has it solved and committed again.
   After 5 and a committed 7, a bus whose rows have not changed cannot tell that repeat from the right session 7, which must be taken. Only a skip by one makes a number the next session's too, so no narrower rule will do.
-- A bus that restarts while the tree has two namesakes reports `in_doubt`, although it has not voted.
+- A bus that restarts while the tree has two namesakes reports `in_doubt`, although it has not voted, unless a survivor has not voted for the other either.
+  It used to do so even then, in strained seed 83506822 with standbys. The test is `a_namesake_that_cannot_be_committed_leaves_a_restarted_bus_in_no_doubt`.
 - A restarted bus skips the wait for a device that was left out only if it has confirmed its saved session, since the next number no longer proves that no session lay between.
 
 **Tests.** `session_numbers` in the controller, `client_mistakes` in the simulator, and the model check's `a_mistyped_number_...`, which no longer excuse a failed session, and `namesakes_...`.

@@ -85,6 +85,8 @@ struct Entry<O> {
     passed_over: bool,
     /// Whether a namesake may be committed, so that `failed` would be untrue of its number.
     has_namesake: bool,
+    /// Whether one is known to be.
+    has_committed_namesake: bool,
     /// Since when the bus has suspected that it was in another tree then, which may have committed it.
     foreign_since: Option<Instant>,
     /// Whether it has seen the session's own tree around it, which no later change takes back.
@@ -110,6 +112,7 @@ impl<O: Copy> Entry<O> {
             failed: None,
             passed_over: false,
             has_namesake: false,
+            has_committed_namesake: false,
             foreign_since: None,
             is_native: false,
             first_version: None,
@@ -252,8 +255,9 @@ impl<O: Copy> Entry<O> {
         let (session, Known { past, calendar, committed, blocker, .. }) = (self.session, *known);
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, *known, issued);
-        self.has_namesake |=
-            [committed, past.answers.seen_vote].iter().any(|&other| session.is_namesake_of(other));
+        self.has_committed_namesake |= session.is_namesake_of(committed);
+        self.has_namesake =
+            self.has_committed_namesake || known.open_vote.is_some_and(|other| session.is_namesake_of(other));
         let awaits_view = self.review_tree(now, past, calendar, issued.unwrap_or(session.issued()));
         if (self.part == Part::Unknown || awaits_view) && past.watermark.is_none() && past.sole.is_none() {
             self.report_joining(now, known, events);
@@ -305,6 +309,8 @@ pub(crate) struct Known<O> {
     pub committed: SessionId,
     /// That, or a newer one that the bus has reported as failed.
     pub answered: SessionId,
+    /// The newest session with a vote from before the boot, unless it is proved that none of this bus can count in that.
+    pub open_vote: Option<SessionId>,
     pub blocker: Option<Reason<O>>,
 }
 

@@ -361,7 +361,12 @@ impl<P: Payload> Agreement<P> {
         let blocker = if self.is_caught_up() { self.blocker() } else { self.standing_blocker() };
         let (past, calendar, committed) = (self.past(), self.calendar, self.outcomes.committed());
         let answered = committed.max(self.reported_failure());
-        for event in self.open_sessions.report(now, &Known { past, calendar, committed, answered, blocker }) {
+        let open_vote = Some(past.answers.seen_vote).filter(|&session| {
+            self.forecasts.sessions().chain([self.session]).any(|own| own == session)
+                || !past.rules_out_a_vote(session, None, false)
+        });
+        let known = Known { past, calendar, committed, answered, open_vote, blocker };
+        for event in self.open_sessions.report(now, &known) {
             if let Event::Failed(failure) = event {
                 self.add_outcomes(&Outcomes { failure: Some(failure), ..Outcomes::default() }, None);
                 if self.commit_record.failure.is_none_or(|older| older.session < failure.session) {

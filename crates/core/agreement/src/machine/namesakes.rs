@@ -7,7 +7,7 @@
 //! 1. The first stands. A bus refuses the forecast of a namesake, and does not follow a neighbour into one. So if the
 //!    buses were given both, neither is committed.
 //! 2. A bus that has lost its disk can take the second after the first was committed. It reports doubt, and never failure,
-//!    for the namesake of a commit or of a vote from before its boot (`open_sessions`).
+//!    for the namesake of a commit or of a vote from before its boot, unless a survivor rules out that commit (`open_sessions`).
 
 use super::Agreement;
 use crate::{Message, Payload};

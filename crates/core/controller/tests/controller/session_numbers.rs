@@ -81,6 +81,20 @@ fn a_bus_with_an_empty_disk_that_takes_a_fresh_time_neither_disowns_the_commit_n
     }
 }
 
+/// Bus 4 restarts, and gets a second time of issue. Bus 5 has voted for the first, but bus 3 is a survivor that has not.
+#[test]
+fn a_namesake_that_cannot_be_committed_leaves_a_restarted_bus_in_no_doubt() {
+    let mut feeder = Feeder::after(1);
+    feeder.offer(2, [5]);
+    feeder.run(1.0);
+    assert_eq!(feeder.reporters(EventKind::Converged, 2), [5]);
+    feeder.restart_with_empty_disk(4);
+    feeder.give_issued(4, ForecastKind::Real, forecast(2), wall_clock(feeder.now, 0.0)).unwrap();
+    feeder.run(70.0);
+    assert!(feeder.reported(4, EventKind::InDoubt, 2).is_none(), "it has not voted");
+    assert!(feeder.reported(4, EventKind::Failed, 2).is_some());
+}
+
 #[test]
 fn a_forecast_with_too_old_a_time_is_not_reported_as_failed_under_a_number_that_is_applied() {
     let mut feeder = Feeder::after(2);
