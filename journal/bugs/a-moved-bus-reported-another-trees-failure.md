@@ -12,7 +12,7 @@ If the session had ended before its boot, only its status shows the doubt: in th
 - With a neighbour down it could not see its tree, and believed the others. Now it waits.
 - Without the forecast it went by its neighbours' version, which may be the new one already. Now the tree of their last commit or vote must fit too, and if there is none it says nothing.
 - It changed its mind at the new tree's first commit. Now it goes by what it heard first.
-- A client's clock that was 8 s ahead made the forecast look newer than the boot. No bus now votes before the time of issue, so a boot after a vote is always the later stamp.
+- A client's clock that was 8 s ahead made the forecast look newer than the boot. In a tree that has ever been changed, the bus now allows 13 s for that, and for clocks that differ between trees.
 - Clocks that were all 100 s behind in the new tree made it look newer too. Now it also goes by its neighbours, if by their account the session began before its boot, or if they knew of it before its time of issue.
 
 A bus that has once seen the session's own tree keeps to that. Without this rule, a later change gave doubt without a vote in seed 72000248.
@@ -26,11 +26,20 @@ since it cannot tell whether it was one of the voters. [Two more cases](a-rewire
 A wiped bus also logs `in_doubt` for a forecast from before its boot that names other buses than its bundle's tree, though it never voted. It cannot know: in another run it had the new bundle, voted in a commit,
 and came back from a backup with the old one. Its disk and its neighbours are the same, and `failed` would be untrue. See `known_issue_a_wiped_bus_doubts_a_session_for_another_network`.
 
-**A regression, mended.** The fifth hole was first closed with an allowance of 13 s after the boot. That made a wiped bus treat new sessions as old ones too, and broke the search `deep_change_that_moves_a_centre_and_a_lost_disk` with doubt without a vote.
-The rule on votes came later and made the allowance needless, so it is gone. The search passes unchanged, and so do the cases with a client that is ahead.
-The short test is `a_moved_bus_without_a_disk_has_no_doubt_of_a_session_from_just_after_its_boot`.
+**The allowance of 13 s.** It broke the deep searches with a change and a deadline, and was taken out once no bus voted before the time of issue. That was wrong, since the vote goes by the old tree's clocks and the boot by the new one's.
+With those 2.5 to 11 s behind, the bus reported its old tree's commit as `failed`: `a_moved_bus_without_a_disk_fails_no_commit_although_the_clocks_are_a_few_seconds_behind`. So it is back, and what the searches had found is mended:
 
-If no neighbour tells it of the session before that time comes again, nothing can help. In another run the clocks are right, the bus is new, and the forecast is a new one that still names the old network, which must be reported as failed.
+- A new bus had seen the session's own tree, but took note of that only once the tree had been revised, when it saw another.
+- A wiped bus logged the forecast of a session that its new tree had committed too, and then only released for that commit. It now logs just the release.
+
+It still doubts a new forecast for the old network within those 13 s (`known_issue_a_moved_bus_without_a_disk_doubts_a_session_from_just_after_its_boot`). That looks just like the repeat of an old one, and a false `failed` is worse.
+
+**A rewired bus with its disk** doubted, without a vote, a session that the change had interrupted. The search `deep_change_that_joins_two_trees_at_the_deadline` found it.
+A centre that has lost no neighbour now fails such a session, since one of those would have heard of a commit. That ends the doubt of its old tree too: `a_centre_that_gains_a_neighbour_fails_the_interrupted_session`.
+One that has lost a neighbour cannot know. In another run it voted, the lost neighbour took the commit, and its disk is from before the vote. Disk and messages are the same, and `failed` would be untrue.
+See the search `known_issue_a_bus_that_loses_a_neighbour_doubts_the_interrupted_session`.
+
+If the clocks are further behind, and no neighbour tells it of the session before that time comes again, nothing can help. In another run the clocks are right, the bus is new, and the forecast is a new one that still names the old network, which must be reported as failed.
 Disk, clocks and neighbours are the same. See `known_issue_a_moved_bus_that_loses_its_disk_as_the_clocks_go_back_...`.
 
 **Tests.** Those in the controller's `switching` that have `moved` in their names. `a_moved_bus_without_a_disk_never_calls_its_old_trees_commit_failed` tries 128 combinations.

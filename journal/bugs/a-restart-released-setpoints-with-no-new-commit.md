@@ -45,7 +45,7 @@ A bus applied as soon as it had heard its neighbours release. If its own release
 
 **Fix.** A bus says that it awaits a neighbour's release only until it has heard that, and no bus applies while a neighbour awaits its release.
 
-**Cost.** A session ends one crossing of a link later, and the lead time allows for that. A leaf is now under local control for a round trip, like the other buses, and for as long as its neighbour does not hear it.
+**Cost.** A session ends one crossing of a link later, and the lead time allows for that. A leaf is now under local control for a round trip, like the other buses, and for as long as its neighbour does not hear it. So a bus that dies between its release and hearing its neighbours' holds them up until it is back.
 In 600 sweep seeds with random faults, 1,719 sessions were applied in time against 1,730, and 318 late against 305.
 
 **Tests.** `restarts::a_bus_that_loses_its_disk_as_it_applies_leaves_its_setpoints_in_force` in the simulator. The model check's `Kept` now excuses no second release after a single restart.
