@@ -27,12 +27,13 @@ A wiped bus also logs `in_doubt` for a forecast from before its boot that names 
 and came back from a backup with the old one. Its disk and its neighbours are the same, and `failed` would be untrue. See `known_issue_a_wiped_bus_doubts_a_session_for_another_network`.
 
 **The allowance of 13 s.** It broke the deep searches with a change and a deadline, and was taken out once no bus voted before the time of issue. That was wrong, since the vote goes by the old tree's clocks and the boot by the new one's.
-With those 2.5 to 11 s behind, the bus reported its old tree's commit as `failed`: `a_moved_bus_without_a_disk_fails_no_commit_although_the_clocks_are_a_few_seconds_behind`. So it is back, and what the searches had found is mended:
+With those 2.5 to 11 s behind, the bus reported its old tree's commit as `failed`: `a_moved_bus_without_a_disk_fails_no_commit_although_the_clocks_are_a_few_seconds_behind`. So it is back, and two causes that the searches had found are mended:
 
 - A new bus had seen the session's own tree, but took note of that only once the tree had been revised, when it saw another.
 - A wiped bus logged the forecast of a session that its new tree had committed too, and then only released for that commit. It now logs just the release.
 
 It still doubts a new forecast for the old network within those 13 s (`known_issue_a_moved_bus_without_a_disk_doubts_a_session_from_just_after_its_boot`). That looks just like the repeat of an old one, and a false `failed` is worse.
+So does a newly installed bus, on which `deep_change_that_joins_two_trees_at_the_deadline` still fails, after 10.4 million states. That one has voted in the named tree since its boot, which could count as having seen it. This has not been tried.
 
 **A rewired bus with its disk** doubted, without a vote, a session that the change had interrupted. The search `deep_change_that_joins_two_trees_at_the_deadline` found it.
 A centre that has lost no neighbour now fails such a session, since one of those would have heard of a commit. That ends the doubt of its old tree too: `a_centre_that_gains_a_neighbour_fails_the_interrupted_session`.
