@@ -50,7 +50,7 @@ impl Controller {
 
     /// Takes this bus's share of a forecast. A real one that is stale is not solved, but may still be answered for.
     ///
-    /// The controller does not save it. Its host keeps the [`Forecasts`](crate::Forecasts) that were not refused, and
+    /// The controller does not save it. Its host keeps the [`Forecasts`] that were not refused, and
     /// [gives them again](Self::on_held_forecast) after each boot.
     pub fn on_forecast(&mut self, now: Instant, record: ForecastRecord) -> Result<(), ForecastError> {
         let taken =
