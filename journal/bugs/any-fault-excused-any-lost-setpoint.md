@@ -31,5 +31,8 @@ Two times of issue also came to excuse doubt before a vote in a committed sessio
 - A stopped clock excused a provisional vote after any later refusal. That excuse is gone.
 - A woken holder excused a repeated release at any later time, and its one logged apply excused any number of them at a bus without devices.
 
+**The model check** did not ask whether outcomes spread in any search with a change, and one status `forgotten` excused every session. It now judges each session of each tree, by the restarts since that session began.
+It skips only one whose tree a change has done away with. A rewired bus may drop only setpoints that were proved for its former site.
+
 **The audit's 4 of 21.** Every third seed of a fleet has an outage in place of the `degraded` and `starved` sessions. Three forgeries need those, and a fourth a device that is lost for good, and the summary counted a forgery that it could not make as unnoticed.
 It now tells the two apart. Seed 3 also showed a check that was blind: `only_lost_devices_are_left_out` excused anything up to 19 s after a storm. The storm must now have hit that device or its bus (`QUIET_STORMS` in `audit/fleet/forgeries.py`).

@@ -137,6 +137,11 @@ impl Bus {
         self.incarnation > 0
     }
 
+    /// Whether it has restarted since `session` began.
+    pub fn has_restarted_in(&self, session: SessionId) -> bool {
+        self.has_restarted() && self.missed.contains(&session)
+    }
+
     /// Whether this incarnation has been sent the forecast of `session`, and was up when that was issued.
     pub fn has_fresh_forecast(&self, session: SessionId) -> bool {
         self.forecasts.contains(&session) && !self.missed.contains(&session)
@@ -321,7 +326,16 @@ impl Bus {
                     let session = commit.map_or(SessionId(0), |commit| commit.session);
                     let may_drop =
                         |held| held < session || (held == session && scenario.may_forget_release(held));
-                    history.demand(self.network > 0 || self.following.is_none_or(may_drop), Promise::Kept);
+                    let site = self.network(scenario).site(self.index);
+                    // With every disk of its tree, it may have lost all commits since the change.
+                    let members = self.network(scenario).members(self.index);
+                    let is_lost = scenario.lossy_disks && members & !history.restarted == 0;
+                    let is_rewired = |held| {
+                        let former = if is_lost { &scenario.networks[0] } else { scenario.named_in(held) };
+                        self.network > 0 && former.site(self.index) != site
+                    };
+                    let is_kept = self.following.is_none_or(|held| may_drop(held) || is_rewired(held));
+                    history.demand(is_kept, Promise::Kept);
                 }
                 self.orders.push_back((receipt, order));
             }

@@ -115,59 +115,77 @@ fn broken_in_recovery(scenario: &Scenario, world: &World) -> Option<Promise> {
     let mut healed = world.clone();
     healed.run_session(scenario, fresh);
     let is_applied = healed.buses.iter().all(|bus| bus.following.map(meant) == Some(fresh));
-    // The session that a change interrupts may stay in doubt.
-    let have_spread = scenario.has_change() || outcomes_have_spread(scenario, world);
-    healed.history.broken.or((!is_applied || !have_spread).then_some(Promise::Recovers))
+    let has_recovered = is_applied && outcomes_have_spread(scenario, world);
+    healed.history.broken.or((!has_recovered).then_some(Promise::Recovers))
 }
 
 fn outcomes_have_spread(scenario: &Scenario, world: &World) -> bool {
-    let statuses: Vec<_> = world.buses.iter().map(|bus| bus.agreement.status(world.now())).collect();
-    // Only the restart of the centre *and* of a neighbour, one of them outside the shard, may leave a session's outcome
-    // unknown, or that of a timekeeper which the decision reaches too late.
-    let restarted = world.buses.iter().filter(|bus| bus.has_restarted()).count();
-    let is_beyond_shard = world.history.restarted & !scenario.shard != 0
-        || buses_in(scenario.shard).count() == world.buses.len();
-    let may_forget = (restarted > 1 && is_beyond_shard) || (restarted > 0 && world.is_too_late_to_commit());
-    let is_forgotten = |reason| may_forget && reason == Some(Reason::Forgotten);
-    let newest_commit = world.history.stories().filter(|(_, story)| story.committed.is_some()).last();
-    // A commit cannot spread once every bus may have lost it.
-    let is_remembered = |_: &_| !scenario.lossy_disks || restarted < world.buses.len();
-    let is_applied = newest_commit.filter(is_remembered).is_none_or(|(session, _)| {
-        // A restarted bus cannot know which session it would drop. But none that could apply is kept waiting.
-        let is_excused = |bus: &Bus| {
-            (bus.following.is_none() || bus.has_restarted())
-                && (scenario.lossy_disks || restarted > 1)
-                && !bus.agreement.can_apply()
-        };
-        world.buses.iter().all(|bus| bus.following.map(meant) == Some(session) || is_excused(bus))
-    });
-    // A status tells only of the newest session. That an older one was written off shows in the outcomes.
-    let is_written_off = |session: SessionId| {
-        may_forget && world.buses.iter().all(|bus| bus.agreement.message(0).outcomes.forgotten >= session)
+    let has_spread = |(session, story): (SessionId, &Story)| {
+        // A session may stay in doubt if a change has done away with the tree that it names. A lone bus has nobody to tell.
+        let is_of_tree = |bus| scenario.named_in(session).tree(bus) == scenario.changed().tree(bus);
+        story.members.count_ones() == 1
+            || !buses_in(story.members).all(is_of_tree)
+            || outcome_has_spread(scenario, world, session, story)
     };
-    let failures_are_reported = (world.history.stories()).all(|(session, story)| {
-        story.committed.is_some()
-            || is_written_off(session)
-            || world.has_just_woken()
-            || owing(world, session, story) & !story.failed & !may_doubt_namesake(scenario, world, story) == 0
-    });
-    let commits_if_it_can = world.history.stories().last().is_none_or(|(session, story)| {
-        let is_complete = world.buses.iter().all(|bus| bus.forecasts.contains(&session));
-        let has_an_age = restarted < world.buses.len();
-        let is_refused = scenario.namesakes && session == SessionId(2);
-        story.committed.is_some()
-            || is_refused
-            || !is_complete
-            || !has_an_age
-            || story.began != Some(world.now())
-    });
-    world.buses.iter().all(|bus| bus.agreement.is_caught_up())
-        && (statuses.iter().any(|status| is_forgotten(status.reason))
-            || (is_applied && failures_are_reported && commits_if_it_can))
+    world.buses.iter().all(|bus| bus.agreement.is_caught_up()) && world.history.stories().all(has_spread)
 }
 
-/// The buses that may stay in doubt of a namesake: its voters, and those that may have forgotten a vote for either.
-fn may_doubt_namesake(scenario: &Scenario, world: &World, story: &Story) -> u8 {
-    let forgetful = if world.history.has_any_vote() { world.history.restarted } else { 0 };
-    if scenario.namesakes { story.voters() | forgetful } else { 0 }
+/// Only what has happened in the session's own tree since it began excuses anything.
+fn outcome_has_spread(scenario: &Scenario, world: &World, session: SessionId, story: &Story) -> bool {
+    let buses = || buses_in(story.members).map(|bus| &*world.buses[bus]);
+    let mut newer =
+        world.history.stories().filter(|&(id, other)| id > session && other.members & story.members != 0);
+    // A second copy, or a bus that is still catching up, stretches an earlier restart into the session.
+    let is_struck = |&bus: &usize| {
+        world.buses[bus].has_restarted_in(session)
+            || (world.buses[bus].has_restarted()
+                && (scenario.second_copy || story.catching_up & 1 << bus != 0))
+    };
+    let restarted: u8 = buses_in(story.members).filter(is_struck).map(|bus| 1 << bus).sum();
+    let are_several = restarted.count_ones() > 1;
+    // Only the restart of the centre *and* of a neighbour, one of them outside the shard, may leave a session's outcome
+    // unknown, or that of a timekeeper which the decision reaches too late.
+    let is_beyond_shard = restarted & !scenario.shard != 0 || scenario.shard == story.members;
+    let may_forget = (are_several && is_beyond_shard) || (restarted != 0 && world.is_too_late_to_commit());
+    let is_written_off =
+        may_forget && buses().all(|bus| meant(bus.agreement.message(0).outcomes.forgotten) >= session);
+    // A status tells only of the newest session. Without one that says so, a write-off waives only the reports.
+    if is_written_off
+        && buses().any(|bus| bus.agreement.status(world.now()).reason == Some(Reason::Forgotten))
+    {
+        return true;
+    }
+    if story.committed.is_some() {
+        // A restarted bus cannot know which session it would drop. But none that could apply is kept waiting.
+        let is_excused = |index: usize| {
+            let bus = &world.buses[index];
+            (bus.following.is_none() || is_struck(&index))
+                && (are_several || (scenario.lossy_disks && restarted != 0))
+                && !bus.agreement.can_apply()
+        };
+        // A commit cannot spread once every bus may have lost it.
+        return newer.any(|(_, other)| other.committed.is_some())
+            || (scenario.lossy_disks && restarted == story.members)
+            || buses_in(story.members)
+                .all(|bus| world.buses[bus].following.map(meant) == Some(session) || is_excused(bus));
+    }
+    let is_reported = is_written_off
+        || world.has_just_woken()
+        || owing(world, session, story) & !story.failed & !may_doubt(scenario, world, story) == 0;
+    let could_commit = newer.next().is_none()
+        && buses().all(|bus| bus.forecasts.contains(&session))
+        && restarted != story.members
+        && !(scenario.namesakes && session == SessionId(2))
+        && story.began == Some(world.now());
+    is_reported && !could_commit
+}
+
+/// The buses that may stay in doubt. Of a namesake, its voters and those that may have forgotten a vote for either.
+/// In a tree that has changed, the voters: a failure that was found in another version of it is no proof to them.
+fn may_doubt(scenario: &Scenario, world: &World, story: &Story) -> u8 {
+    let forgetful =
+        if scenario.namesakes && world.history.has_any_vote() { world.history.restarted } else { 0 };
+    let has_changed =
+        buses_in(story.members).any(|bus| scenario.networks[0].tree(bus) != scenario.changed().tree(bus));
+    if scenario.namesakes || has_changed { story.voters() | forgetful } else { 0 }
 }
