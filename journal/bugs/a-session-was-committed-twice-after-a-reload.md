@@ -30,4 +30,4 @@ So a bus with its disk, old or not, leaves out what it has gained while a link s
 Tests: the three in `wall_clocks` with `put_right` in their names, and `pause-after-a-restart` in the simulator's `kept`.
 
 **Left.** If one of only two clocks stays behind, each bus sees just what it would in a new fleet of which one clock has gone ahead: `known_issue_one_of_two_clocks_that_stays_behind_...`.
-A bus with an old disk also misses the move if a link shows a jump just as the clocks are set. It could tell that apart only by measuring the jump.
+A bus with an old disk also misses the move if a link shows a jump just as the clocks are set. It could tell that apart only by measuring the jump: `known_issue_a_pause_just_as_the_clocks_are_set_...`.

@@ -28,6 +28,9 @@ pub struct Bus {
     pub config: Config,
     /// The name of its host, and by how much that host's wall clock is ahead.
     pub clock: (String, f64),
+    /// For how long its monotonic clock has stood still, in all.
+    stood_still: Duration,
+    is_paused: bool,
     /// The forecast that last awaited the clocks, and when that came.
     early: Option<(ForecastRecord, Instant)>,
 }
@@ -127,17 +130,18 @@ impl Bus {
         now: Instant,
     ) -> Result<(), ForecastError> {
         let is_early = |why: &ForecastError| matches!(why, ForecastError::FromTheFuture(_));
+        let (own_now, own_arrived) = (self.monotonic(now), arrived.map(|at| self.monotonic(at)));
         let controller = self.read_wall_clock(now);
-        let taken = match arrived {
-            Some(arrived) => controller.on_held_forecast(now, arrived, record.clone()),
-            None => controller.on_forecast(now, record.clone()),
+        let taken = match own_arrived {
+            Some(arrived) => controller.on_held_forecast(own_now, arrived, record.clone()),
+            None => controller.on_forecast(own_now, record.clone()),
         };
         if taken.as_ref().is_err_and(|why| why.awaits_clocks() || is_early(why)) {
             self.early = Some((record.clone(), arrived.unwrap_or(now)));
         }
         if arrived.is_none() && matches!(taken, Err(ForecastError::Undated)) {
             assert_eq!(
-                self.controller.status(now).clock_error_s,
+                self.controller.status(own_now).clock_error_s,
                 None,
                 "it knows the time, so it can date a forecast"
             );
@@ -152,15 +156,27 @@ impl Bus {
     }
 
     fn poll(&mut self, now: Instant, out: &mut Vec<Action>) -> Option<Instant> {
+        if self.is_paused {
+            return None;
+        }
         if let Some((record, arrived)) = self.early.take() {
             let _ = self.give(record, Some(arrived), now);
         }
-        self.read_wall_clock(now).poll(now, out)
+        let own_now = self.monotonic(now);
+        self.read_wall_clock(now).poll(own_now, out).map(|wake| wake + self.stood_still)
+    }
+
+    fn monotonic(&self, now: Instant) -> Instant {
+        Instant::default() + (now - Instant::default()).saturating_sub(self.stood_still)
     }
 
     fn read_wall_clock(&mut self, now: Instant) -> &mut Controller {
         let (host, ahead_s) = &self.clock;
-        self.controller.set_wall_clock(now, ClockId::of_host(host), wall_clock(now, *ahead_s));
+        self.controller.set_wall_clock(
+            self.monotonic(now),
+            ClockId::of_host(host),
+            wall_clock(now, *ahead_s),
+        );
         &mut self.controller
     }
 }
@@ -178,6 +194,8 @@ impl Feeder {
             stalled: None,
             config: config(bus),
             clock: (bus.to_string(), 0.0),
+            stood_still: Duration::ZERO,
+            is_paused: false,
             early: None,
         };
         let mut feeder = Self {
@@ -263,20 +281,21 @@ impl Feeder {
     }
 
     pub fn status(&self, bus: usize) -> Status {
-        self.buses[bus].controller.status(self.now)
+        self.buses[bus].controller.status(self.buses[bus].monotonic(self.now))
     }
 
     pub fn restart(&mut self, bus: usize) {
         self.boots += 1;
+        let own_now = self.buses[bus].monotonic(self.now);
         self.buses[bus].controller =
-            boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, self.now);
+            boot_with(&self.buses[bus].config, &self.buses[bus].disk, self.boots, own_now);
         for record in self.buses[bus].forecasts().iter() {
             let _ = self.buses[bus].give(record.clone(), Some(self.now), self.now);
         }
     }
 
     pub fn is_applying(&self, session: u32) -> bool {
-        let mut statuses = self.buses.iter().map(|bus| bus.controller.status(self.now));
+        let mut statuses = self.buses.iter().map(|bus| bus.controller.status(bus.monotonic(self.now)));
         statuses.all(|status| status.phase == Phase::Applied && status.session == Session(session))
     }
 
@@ -295,6 +314,17 @@ impl Feeder {
 
     pub fn run(&mut self, seconds: f64) {
         self.watch(seconds, |_| {});
+    }
+
+    /// Runs while these `buses` and their monotonic clocks stand still.
+    pub fn pause(&mut self, buses: &[usize], seconds: f64) {
+        let since = self.now;
+        buses.iter().for_each(|&bus| self.buses[bus].is_paused = true);
+        self.run(seconds);
+        for &bus in buses {
+            self.buses[bus].is_paused = false;
+            self.buses[bus].stood_still += self.now - since;
+        }
     }
 
     /// Runs, and shows the feeder to `check` after every tick.
@@ -320,7 +350,9 @@ impl Feeder {
                 let other = bus.config.site.neighbours[out].0 as usize;
                 let other = &mut self.buses[other];
                 let back = other.config.site.neighbours.iter().position(|bus| *bus == BusId(index as u64));
-                back.into_iter().for_each(|port| _ = other.controller.on_datagram(self.now, port, &datagram));
+                if let Some(port) = back.filter(|_| !other.is_paused) {
+                    _ = other.controller.on_datagram(other.monotonic(self.now), port, &datagram);
+                }
             }
             Action::Save { ticket, slot, record } => match &mut bus.stalled {
                 Some(tickets) => tickets.push(ticket),

@@ -110,11 +110,17 @@ fn a_tree_that_loses_every_disk_commits_no_session_again_once_its_clocks_are_put
 
 /// Every bus starts with a clock that is `behind_s`, and with a disk from before session 2, or none.
 /// The clocks of the buses that are `put_right` are then set, and session 2 is repeated.
-fn assert_no_second_commit(
+fn assert_no_second_commit(feeder: Feeder, has_backup: bool, behind_s: f64, put_right: Range<usize>) {
+    assert_no_second_commit_after(feeder, has_backup, behind_s, put_right, |_| {});
+}
+
+/// The same, with something done just before the clocks are set.
+fn assert_no_second_commit_after(
     mut feeder: Feeder,
     has_backup: bool,
     behind_s: f64,
-    put_right: std::ops::Range<usize>,
+    put_right: Range<usize>,
+    first: fn(&mut Feeder),
 ) {
     let backups = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
     assert!(feeder.commits(2));
@@ -125,6 +131,7 @@ fn assert_no_second_commit(
         feeder.restart(bus);
     }
     feeder.run(5.0);
+    first(&mut feeder);
     feeder.buses[put_right.clone()].iter_mut().for_each(|bus| bus.clock.1 = 0.0);
     feeder.run(1.0);
     feeder.run_session(2, 70.0);
@@ -146,6 +153,22 @@ fn one_clock_that_stays_behind_when_the_rest_are_put_right_gets_no_session_commi
     for (has_backup, behind_s) in [(false, 8.0), (false, 3e7), (true, 8.0), (true, 3e7)] {
         assert_no_second_commit(Feeder::after(1), has_backup, behind_s, 1..BUSES);
     }
+}
+
+/// Every bus is paused, or is next to one that is.
+fn pause_two_buses(feeder: &mut Feeder) {
+    feeder.pause(&[1, 4], 2.0);
+}
+
+#[test]
+fn a_pause_just_as_the_clocks_are_set_gets_no_session_committed_again_with_empty_disks() {
+    assert_no_second_commit_after(Feeder::after(1), false, 3e7, 0..BUSES, pause_two_buses);
+}
+
+#[test]
+#[should_panic(expected = "Converged: true")]
+fn known_issue_a_pause_just_as_the_clocks_are_set_gets_a_session_committed_again_with_old_disks() {
+    assert_no_second_commit_after(Feeder::after(1), true, 3e7, 0..BUSES, pause_two_buses);
 }
 
 #[test]
