@@ -14,6 +14,7 @@ The leaf took all other clocks to be 13 s behind, and a neighbour's last report 
 
 **The provisional forecast.** A bus that has refused the real forecast knows that its provisional rows are outdated, so [the argument for using them](a-provisional-forecast-is-not-the-real-one.md) does not hold. It now notes the refusal, on its disk too, and the session fails unless the client posts again.
 At first it dropped the rows. But then a refused forecast with a false time or a missing row cost the right session that followed, and rows that had been confirmed as saved were lost (sweep seed 85007307 with `--failover`, now `refused-after-provisional` in `kept`). So the note holds only for that very time of issue.
+A second refusal then overwrote the first, so a bus now keeps the last eight, at one byte for their count (`a_second_refusal_does_not_make_the_bus_forget_the_first`). The simulator's `hosts` show that they survive a restart.
 That costs a session where a woken host refuses its forecast. A bus that is already solving on them takes the real one whatever its clocks say.
 
 **Tests.** `no_age_leaves_out_a_neighbours_pause_...` in the link, and `kept::a_centre_that_wakes_and_dies_...` in the simulator. The simulator and the controller each have a test in `provisional` with `refused` in its name.

@@ -143,6 +143,9 @@ impl ForecastRecord {
     }
 }
 
+/// A bus remembers this many refusals, so that a client's mistakes do not push out the one that matters.
+const REFUSED_MAX: usize = 8;
+
 /// The records that are kept for one bus: of each kind, those that were issued last, and one for each session.
 ///
 /// A host saves these for every bus that it can run, and gives them to each controller that it starts.
@@ -154,8 +157,8 @@ pub struct Forecasts {
     unrecorded: Vec<SessionId>,
     /// The session of the last real one that lacked a device of the one before.
     shrunk_in: SessionId,
-    /// The session of the last real one that was refused, and that a provisional one could stand in for.
-    refused: SessionId,
+    /// The sessions of the last few real ones that were refused, and that a provisional one could stand in for.
+    refused: Vec<SessionId>,
 }
 
 impl Forecasts {
@@ -211,19 +214,21 @@ impl Forecasts {
         let is_news =
             refused.kind == ForecastKind::Real && self.stand_in(refused.session(), refused.issued).is_some();
         if is_news {
-            self.refused = refused.session();
+            self.refused.insert(0, refused.session());
+            self.refused.truncate(REFUSED_MAX);
         }
         is_news
     }
 
     /// The provisional one that may be used in `session`, which was `issued` at this time.
     pub(crate) fn stand_in(&self, session: SessionId, issued: UnixTime) -> Option<&ForecastRecord> {
-        self.iter().find(|kept| session != self.refused && kept.stands_in_for(session.number(), issued))
+        self.iter()
+            .find(|kept| !self.refused.contains(&session) && kept.stands_in_for(session.number(), issued))
     }
 
     /// Takes over what the `held` ones say of a refusal.
     pub(crate) fn recall_refusal(&mut self, held: &Self) {
-        self.refused = held.refused;
+        self.refused.clone_from(&held.refused);
     }
 
     fn newest_real(&self) -> Option<&ForecastRecord> {

@@ -162,6 +162,21 @@ fn it_does_not_stand_in_for_a_real_one_that_the_bus_has_refused() {
 }
 
 #[test]
+fn a_second_refusal_does_not_make_the_bus_forget_the_first() {
+    let mut feeder = Feeder::after(1);
+    give_provisional(&mut feeder, 2).unwrap();
+    let issued = wall_clock(feeder.now, 100.0);
+    feeder.give_issued(BUS, ForecastKind::Real, forecast(2), issued).unwrap_err();
+    feeder.give_issued(BUS, ForecastKind::Real, forecast(2), wall_clock(feeder.now, 200.0)).unwrap_err();
+    feeder.run(100.0);
+    for bus in (0..BUSES).filter(|&bus| bus != BUS) {
+        feeder.give_issued(bus, ForecastKind::Real, forecast(2), issued).unwrap();
+    }
+    feeder.run(61.0);
+    assert_eq!(feeder.failure(0, 2), "bus 4 has no forecast");
+}
+
+#[test]
 fn a_refused_forecast_with_a_false_time_or_without_rows_does_not_keep_it_from_standing_in() {
     let without_rows = Forecast { ranges: Vec::new(), ..forecast(2) };
     for (mistake, ahead_s) in [(forecast(2), 100.0), (forecast(2), -100.0), (without_rows, 0.0)] {

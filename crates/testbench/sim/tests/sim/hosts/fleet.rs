@@ -236,6 +236,23 @@ impl Fleet {
         }
     }
 
+    /// Gives a forecast to the home of one bus alone. If it `is_refused`, that is only told so.
+    pub fn give(&mut self, bus: usize, kind: ForecastKind, session: u32, issued: UnixTime, is_refused: bool) {
+        let (machine, site) = (self.homes[bus], &self.case.sites()[bus]);
+        let trees =
+            Vec::from_iter(Fingerprint::of_hosted_trees(self.case.sites(), |bus| self.homes[bus])[bus]);
+        let record =
+            ForecastRecord::new(site, kind, issued, trees, self.case.forecast_at(Session(session), bus));
+        let (now, mut out) = (self.clocks(machine), Vec::new());
+        let host = self.machines[machine].host.as_mut().unwrap();
+        if is_refused {
+            host.on_refused_forecast(now.instant, site.bus, &record, &mut out);
+        } else {
+            host.on_forecast(now, site.bus, record, &mut out).unwrap();
+        }
+        self.carry_out(machine, out);
+    }
+
     pub fn run_for(&mut self, seconds: u64) {
         let end = self.now + Duration::from_secs(seconds);
         while self.now < end {

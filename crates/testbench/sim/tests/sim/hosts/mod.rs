@@ -2,7 +2,7 @@
 
 mod fleet;
 
-use feederwide_controller::{Address, Cause, Phase, Slot};
+use feederwide_controller::{Address, Cause, ForecastKind, Phase, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
 use feederwide_host::{BusConfig, Config, FormerLink};
@@ -371,6 +371,26 @@ fn a_forecast_that_slow_clocks_refused_is_not_taken_once_they_are_set() {
     fleet.machines.iter_mut().for_each(|machine| machine.wall_lag_s = 0.0);
     fleet.run_for(62);
     assert_eq!(fleet.held(0..5), [Some(1)], "a refused forecast changes nothing");
+}
+
+#[test]
+fn a_refusal_keeps_the_provisional_forecast_from_standing_in_after_a_restart_too() {
+    for (is_refused, held) in [(false, 2), (true, 1)] {
+        let mut fleet = Fleet::new(chains(&[3]), &[0, 1, 2], false);
+        fleet.run_session(1);
+        fleet.give(2, ForecastKind::Provisional, 2, fleet.wall(), false);
+        fleet.run_for(10);
+        let issued = fleet.wall();
+        if is_refused {
+            fleet.give(2, ForecastKind::Real, 2, issued, true);
+        }
+        fleet.run_for(1);
+        fleet.kill(2);
+        fleet.start(2);
+        (0..2).for_each(|bus| fleet.give(bus, ForecastKind::Real, 2, issued, false));
+        fleet.run_for(62);
+        assert_eq!(fleet.held(0..3), [Some(held)]);
+    }
 }
 
 /// Its standby cannot tell the two apart. Every step of the fleet checks the second promise.
