@@ -9,6 +9,7 @@ The first tolerance of each excess was also free for the commit, but not for the
 **Fix.** A limit that is exceeded by more than its tolerance is paid for in full, in the votes, in `verify` and in the audit. For up to 15 s, the centre also waits
 until the gap is within 1% of the money alone. That commit is now within 0.1% of the optimum's money, and 0.2 s later.
 A deep tree's first proof can come later than that, so its centre waits until its last call. A cold tree of 420 buses, 205 deep, had proved only 2.7% of the money. It now proves 0.7%, 1.2 s later.
+The centre only has the iteration's estimate of the money, and one of 12 seeds then ended at 1.011%. So it waits for 0.95%. Test: `cost::an_estimate_of_the_money_that_is_too_high_does_not_widen_it_either`.
 
 **Cost.** Of 2,625 sessions on strained networks, 338 were committed as unproved, against 294.
 
@@ -28,6 +29,9 @@ The centre makes no unproved commit whose bound is over 0.5% above that of the f
 **Only until the first commit.** At first every late session did this. But a session that fails leaves the devices at their last setpoints, and not at their fallbacks.
 A battery went on charging at 80 kW after the load had risen, and its line was 33% over its rating for as long as sessions came. The commit that was held back kept the rating, at 5% over the optimum.
 That is worse than the old bug, so a bus that knows of any commit no longer compares. Test: `cost::cheaper_fallbacks_do_not_keep_a_tree_at_old_setpoints_that_overload_it`.
+
+A tree that had lost every disk knew of no commit, though, and went on renewing the 80 kW that it found at the battery. So a bus that keeps up any setpoint does not compare either.
+Test: `cost::cheaper_fallbacks_keep_no_old_setpoints_after_restarts_or_lost_disks`.
 
 **What that costs.** Such a session fails, and its devices stay at their fallbacks.
 A commit is also held back if only the slack in its own bound makes it look dearer. 400 strained seeds from 5000 applied 1,017 sessions, and none failed the sweep.

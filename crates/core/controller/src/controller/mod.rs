@@ -86,6 +86,7 @@ pub struct Controller {
     corrupt_records: u32,
     solves: u64,
     hindrance: Option<Hindrance>,
+    keeps_setpoint: bool,
 }
 
 impl Controller {
@@ -164,6 +165,7 @@ impl Controller {
             corrupt_records,
             solves: 0,
             hindrance: None,
+            keeps_setpoint: false,
         }
     }
 
@@ -223,6 +225,11 @@ impl Controller {
     /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
     pub fn set_sole_until(&mut self, until: Instant) {
         self.voting.agreement.set_sole(until);
+    }
+
+    /// Says whether its host keeps up a setpoint at one of its devices. That may be of a commit which no disk has any more.
+    pub fn set_keeps_setpoint(&mut self, keeps_setpoint: bool) {
+        self.keeps_setpoint = keeps_setpoint;
     }
 
     /// Says what would keep its host from carrying out a commit. Meanwhile the bus does not vote.
@@ -387,6 +394,7 @@ impl Controller {
             slopes: self.tree_wide.slopes(),
             are_curves_off: self.tree_wide.are_curves_off(),
             hindrance: self.hindrance,
+            keeps_setpoint: self.keeps_setpoint,
         };
         let wake = self.voting.advance(basis, &self.records, &mut self.pending_io, now, out);
         wake.into_iter().chain(self.voting.advance_fallbacks(basis, &mut self.links, now)).min()

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// Where a priced cost is more than this many times the money in it, 1% of the money is too fine to wait for.
 const MOST_INFLATION: f64 = 10.0;
+/// The centre only has the iteration's estimate of the money, so it waits for this share of the tolerance.
+const MONEY_MARGIN: f64 = 0.95;
 
 /// The ages from which a session's votes are made otherwise.
 ///
@@ -66,6 +68,8 @@ pub(crate) struct Basis<'a> {
     /// Whether those are all 0, and no dead band need be proved.
     pub are_curves_off: bool,
     pub hindrance: Option<Hindrance>,
+    /// Whether a failed session would leave one of its devices at a setpoint.
+    pub keeps_setpoint: bool,
 }
 
 impl Basis<'_> {
@@ -216,5 +220,5 @@ pub(super) fn assess(
 /// whether a gap is within it only for that reason.
 fn may_save_money(proved: Certificate, solver: &Solver) -> bool {
     let (gap, of_money) = (proved.cost - proved.bound, solver.money_tolerance());
-    gap > of_money && tolerance::COST_SHARE * proved.bound.abs() <= MOST_INFLATION * of_money
+    gap > MONEY_MARGIN * of_money && tolerance::COST_SHARE * proved.bound.abs() <= MOST_INFLATION * of_money
 }

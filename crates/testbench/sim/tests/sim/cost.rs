@@ -165,10 +165,19 @@ fn an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money
 
 #[test]
 fn an_excess_does_not_widen_what_a_deep_tree_proves_of_the_money() {
+    assert_deep_tree_proves_the_money(Options::default());
+}
+
+#[test]
+fn an_estimate_of_the_money_that_is_too_high_does_not_widen_it_either() {
+    assert_deep_tree_proves_the_money(Options { seed: 2, ..Options::default() });
+}
+
+fn assert_deep_tree_proves_the_money(options: Options) {
     let recipe =
         Recipe { buses: 420, depth: 205, sessions: 1, start_hour: 12.0, seed: 2, ..Recipe::default() };
     let case = with_overloaded_services(generate(&recipe).unwrap(), 8.0);
-    let Trial { record, .. } = passed(&case, &Options { policy: Policy::BestEffort, ..Options::default() });
+    let Trial { record, .. } = passed(&case, &Options { policy: Policy::BestEffort, ..options });
     let allowances = Allowances { best_effort: true, ..Allowances::default() };
     let row = verify(&case, &record, &allowances).unwrap().sessions.remove(0);
     let optimum =
@@ -227,6 +236,22 @@ fn cheaper_fallbacks_do_not_keep_a_tree_at_old_setpoints_that_overload_it() {
         let (_, summary) =
             crate::unchecked(&a_load_comes_while_the_battery_charges(), &with_steps_of_10_kw(policy));
         assert_eq!(crate::verdicts(&summary.sessions), [Verdict::Applied; 2]);
+    }
+}
+
+/// The tree may then know of no commit, while its battery goes on charging.
+#[test]
+fn cheaper_fallbacks_keep_no_old_setpoints_after_restarts_or_lost_disks() {
+    let case = a_load_comes_while_the_battery_charges();
+    for who in ["{ buses = [0] }", "{ buses = [1] }", "'all'"] {
+        for disk in ["intact", "empty", "old"] {
+            let keys = format!("session = 1; who = {who}; after_s = 280; for_s = 2");
+            let faults =
+                crate::with_script(&crate::script(&keys, &format!("'kill', disk = '{disk}'"))).faults;
+            let (_, summary) =
+                crate::unchecked(&case, &Options { faults, ..with_steps_of_10_kw(Policy::BestEffort) });
+            assert_eq!(crate::verdicts(&summary.sessions), [Verdict::Applied; 2], "{who}, {disk}");
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! That is done only until the tree's first commit. After it, a failed session leaves the devices at their last setpoints and
 //! not at their fallbacks, and those may break the limits that the unproved ones are proved to keep.
+//! If every disk has lost that commit, the devices still show it, and a bus that finds a setpoint in force proves nothing.
 //!
 //! A deep tree has no time for that power flow. Its iterate stands in, which serves only if the fallbacks are near it.
 
@@ -60,6 +61,9 @@ struct Idle {
 
 impl Idle {
     fn of(basis: Basis, session: SessionId) -> Option<Self> {
+        if basis.keeps_setpoint {
+            return None;
+        }
         let problem = basis.iteration.solved_problem().filter(|_| basis.iteration.session() == session)?;
         let (mut site, mut forecast, mut setpoints) =
             (problem.site.clone(), problem.forecast.clone(), Vec::new());
