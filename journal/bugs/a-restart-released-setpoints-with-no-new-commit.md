@@ -50,6 +50,18 @@ In 600 sweep seeds with random faults, 1,719 sessions were applied in time again
 
 **Tests.** `restarts::a_bus_that_loses_its_disk_as_it_applies_leaves_its_setpoints_in_force` in the simulator. The model check's `Kept` now excuses no second release after a single restart.
 
+## A moved bus hid the commit
+
+Finding 38, in `gale 551217 fcud`. Bus 4 had been rewired for session 9, and came back with a disk from session 1. Meanwhile another tree had committed session 10, and one of its buses had been moved to this one.
+Bus 4 asked only whether it had voted in the newest commit that the replies named. That was session 10, so it released session 9.
+
+**Fix.** The reply's rival commit counts too, if the newest has come with a moved bus. The test is `switching::a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one`.
+
+**Still open.** A second such move hides the rival in turn: `switching::known_issue_a_rewired_bus_releases_if_moved_buses_tell_of_two_newer_commits`. Both scenarios fail at 8ed1b816 too.
+
+**What failed.** A third commit in the reply, the newest that its sender is known to have voted in, mended that. It joined no more sessions in 7,600 random histories, and 600 sweep seeds passed.
+But `kept::a_clock_that_stands_still_does_not_make_a_forecast_older_than_the_boot` then had a bus in doubt without a vote. The cause of that was not found, so the change was left out.
+
 ## What is left
 
 **A rewired bus without its disk cannot know.** In one run a bus is moved to another tree, and all hosts restart with the new bundles and backups that end with session 5. Its devices hold the old tree's session 7, beside the new tree's 6, and must be released.
@@ -58,7 +70,6 @@ The test is `switching::known_issue_rewired_buses_release_if_their_whole_tree_is
 Sweep seed 84700053 shows it with empty disks, as a device that "fell back, although nothing had failed" (`kept::known_issue_a_rewired_bus_drops_...`). Such a release names no session, so a record has it only if the device is later left out.
 A later commit on another disk stops the release if the tree still has the buses that made it, or if no bus on the way from a voter has been changed since (`a_later_commit_on_one_disk_keeps_the_setpoints_although_the_tree_has_lost_a_bus`).
 Otherwise that commit may be of a tree which this bus was never in.
-That first looked only at the newest commit in the replies, which a moved bus can bring from another tree, as in `gale 551217 fcud`. The rival now counts too (`a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one`).
 
 **A release that its hearer has forgotten.** A bus applies session 2 and loses its disk, and a neighbour that has yet to apply comes back with a disk from before it heard that release. In another run the bus never learnt of the commit, and still has session 1.
 Disks and messages are the same. The neighbour must have a release in the second run, and promise 3 forbids it in the first. Saving each release that is heard would spare only neighbours whose disks are current, at one more sync in each changeover, and was not built.

@@ -150,6 +150,38 @@ fn a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one(
     assert!(feeder.commits(4));
 }
 
+/// The same, but the other tree goes on to commit session 4 without bus 2, and then its bus 1 is moved too.
+#[test]
+#[should_panic(expected = "bus 4 keeps session 2")]
+fn known_issue_a_rewired_bus_releases_if_moved_buses_tell_of_two_newer_commits() {
+    let mut feeder = two_trees();
+    let disk = feeder.buses[4].disk.clone();
+    feeder.buses[4].config.site.devices[0].s_max_mva *= 2.0;
+    switch(&mut feeder, &[(4, &[3, 5])]);
+    assert!(feeder.commits(2));
+    feeder.offer(3, 0..3);
+    feeder.run(70.0);
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.run(2.0);
+    feeder.offer(4, 0..2);
+    feeder.run(70.0);
+    assert_eq!(feeder.reporters(EventKind::Apply, 4), [0, 1]);
+    switch(&mut feeder, &[(0, &[]), (1, &[2]), (2, &[5, 1])]);
+    feeder.run(2.0);
+    feeder.buses[4].disk = disk;
+    // Bus 5 alone has session 2 then, and it hears of both the others.
+    feeder.buses[3].disk.clear();
+    (3..BUSES).for_each(|bus| feeder.restart(bus));
+    feeder.run(70.0);
+    let following = feeder.buses.iter().map(|bus| bus.following.map(|session| session.0));
+    assert_eq!(
+        Vec::from_iter(following),
+        [None, None, None, Some(2), Some(2), None],
+        "bus 4 keeps session 2"
+    );
+    assert!(feeder.commits(5));
+}
+
 /// Bus 2 gets a smaller device under this `revision`, and loses its disk. The commit has revision 3.
 fn assert_release_after_a_change(revision: u64) {
     let mut feeder = Feeder::after(1);
