@@ -68,7 +68,9 @@ pub fn settle(controller: &mut Controller, now: Instant) -> Vec<Action> {
         let wake = controller.poll(now, &mut actions);
         assert!(actions.len() < 1000, "the controller would never rest");
         if actions.len() == done {
-            assert!(wake.is_some_and(|wake| wake > now), "the controller would spin");
+            // A host replaces such a controller, and never polls it again.
+            let is_over = controller.misled_since().is_some();
+            assert!(is_over || wake.is_some_and(|wake| wake > now), "the controller would spin");
             return actions;
         }
         for action in &actions[done..] {
