@@ -11,3 +11,6 @@ Applying session 2 would take bus 2 back, or put it beside bus 2's session 3. So
 That argument needs a bus whose neighbours have all restarted, since it cannot have applied session 3 without the release of each. But buses used to wait as soon as *one* neighbour had.
 A recovery reply now says whether its sender has a survivor next to it, and a bus applies the older commit if it and each neighbour have one. That costs one more field in the reply.
 The test is `a_changeover_behind_a_session_in_doubt_is_finished_if_each_restarted_bus_is_next_to_a_survivor` in the agreement.
+
+**A forecast that its bus never got: 86012625, `down-until-replaced`.** Bus 6 is down until a misdated third forecast has replaced the second, so it rightly solves session 2 on its provisional rows. The simulator told `verify` only of forecasts that a fault of the *client* had held up.
+It now adds those that were replaced during an outage of that bus. The test is `a_forecast_that_was_replaced_while_its_bus_was_down_counts_as_held_up_there_alone`.

@@ -99,6 +99,17 @@ impl Deliveries {
         buses.all(|bus| self.never_reached(bus, session))
     }
 
+    /// The buses that were down from the issue of `session` until a newer forecast had taken its place.
+    pub fn missed(&self, session: Session) -> impl Iterator<Item = usize> {
+        (0..self.buses.len())
+            .filter(move |&bus| self.was_down_until_replaced(bus, session, self.issued(session)))
+    }
+
+    fn was_down_until_replaced(&self, bus: usize, session: Session, arrival: Instant) -> bool {
+        let replaced = self.issued(session) + self.period;
+        self.buses[bus].outages.iter().any(|outage| outage.contains(&arrival) && outage.end >= replaced)
+    }
+
     /// Whether a fault of this very bus accounts for its refusal of a forecast `at` that time.
     fn explains(&self, bus: usize, at: Instant, why: &ForecastError) -> bool {
         let mut in_force = self.scheduled_faults[bus]
@@ -209,10 +220,8 @@ impl Deliveries {
                 _ => {}
             }
         }
-        let replaced = issued + self.period;
-        wait.map(|wait| issued + wait).is_none_or(|arrival| {
-            let hides_it = |outage: &Range<Instant>| outage.contains(&arrival) && outage.end >= replaced;
-            arrival >= replaced || self.buses[bus].outages.iter().any(hides_it)
+        wait.is_none_or(|wait| {
+            wait >= self.period || self.was_down_until_replaced(bus, session, issued + wait)
         })
     }
 }

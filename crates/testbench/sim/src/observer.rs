@@ -100,6 +100,11 @@ impl<'a, S: Sink> Observer<'a, S> {
         }
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
         let spells = self.deliveries.spells();
+        let mut fault_times = fault_times(&spells, self.case.sites(), self.has_standbys);
+        for session in run.posed.sessions() {
+            let missed = self.deliveries.missed(session);
+            fault_times.held_up.extend(missed.map(|bus| (session, self.case.sites()[bus].bus)));
+        }
         let summary = Summary {
             namesakes: run
                 .posed
@@ -108,7 +113,7 @@ impl<'a, S: Sink> Observer<'a, S> {
                 .collect(),
             started_s: run.started_s(),
             backdated_s,
-            fault_times: fault_times(&spells, self.case.sites(), self.has_standbys),
+            fault_times,
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,
             work_by_session,

@@ -88,6 +88,22 @@ fn a_restarted_bus_whose_clock_is_ahead_logs_a_forecast_before_it_hears_others()
     assert_recovers("wiped-before-logging", options);
 }
 
+/// Bus 6 is down until the third forecast, which is misdated, has taken the second one's place.
+#[test]
+fn a_forecast_that_was_replaced_while_its_bus_was_down_counts_as_held_up_there_alone() {
+    let options = Options {
+        period: Duration::from_secs(20),
+        links: Profile::Lan,
+        seed: 86012625,
+        ..Options::default()
+    };
+    let (case, options) = read("down-until-replaced", options);
+    assert_eq!(checked(&case, &options)[1].provisional, 1);
+    let held_up = crate::unchecked(&case, &options).1.fault_times.held_up;
+    let others = held_up.iter().filter(|(session, _)| session.0 != 3);
+    assert_eq!(Vec::from_iter(others.map(|(session, bus)| (session.0, bus.0))), [(2, 6)]);
+}
+
 #[test]
 fn a_centre_that_wakes_and_dies_makes_no_healthy_bus_miss_its_forecast() {
     let options =
