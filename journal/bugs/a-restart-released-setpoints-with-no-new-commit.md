@@ -60,7 +60,7 @@ Bus 4 asked only whether it had voted in the newest commit that the replies name
 **Still open.** A second such move hides the rival in turn: `switching::known_issue_a_rewired_bus_releases_if_moved_buses_tell_of_two_newer_commits`. Both scenarios fail at 8ed1b816 too.
 
 **What failed.** A third commit in the reply, the newest that its sender is known to have voted in, mended that. It joined no more sessions in 7,600 random histories, and 600 sweep seeds passed.
-But `kept::a_clock_that_stands_still_does_not_make_a_forecast_older_than_the_boot` then had a bus in doubt without a vote. The cause of that was not found, so the change was left out.
+But `kept::a_clock_that_stands_still_does_not_make_a_forecast_older_than_the_boot` then had a bus in doubt without a vote. That is [an open bug](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md) which the test's seed misses without the longer reply, so the change waits for its fix.
 
 ## What is left
 

@@ -34,6 +34,17 @@ fn assert_recovers(name: &str, options: Options) {
     assert_eq!(checked(&case, &options).last().unwrap().outcome, Verdict::Applied);
 }
 
+/// Nearly every second seed shows it.
+#[test]
+#[should_panic(expected = "bus 1 was in doubt without having voted")]
+fn known_issue_a_wiped_bus_whose_clock_stood_still_doubts_a_session_from_after_its_boot() {
+    for seed in 49208..49228 {
+        let options =
+            Options { period: Duration::from_secs(20), links: Profile::Field, seed, ..Options::default() };
+        assert_recovers("stop-after-restart", options);
+    }
+}
+
 /// One seed in 50 used to show it.
 #[test]
 fn no_session_is_written_off_while_a_tree_without_a_commit_is_joining() {
