@@ -7,6 +7,7 @@ K12.
 **Cause.** The relaxation is inexact there, and the iterate was left with no voltage at all. With best effort, any iterate below 0.5 pu was taken for a limit that cannot be kept.
 
 **Fix.** Such an iterate blames nothing, so the reason is that the iteration has not converged. Those sessions still fail, or commit only by luck at their last call.
+The test of that, `known_issue_a_tree_whose_relaxation_is_inexact_commits_only_by_chance`, used to need such luck in one of 300 timings, and ceased to find any. It now first demands that all five sessions commit, of which three fail.
 
 **Test.** `blame::an_iterate_that_has_diverged_blames_no_limit`.
 

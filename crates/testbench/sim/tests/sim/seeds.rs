@@ -128,8 +128,11 @@ fn a_tree_that_only_just_keeps_its_limits_fails_no_session_by_chance() {
 }
 
 #[test]
-#[should_panic(expected = "a session ends by chance")]
+#[should_panic(expected = "every session commits")]
 fn known_issue_a_tree_whose_relaxation_is_inexact_commits_only_by_chance() {
     let (case, options) = small_scenario(20206759);
-    assert_no_session_ends_by_chance(strained(case, options));
+    let (case, options) = strained(case, options);
+    let endings = crate::endings(&case, &Options { seed: 1, faults: Faults::None, ..options.clone() });
+    assert_eq!(endings, [feederwide_sim::Verdict::Applied; 5], "every session commits");
+    assert_no_session_ends_by_chance((case, options));
 }
