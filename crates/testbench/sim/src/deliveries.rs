@@ -2,7 +2,7 @@
 
 use crate::Spell;
 use crate::excuses::hit_of;
-use crate::log::{Entry, HostEvent};
+use crate::log::{Entry, HostEvent, Outage};
 use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD, OUT_OF_TOUCH};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
@@ -28,6 +28,8 @@ struct Uptime {
     /// A bus that goes down again before it has shown that it caught up has had one outage, not two.
     outages: Vec<Range<Instant>>,
     has_caught_up: bool,
+    /// When it had no controller at all. A paused one finds its forecasts waiting.
+    absences: Vec<Range<Instant>>,
     /// The forecasts that it refused for a reason that a fault had given it.
     refused: Vec<Session>,
 }
@@ -74,6 +76,11 @@ impl Deliveries {
             self.doubted.insert(event.session, entry.at);
         }
         let bus = &mut self.buses[entry.bus];
+        match (&entry.what, bus.absences.last_mut().filter(|last| last.end == FOR_EVER)) {
+            (HostEvent::Down(Outage::Kill | Outage::Lease), None) => bus.absences.push(entry.at..FOR_EVER),
+            (HostEvent::Up(_) | HostEvent::LeaseGained { .. }, Some(open)) => open.end = entry.at,
+            _ => {}
+        }
         match (&entry.what, bus.outages.last_mut()) {
             (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
             (HostEvent::Down(_), _) => bus.outages.push(entry.at..FOR_EVER),
@@ -99,15 +106,16 @@ impl Deliveries {
         buses.all(|bus| self.never_reached(bus, session))
     }
 
-    /// The buses that were down from the issue of `session` until a newer forecast had taken its place.
+    /// The buses that had no controller from the issue of `session` until a newer forecast had taken its place.
     pub fn missed(&self, session: Session) -> impl Iterator<Item = usize> {
-        (0..self.buses.len())
-            .filter(move |&bus| self.was_down_until_replaced(bus, session, self.issued(session)))
+        let issued = self.issued(session);
+        (0..self.buses.len()).filter(move |&bus| self.hide(&self.buses[bus].absences, session, issued))
     }
 
-    fn was_down_until_replaced(&self, bus: usize, session: Session, arrival: Instant) -> bool {
+    /// Whether one of the `outages` lasts from the `arrival` of a forecast until the next is issued.
+    fn hide(&self, outages: &[Range<Instant>], session: Session, arrival: Instant) -> bool {
         let replaced = self.issued(session) + self.period;
-        self.buses[bus].outages.iter().any(|outage| outage.contains(&arrival) && outage.end >= replaced)
+        outages.iter().any(|outage| outage.contains(&arrival) && outage.end >= replaced)
     }
 
     /// Whether a fault of this very bus accounts for its refusal of a forecast `at` that time.
@@ -221,7 +229,7 @@ impl Deliveries {
             }
         }
         wait.is_none_or(|wait| {
-            wait >= self.period || self.was_down_until_replaced(bus, session, issued + wait)
+            wait >= self.period || self.hide(&self.buses[bus].outages, session, issued + wait)
         })
     }
 }
@@ -233,6 +241,27 @@ fn is_of_a_clock(scheduled: &ScheduledFault) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use feederwide_model::{Epoch, HostId};
+
+    /// Session 2 is issued at 60 s, and replaced at 120 s.
+    #[test]
+    fn a_bus_misses_a_forecast_only_if_it_has_no_controller_until_the_next() {
+        let misses = |events: Vec<(u64, HostEvent)>| {
+            let mut deliveries = Deliveries::new(DEADLINE, vec![Vec::new()], Vec::new(), vec![0]);
+            for (at_s, what) in events {
+                let at = Instant::default() + Duration::from_secs(at_s);
+                deliveries.see(&Entry { at, bus: 0, host: None, what });
+            }
+            deliveries.missed(Session(2)).count() == 1
+        };
+        let out = |why, from_s, until_s| vec![(from_s, HostEvent::Down(why)), (until_s, HostEvent::Up(why))];
+        assert!(misses(out(Outage::Kill, 50, 130)));
+        assert!(!misses(out(Outage::Kill, 50, 110)) && !misses(out(Outage::Pause, 50, 130)));
+        let twice = out(Outage::Kill, 50, 70).into_iter().chain(out(Outage::Kill, 80, 130));
+        assert!(!misses(twice.collect()));
+        let takeover = HostEvent::LeaseGained { shard: HostId(0), host: HostId(1), epoch: Epoch(2) };
+        assert!(!misses(vec![(10, HostEvent::Down(Outage::Kill)), (20, takeover)]));
+    }
 
     /// Of the five machines of the first tree, the first three have two buses each. The second tree has two more.
     #[test]
