@@ -136,6 +136,32 @@ fn a_restarted_bus_that_takes_a_session_up_again_reports_it() {
     assert!(doubts.any(|row| row.bus.0 == 3), "it never reported");
 }
 
+/// A cut holds up the changeover to session 2, and buses 0 to 2 restart in session 3, which they may have applied.
+#[test]
+fn a_restarted_bus_applies_nothing_behind_a_session_in_doubt() {
+    use feederwide_record::Kind;
+    let (period, links) = (Duration::from_secs(150), Profile::Bursty);
+    let mut held_up = 0;
+    for seed in 61005521..61005531 {
+        let options = Options { period, links, seed, ..Options::default() };
+        let (case, options) = read("doubt-after-commit", options);
+        let feederwide_sim::Trial { record, summary, .. } = crate::passed(&case, &options);
+        assert_eq!(summary.sessions.last().unwrap().outcome, Verdict::Applied, "seed {seed}");
+        let at_centre = |kind| {
+            crate::events(&record, kind)
+                .filter(|row| row.bus.0 == 0 && row.session.is_some_and(|it| it.0 == 2))
+        };
+        assert!(at_centre(Kind::Release).next().is_some(), "seed {seed}: session 2 has no commit");
+        let applied_s = at_centre(Kind::Apply).next().map(|row| row.time_s);
+        // Whether the commit gets ahead of the cut depends on the links' draws.
+        if applied_s.is_none_or(|at| at > 2.0 * period.as_secs_f64()) {
+            assert_eq!(applied_s, None, "seed {seed}: it has applied session 2 behind session 3");
+            held_up += 1;
+        }
+    }
+    assert!(held_up > 0, "no seed has the scenario");
+}
+
 #[test]
 #[should_panic(expected = "the changeover is unfinished")]
 fn known_issue_a_changeover_behind_a_session_in_doubt_is_not_finished() {
@@ -239,7 +265,6 @@ recovers! {
 recovers! {
     a_successor_does_not_release_what_a_woken_holder_has_just_applied: "successor-before-apply", 70 s, Bursty, 50096, 3 machines;
     an_earlier_successor_does_not_release_what_a_woken_holder_has_applied: "successor-long-before-apply", 150 s, Uniform, 61103805, 3 machines;
-    a_restarted_bus_applies_nothing_behind_a_session_in_doubt: "doubt-after-commit", 150 s, Bursty, 61005521;
     a_release_may_be_the_first_since_a_device_was_left_out: "release-after-left-out", 300 s, Radio, 77000436;
     the_client_offers_its_newest_forecast_although_a_false_one_was_repeated: "repeated-false-time", 70 s, Radio, 77004468;
     a_late_forecast_among_two_clocks_costs_no_later_session: "late-among-two-clocks", 150 s, Bursty, 77004189;
