@@ -33,11 +33,14 @@ With those 2.5 to 11 s behind, the bus reported its old tree's commit as `failed
 - A wiped bus logged the forecast of a session that its new tree had committed too, and then only released for that commit. It now logs just the release.
 
 It still doubts a new forecast for the old network within those 13 s (`known_issue_a_moved_bus_without_a_disk_doubts_a_session_from_just_after_its_boot`). That looks just like the repeat of an old one, and a false `failed` is worse.
-So does a newly installed bus, on which `deep_change_that_joins_two_trees_at_the_deadline` still fails, after 10.4 million states. That one has voted in the named tree since its boot, which could count as having seen it. This has not been tried.
+So did a newly installed bus, on which the deep searches that join two trees and move the centre at the deadline failed, after 10.4 and 3.4 million states. It had committed an older session with the named tree since its boot,
+so that tree had not got to the newer one before. That now counts as having seen it: `a_new_bus_fails_a_forecast_for_its_tree_from_before_a_join`.
 
 **A rewired bus with its disk** doubted, without a vote, a session that the change had interrupted. The search `deep_change_that_joins_two_trees_at_the_deadline` found it.
 A centre that has lost no neighbour now fails such a session, since one of those would have heard of a commit. That ends the doubt of its old tree too: `a_centre_that_gains_a_neighbour_fails_the_interrupted_session`.
-One that has lost a neighbour cannot know. In another run it voted, the lost neighbour took the commit, and its disk is from before the vote. Disk and messages are the same, and `failed` would be untrue.
+That trusted a relay too far. The timekeeper beyond it could take the commit, pass it on and lose its disk, and a centre with an old disk then had four buses report `failed` for a session that a fifth had applied.
+A relay now tells a restarted centre that it does not recall a session whose refusal was unsure: `a_restored_centre_fails_no_commit_that_a_timekeeper_beyond_a_relay_has_forgotten`. Such a session stays in doubt.
+A centre that has lost a neighbour cannot know. In another run it voted, the lost neighbour took the commit, and its disk is from before the vote. Disk and messages are the same, and `failed` would be untrue.
 See the search `known_issue_a_bus_that_loses_a_neighbour_doubts_the_interrupted_session`.
 
 If the clocks are further behind, and no neighbour tells it of the session before that time comes again, nothing can help. In another run the clocks are right, the bus is new, and the forecast is a new one that still names the old network, which must be reported as failed.

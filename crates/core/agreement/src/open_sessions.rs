@@ -173,7 +173,10 @@ impl<O: Copy> Entry<O> {
         let is_stranded = past.is_moved && !is_fresh && self.has_forecast() && is_unanswered;
         // The tree may be revised only later, and the bus must not forget by then what it has seen.
         if is_forgotten || is_stranded || (past.was_blank && may_be_older) {
-            let mut seen = past.view.into_iter().chain(past.saved_view.filter(|_| !self.trees.is_empty()));
+            // A tree that has committed an older session with a vote from after the boot had not got to this one before.
+            let since_boot = past.own_commit.filter(|&(session, _)| past.was_blank && session < self.session);
+            let earlier = past.saved_view.or(since_boot.map(|(_, tree)| tree));
+            let mut seen = past.view.into_iter().chain(earlier.filter(|_| !self.trees.is_empty()));
             self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
         let may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;

@@ -248,6 +248,8 @@ pub(crate) struct Past {
     pub was_blank: bool,
     /// Before its first commit: the last tree that it or a former incarnation saw, unless its neighbours are of another.
     pub saved_view: Option<Fingerprint>,
+    /// The newest commit, if it has its own vote in that, and the tree that made it.
+    pub own_commit: Option<(SessionId, Fingerprint)>,
     /// Whether some site in its tree has ever been changed.
     pub is_revised: bool,
     /// Whether a neighbour has last voted or committed with other buses than it has.

@@ -108,7 +108,7 @@ impl<P: Payload> Agreement<P> {
             reply.unknown_up_to.and(reply.watermark)
         });
         let highest = watermarks.collect::<Option<Vec<_>>>()?.into_iter().max()?;
-        Some((decision.tree, highest.max(commit.session)))
+        Some((decision.tree, highest.max(commit.session).max(self.outcomes.forgotten)))
     }
 
     /// Whether every neighbour has answered this bus, which is catching up, and none for a survivor.
@@ -339,6 +339,7 @@ impl<P: Payload> Agreement<P> {
             booted_at: self.booted_at,
             was_blank: self.was_blank,
             saved_view: self.saved_view(),
+            own_commit: self.commit_record.chosen.as_ref().map(|vote| (vote.session, vote.tree)),
             is_revised: self.highest_revision(None) > 0,
             is_moved: self.is_moved(),
             last_tree: self.last_tree().or(self.peers.iter().find_map(|peer| peer.versions.commit)),

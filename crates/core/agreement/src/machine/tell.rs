@@ -194,6 +194,12 @@ impl<P: Payload> Agreement<P> {
             };
         };
         let reply = watermark.reply(self.votes.session().max(self.peers[port].voted));
-        RecoveryReply { searched: reply.unknown_up_to.is_none().then_some(self.view), ..reply }
+        // A relay does not recall the fate of a decision that a bus beyond it may have taken and forgotten.
+        let unsure = self.peers[port].refused.filter(|refusal| !refusal.is_sure);
+        RecoveryReply {
+            watermark: reply.watermark.max(unsure.map(|refusal| refusal.commit.session)),
+            searched: reply.unknown_up_to.is_none().then_some(self.view),
+            ..reply
+        }
     }
 }

@@ -22,6 +22,8 @@ pub struct Bus {
     pub following: Option<Session>,
     /// Whether all that it sends is lost.
     pub muted: bool,
+    /// The neighbour whose datagrams do not reach it.
+    pub deaf_to: Option<usize>,
     /// The saves that its disk is sitting on, if it has stalled.
     pub stalled: Option<Vec<Ticket>>,
     /// What it starts with the next time.
@@ -191,6 +193,7 @@ impl Feeder {
             events: Vec::new(),
             following: None,
             muted: false,
+            deaf_to: None,
             stalled: None,
             config: config(bus),
             clock: (bus.to_string(), 0.0),
@@ -350,7 +353,7 @@ impl Feeder {
                 let other = bus.config.site.neighbours[out].0 as usize;
                 let other = &mut self.buses[other];
                 let back = other.config.site.neighbours.iter().position(|bus| *bus == BusId(index as u64));
-                if let Some(port) = back.filter(|_| !other.is_paused) {
+                if let Some(port) = back.filter(|_| !other.is_paused && other.deaf_to != Some(index)) {
                     _ = other.controller.on_datagram(other.monotonic(self.now), port, &datagram);
                 }
             }

@@ -690,6 +690,24 @@ fn known_issue_a_moved_bus_without_a_disk_doubts_a_session_from_just_after_its_b
     assert!(feeder.reported(2, EventKind::Failed, 2).is_some(), "it does not report the failure");
 }
 
+/// Bus 0 has run since its first start, and has committed with the tree that the forecast names.
+#[test]
+fn a_new_bus_fails_a_forecast_for_its_tree_from_before_a_join() {
+    for wait_s in [13.0, 0.0] {
+        let mut feeder = two_trees();
+        let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+        feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+        feeder.buses[3].config.site.line = feeder.buses[4].config.site.line;
+        switch(&mut feeder, &[(2, &[1, 3]), (3, &[2, 4])]);
+        feeder.run(wait_s + 1.0);
+        feeder.run_session(2, 70.0);
+        assert_eq!(feeder.reporters(EventKind::Converged, 2), []);
+        let doubt = feeder.reported(0, EventKind::InDoubt, 2);
+        assert!(doubt.is_none(), "it doubts a session that it has not voted in");
+        assert!(feeder.reported(0, EventKind::Failed, 2).is_some());
+    }
+}
+
 /// Bus 1 is the centre of buses 0 to 2, and is about to decide when the other tree is joined to it.
 #[test]
 fn a_centre_that_gains_a_neighbour_fails_the_interrupted_session() {
@@ -706,6 +724,86 @@ fn a_centre_that_gains_a_neighbour_fails_the_interrupted_session() {
     feeder.run(70.0);
     assert!(feeder.reported(1, EventKind::InDoubt, 2).is_none(), "it has not voted");
     assert!((0..3).all(|bus| feeder.reported(bus, EventKind::Failed, 2).is_some()));
+}
+
+/// The same change, at each step of a commit, with the disk that the centre had before the session.
+#[test]
+fn a_centre_that_gains_a_neighbour_fails_no_commit() {
+    let mut commits = 0;
+    for (relayed, wiped) in
+        [false, true].into_iter().flat_map(|it| [&[][..], &[0], &[0, 2]].map(|wiped| (it, wiped)))
+    {
+        for ticks in 0.. {
+            let mut feeder = two_trees_without_a_commit();
+            if relayed {
+                feeder.buses[2].clock = feeder.buses[1].clock.clone();
+            }
+            assert!(feeder.commits(1));
+            feeder.run(70.0);
+            let sites = Vec::from_iter(feeder.buses.iter().map(|bus| bus.config.site.clone()));
+            feeder.named_trees = Some(Fingerprint::of_trees(&sites).into_iter().flatten().collect());
+            let backups = Vec::from_iter(feeder.buses.iter().map(|bus| bus.disk.clone()));
+            feeder.offer(2, 0..3);
+            while feeder.reported(1, EventKind::Converged, 2).is_none() {
+                feeder.run(feeder.tick.as_secs_f64());
+            }
+            feeder.run(feeder.tick.as_secs_f64() * f64::from(ticks));
+            let is_done = feeder.reporters(EventKind::Apply, 2) == [0, 1, 2];
+            for &bus in wiped.iter().chain(&[1]) {
+                feeder.buses[bus].disk = backups[bus].clone();
+            }
+            wiped.iter().for_each(|&bus| feeder.restart(bus));
+            feeder.buses[3].config.site.line = feeder.buses[4].config.site.line;
+            switch(&mut feeder, &[(1, &[0, 2, 3]), (3, &[1, 4])]);
+            feeder.offer(2, 0..3);
+            feeder.run(130.0);
+            if !feeder.reporters(EventKind::Release, 2).is_empty() {
+                commits += 1;
+                let failed = feeder.reporters(EventKind::Failed, 2);
+                assert!(
+                    failed.iter().all(|&bus| bus > 2),
+                    "{failed:?}, after {ticks} ticks, {relayed} {wiped:?}"
+                );
+            }
+            if is_done {
+                break;
+            }
+        }
+    }
+    assert!(commits > 0);
+}
+
+/// Bus 3 relays the decision of bus 2 to bus 4, which takes it, tells only bus 5, and loses its disk as that is cut off.
+#[test]
+fn a_restored_centre_fails_no_commit_that_a_timekeeper_beyond_a_relay_has_forgotten() {
+    for hears_refusal in [true, false] {
+        let mut feeder = Feeder::after(0);
+        (0..4).for_each(|bus| feeder.buses[bus].clock.0 = "shared".into());
+        (0..BUSES).for_each(|bus| feeder.restart(bus));
+        feeder.run(20.0);
+        feeder.run_session(1, 70.0);
+        feeder.named_trees = Some(vec![feeder.provisioned()]);
+        let backup = feeder.buses[2].disk.clone();
+        feeder.offer(2, 0..BUSES);
+        let tick_s = feeder.tick.as_secs_f64();
+        while feeder.reported(2, EventKind::Converged, 2).is_none() {
+            feeder.run(tick_s);
+        }
+        feeder.buses[3].deaf_to = Some(4);
+        feeder.run(70.0);
+        assert_eq!(feeder.reporters(EventKind::Apply, 2), [5]);
+        feeder.buses[4].disk.clear();
+        switch(&mut feeder, &[(4, &[3])]);
+        feeder.buses[3].deaf_to = None;
+        feeder.buses[2].deaf_to = (!hears_refusal).then_some(3);
+        feeder.run(10.0);
+        feeder.buses[2].deaf_to = None;
+        feeder.buses[2].disk = backup;
+        feeder.restart(2);
+        feeder.offer(2, [2]);
+        feeder.run(130.0);
+        assert_eq!(feeder.reporters(EventKind::Failed, 2), [], "bus 5 has applied it");
+    }
 }
 
 #[test]
