@@ -21,28 +21,19 @@ an unbalanced bus whose limits have prices narrows its region. A quarter of the 
 fallbacks would have, and many with proved gaps of over 100,000% cost far less. A ceiling would fail just those. `verify` compares the two,
 and every sweep with it. 2,000 strained seeds with faults found none. Nor did 19 cold, deep trees under the slow `plain` solver, of which only one committed unproved.
 
-**The votes now compare them** (K36). Two kinds of session did cost more. A battery whose fallback of 14 kW is the optimum can only be told 10 or 20, and was committed at 13% over.
-And the iterate of `sweep --strained` seed 5243 has no time to settle, and was committed at 139% over. No ceiling parts those from the commits above, and the votes say nothing of a far inverter's fallback.
-So under the softer policies, a session that is open after 15 s runs a second solver with every device fixed, and proves its power flow with a second certificate, on two more lanes.
-The centre makes no unproved commit whose bound is over 0.5% above that of the fallbacks. Strict sessions do none of this.
+**K36 is open.** Two kinds of session do cost more. A battery whose fallback of 14 kW is the optimum can only be told 10 or 20, and is committed at 13% over.
+And the iterate of `sweep --strained` seed 5243 has no time to settle, and is committed at 139% over. No ceiling parts those from the commits above, and the votes say nothing of a far inverter's fallback.
 
-**Only until the first commit.** At first every late session did this. But a session that fails leaves the devices at their last setpoints, and not at their fallbacks.
-A battery went on charging at 80 kW after the load had risen, and its line was 33% over its rating for as long as sessions came. The commit that was held back kept the rating, at 5% over the optimum.
-That is worse than the old bug, so a bus that knows of any commit no longer compares. Test: `cost::cheaper_fallbacks_do_not_keep_a_tree_at_old_setpoints_that_overload_it`.
+**What failed: a second power flow in the votes.** It was built in 899d8480, and undone. Under the softer policies, a session that was open after 15 s ran a second solver with every device fixed, and proved its power flow on two more lanes.
+The centre made no unproved commit whose bound was over 0.5% above that of the fallbacks. That stopped both commits, but:
 
-A tree that had lost every disk knew of no commit, though, and went on renewing the 80 kW that it found at the battery. So a bus that keeps up any setpoint does not compare either.
-Test: `cost::cheaper_fallbacks_keep_no_old_setpoints_after_restarts_or_lost_disks`.
+- A session that fails leaves the devices at their last setpoints, and not at their fallbacks. A battery went on charging at 80 kW after the load had risen, and its line was 33% over its rating for as long as sessions came.
+  The commit that was held back kept the rating, at 5% over the optimum. So the comparison had to end with a tree's first commit, and also wherever a device held a setpoint that no disk knew of.
+- A tree with registers of 1 kW, under *safe but unproved*, then failed the first session of the audit's scenario `unproved`. That policy exists to commit such sessions, and without a first commit the comparison never ends.
+- A deep tree had no time for it, and still committed at 27% over.
 
-**What that costs.** Such a session fails, and its devices stay at their fallbacks.
-A commit is also held back if only the slack in its own bound makes it look dearer. 400 strained seeds from 5000 applied 1,017 sessions, and none failed the sweep.
-
-**What failed.** Proving the fallbacks about the iterate's own estimates, without a second solver, mended the battery but not seed 5243: they must then be within 0.02 pu of it, and pass no limit that it keeps.
-
-**Still open.** A tree that holds setpoints would have to commit the fallbacks themselves, and no bus has voted for them. That has not been built.
-`cost::known_issue_an_unproved_commit_that_replaces_another_can_cost_more_than_the_fallbacks` shows it.
-A deep tree has only the way that failed, since a power flow takes two crossings and its proof half of one more. Nor does the centre wait for the comparison, or a late fault would fail sessions that these policies exist to commit.
-`cost::known_issue_a_deep_tree_does_not_compare_fallbacks_that_are_far_from_its_iterate` shows a commit at 27% over.
+The old bug costs money and is marked, so it is the smaller one. A whole mend would have to commit the fallbacks themselves, for which every bus would need a second vote. That has not been built.
 
 **Tests.** `policy::best_effort_proves_the_cost_of_a_sagging_unbalanced_feeder`, `cost::an_excess_is_paid_for_in_full_and_does_not_widen_the_one_percent_of_the_money`,
 `cost::an_excess_does_not_widen_what_a_deep_tree_proves_of_the_money` and `cost::an_unproved_commit_that_costs_more_than_the_fallbacks_is_caught`.
-For K36: `cost::an_unproved_commit_does_not_cost_more_than_the_fallbacks`, `cost::an_unsettled_iterate_that_costs_more_than_the_fallbacks_is_not_committed` and the tests between them.
+For K36: `cost::known_issue_an_unproved_commit_can_cost_more_than_the_fallbacks` and `cost::known_issue_an_unsettled_iterate_can_cost_more_than_the_fallbacks`. The two `cost::cheaper_fallbacks_*` show what a mend must not do.

@@ -190,9 +190,6 @@ impl<T: Tap> Host<T> {
         let mut outputs = Vec::new();
         let was_held_over = supervisor.may_be_held_over();
         let timer = supervisor.poll(now, terms, &mut outputs);
-        if let Some(running) = &mut bus.running {
-            running.controller.set_keeps_setpoint(supervisor.keeps_setpoint());
-        }
         if supervisor.may_be_held_over() != was_held_over {
             self.schedule.mark(Task::Controller(place));
         }

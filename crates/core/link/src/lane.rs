@@ -4,7 +4,7 @@ use feederwide_model::Instant;
 use std::time::Duration;
 
 /// How many lanes a link has.
-pub const LANES: usize = 7;
+pub const LANES: usize = 5;
 
 /// A lane's index, below [`LANES`]. When several have something to send, the one whose latency budget ends first goes first.
 pub type Lane = usize;

@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 /// with room for a standby's envelope round it.
 pub const MAX_VALUE_BYTES: usize = 1024;
 
-/// No lane gets this far. A higher version is malformed, since acknowledging it would take more bytes than a datagram has room for.
-const LAST_VERSION: Version = (1 << 56) - 1;
-
 /// The version of the format that this build speaks.
 pub const WIRE_VERSION: u8 = 5;
 
@@ -22,7 +19,7 @@ const HELLO: u8 = WIRE_VERSION << 4;
 const DATA: u8 = HELLO + 1;
 
 /// The flags of a data datagram. The first say which lanes are acknowledged.
-const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 6, 1 << 7, 1 << 8, 1 << 9];
+const ACKNOWLEDGES: [u16; LANES] = [1 << 0, 1 << 1, 1 << 2, 1 << 6, 1 << 7];
 const URGENT: u16 = 1 << 3;
 const HAS_REPORT: u16 = 1 << 4;
 const HAS_VALUE: u16 = 1 << 5;
@@ -218,12 +215,7 @@ impl<'a> Value<'a> {
     fn decode(mut bytes: &'a [u8]) -> Option<Self> {
         let (lane, version, waited_ms): (u8, Version, u32) = take(&mut bytes)?;
         let lane = Lane::from(lane);
-        (lane < LANES && version <= LAST_VERSION && bytes.len() <= MAX_VALUE_BYTES).then_some(Self {
-            lane,
-            version,
-            waited_ms,
-            bytes,
-        })
+        (lane < LANES && bytes.len() <= MAX_VALUE_BYTES).then_some(Self { lane, version, waited_ms, bytes })
     }
 }
 
@@ -268,17 +260,12 @@ mod tests {
         let bytes = [0; MAX_VALUE_BYTES];
         let longest = Data {
             sequence: u64::MAX,
-            acks: [Some(LAST_VERSION); LANES],
+            acks: [Some(Version::MAX); LANES],
             report: Some(Report { least_lag: Stamp(0), jitter_ms: u16::MAX, mean_excess_ms: u16::MAX }),
-            value: Some(Value { lane: 0, version: LAST_VERSION, waited_ms: u32::MAX, bytes: &bytes }),
+            value: Some(Value { lane: 0, version: Version::MAX, waited_ms: u32::MAX, bytes: &bytes }),
             ..data(&[])
         };
         let address = Address { to: BusId(u64::MAX), from: BusId(u64::MAX) };
         assert!(longest.seal(address, KEY).len() <= 1200 - 40);
-        for version in [LAST_VERSION, LAST_VERSION + 1] {
-            let mut value = Vec::new();
-            put(&mut value, &(0u8, version, 0u32));
-            assert_eq!(Value::decode(&value).is_some(), version == LAST_VERSION);
-        }
     }
 }

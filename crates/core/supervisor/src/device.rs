@@ -187,10 +187,6 @@ impl DeviceVisits {
         self.is_marked_over
     }
 
-    pub fn keeps_setpoint(&self) -> bool {
-        matches!(self.goal, Goal::Keep(_) | Goal::Hold(..))
-    }
-
     pub fn awaits_lease(&self) -> bool {
         self.blocked_since.is_some() || self.permitted_until.is_some()
     }

@@ -180,11 +180,6 @@ impl Supervisor {
         self.devices.iter().any(DeviceVisits::is_marked_over)
     }
 
-    /// Whether it keeps up a device's setpoint, which it has been given or has found in force.
-    pub fn keeps_setpoint(&self) -> bool {
-        self.devices.iter().any(DeviceVisits::keeps_setpoint)
-    }
-
     /// Whether some write is waiting for better [`Terms`], or is under way and may need them.
     pub fn awaits_lease(&self) -> bool {
         self.devices.iter().any(DeviceVisits::awaits_lease)

@@ -11,7 +11,7 @@ use crate::pending_io::{IoRequest, PendingIo};
 use crate::scenarios::SCENARIO_LANE;
 use crate::store::{ITERATE_SLOT, Records};
 use crate::tree_wide::{SessionHeader, Settings, TREE_WIDE_LANE, TreeWide};
-use crate::voting::{Basis, FALLBACK_LANE, FLOW_LANE, Record, Voting};
+use crate::voting::{Basis, Record, Voting};
 use crate::{
     Action, DeviceCondition, Followed, ForecastKind, Forecasts, Hindrance, LinkKeys, Measured, Method, Phase,
     Slot, Status, Ticket,
@@ -86,7 +86,6 @@ pub struct Controller {
     corrupt_records: u32,
     solves: u64,
     hindrance: Option<Hindrance>,
-    keeps_setpoint: bool,
 }
 
 impl Controller {
@@ -165,7 +164,6 @@ impl Controller {
             corrupt_records,
             solves: 0,
             hindrance: None,
-            keeps_setpoint: false,
         }
     }
 
@@ -204,9 +202,6 @@ impl Controller {
             Some(Received::Update(update)) if update.lane == OVERLOAD_LANE => {
                 self.site.parent_port() == Some(port) && self.overloads.hear(update, now)
             }
-            Some(Received::Update(update)) if matches!(update.lane, FALLBACK_LANE | FLOW_LANE) => {
-                self.voting.hear_fallbacks(port, update)
-            }
             Some(Received::Update(update)) => self.voting.hear(port, link, update, now),
         };
         if !is_readable {
@@ -225,11 +220,6 @@ impl Controller {
     /// on, a session is reported as failed only if that covers its deadline. Otherwise it is reported as in doubt.
     pub fn set_sole_until(&mut self, until: Instant) {
         self.voting.agreement.set_sole(until);
-    }
-
-    /// Says whether its host keeps up a setpoint at one of its devices. That may be of a commit which no disk has any more.
-    pub fn set_keeps_setpoint(&mut self, keeps_setpoint: bool) {
-        self.keeps_setpoint = keeps_setpoint;
     }
 
     /// Says what would keep its host from carrying out a commit. Meanwhile the bus does not vote.
@@ -394,10 +384,8 @@ impl Controller {
             slopes: self.tree_wide.slopes(),
             are_curves_off: self.tree_wide.are_curves_off(),
             hindrance: self.hindrance,
-            keeps_setpoint: self.keeps_setpoint,
         };
-        let wake = self.voting.advance(basis, &self.records, &mut self.pending_io, now, out);
-        wake.into_iter().chain(self.voting.advance_fallbacks(basis, &mut self.links, now)).min()
+        self.voting.advance(basis, &self.records, &mut self.pending_io, now, out)
     }
 
     fn prepare_if_idle(&mut self, now: Instant) -> Option<Instant> {

@@ -1,7 +1,7 @@
 //! Whether a bus has something to vote for.
 
 use super::certificate::{Vote, proposal, says_more_when_late};
-use super::{Dispatch, Fallbacks, Hindrance, Objection, Plan, Premises};
+use super::{Dispatch, Hindrance, Objection, Plan, Premises};
 use crate::devices::{Driving, Sensitivity};
 use crate::iteration::Iteration;
 use crate::tree_wide::Digest;
@@ -68,8 +68,6 @@ pub(crate) struct Basis<'a> {
     /// Whether those are all 0, and no dead band need be proved.
     pub are_curves_off: bool,
     pub hindrance: Option<Hindrance>,
-    /// Whether a failed session would leave one of its devices at a setpoint.
-    pub keeps_setpoint: bool,
 }
 
 impl Basis<'_> {
@@ -125,7 +123,6 @@ impl Basis<'_> {
 pub(super) fn assess(
     basis: Basis,
     request: Request<(Premises, Summary)>,
-    fallbacks: &Fallbacks,
     certificate: &mut Option<Certificate>,
 ) -> Assessment<Dispatch> {
     let Basis { iteration, digest, policy, is_provisional, slopes, .. } = basis;
@@ -203,11 +200,6 @@ pub(super) fn assess(
         },
     };
     match request.towards.is_none().then(|| own.bound_cost()) {
-        Some(Ok(safe))
-            if policy > Policy::Strict && !safe.is_within_floor() && fallbacks.beat(safe, basis) =>
-        {
-            Assessment::Blocked(Objection::DearerThanFallbacks)
-        }
         Some(Ok(safe)) if policy > Policy::Strict || safe.is_within_floor() => {
             *certificate = Some(safe);
             Assessment::Unproved { setpoints: setpoints(), gap: CostGap::at_least(safe.gap_share), obstacle }

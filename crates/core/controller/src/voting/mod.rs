@@ -2,13 +2,11 @@
 
 mod assessment;
 mod certificate;
-mod fallbacks;
 mod objection;
 mod report;
 mod saved_setpoints;
 
 pub(crate) use assessment::Basis;
-pub(crate) use fallbacks::{FALLBACK_LANE, FLOW_LANE};
 pub use objection::Hindrance;
 pub(crate) use objection::Objection;
 
@@ -19,7 +17,6 @@ use crate::store::{self, Records};
 use crate::tree_wide::Digest;
 use crate::{Action, Cause, Order, Slot};
 use assessment::{STAGES, assess};
-use fallbacks::Fallbacks;
 use feederwide_agreement as agreement;
 use feederwide_agreement::{
     Agreement, Boot, Failure, MessageTiming, Outcomes, Output, Receipt, Request, Verdict, Versions, VoteRef,
@@ -75,7 +72,6 @@ pub(crate) type Record = agreement::Record<(Premises, Summary), Plan, Objection>
 pub(crate) struct Voting {
     pub agreement: Agreement<Dispatch>,
     peers: Vec<VotePeer>,
-    fallbacks: Fallbacks,
     booted_at: Instant,
     /// When the devices were last given setpoints, or the boot.
     applied_at: Instant,
@@ -144,7 +140,6 @@ impl Voting {
         let applied_before_boot = boot.saved.iter().find_map(|record| applied_plan(record, boot.footing));
         Self {
             peers: vec![VotePeer::default(); boot.neighbours.len()],
-            fallbacks: Fallbacks::new(boot.neighbours.len()),
             agreement: Agreement::boot(boot, now),
             booted_at: now,
             applied_at: now,
@@ -166,16 +161,6 @@ impl Voting {
         // A message may be older than this incarnation's clock, so its age goes into the timing.
         self.peers[port].early = Some(Box::new((message, timing.aged(update.age), now)));
         true
-    }
-
-    /// Likewise for the lanes of the fallbacks.
-    pub fn hear_fallbacks(&mut self, port: Port, update: Update) -> bool {
-        self.fallbacks.hear(port, update)
-    }
-
-    /// Returns when it wants to be asked again.
-    pub fn advance_fallbacks(&mut self, basis: Basis, links: &mut [Link], now: Instant) -> Option<Instant> {
-        self.fallbacks.advance(basis, &self.agreement, links, now)
     }
 
     /// Gives the agreement a neighbour's last message, unless that would take it into a session which is not `credible`.
@@ -238,7 +223,7 @@ impl Voting {
             }
         }
         let mut outputs = Vec::new();
-        let certify = |request: Request<_>| assess(basis, request, &self.fallbacks, &mut self.certificate);
+        let certify = |request: Request<_>| assess(basis, request, &mut self.certificate);
         let wake = self.agreement.poll(now, certify, &mut outputs);
         for output in outputs {
             match output {

@@ -38,9 +38,6 @@ pub(crate) enum Objection {
         "an inverter is out of reach, and the limits are not proved whether or not it keeps its fallback_kw"
     )]
     UnknownCap,
-    /// The policy would commit setpoints whose cost is not proved, but giving none is proved to cost less.
-    #[error("the cost is not proved, and the devices' fallbacks would cost less than the setpoints found")]
-    DearerThanFallbacks,
 }
 
 /// What keeps a host from carrying out a commit.

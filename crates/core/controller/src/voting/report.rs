@@ -154,7 +154,7 @@ impl From<Objection> for Cause {
             Objection::Mismatch(Parameter::IssueTime, _) => Self::DifferentIssueTimes,
             Objection::Infeasible(_) | Objection::Unsound(DeviceRange) => Self::Limit,
             Objection::Unsound(Inexact { .. }) => Self::Inexact,
-            Objection::Unsound(_) | Objection::DearerThanFallbacks => Self::Unproved,
+            Objection::Unsound(_) => Self::Unproved,
         }
     }
 }
