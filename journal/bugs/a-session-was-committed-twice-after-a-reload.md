@@ -25,9 +25,9 @@ Now a bus moves all stamps forward by as much as the tree's time has gone forwar
 With fewer than three clocks, its own must have gone forward too. At first that was demanded always, and one clock that stayed behind then let the session be committed again.
 
 A monotonic clock that has stood still looks the same, which gave doubt without a vote and a missing report in sweep seeds 83032683 and 83033676. But it shows on the links, and a wall clock that is set does not.
-So a bus with its disk, old or not, leaves out what it has gained while a link showed a jump. A pause that no link shows, as of a tree's only host, still counts as a later boot. Until a session has been dated, that can cost one, which is reported as `in_doubt`.
+So a bus leaves out what it has gained while a link showed a jump, as far as [the link has measured it](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md). Without that limit, a short pause just as the clocks were set hid all of it. A pause that no link shows, as of a tree's only host, still counts as a later boot. Until a session has been dated, that can cost one, which is reported as `in_doubt`.
 
 Tests: the three in `wall_clocks` with `put_right` in their names, and `pause-after-a-restart` in the simulator's `kept`.
 
 **Left.** If one of only two clocks stays behind, each bus sees just what it would in a new fleet of which one clock has gone ahead: `known_issue_one_of_two_clocks_that_stays_behind_...`.
-A bus with an old disk also misses the move if a link shows a jump just as the clocks are set. It could tell that apart only by measuring the jump: `known_issue_a_pause_just_as_the_clocks_are_set_...`.
+A host whose wall clock is put right by a leap of both its clocks sees just what it would after a pause with its clocks running. It keeps its stamps, and dates the session for the rest: `known_issue_a_wall_clock_that_is_put_right_by_a_leap_...`.

@@ -1,9 +1,20 @@
 # A wiped bus doubts a session after its clock stood still
 
-**Open, and a regression.** In the kept case `stop-after-restart`, a whole tree restarts, bus 1 with a corrupt disk. Its machine is then paused for 51 s with its clocks stopped, and reports a session from that time as `in_doubt` without having voted.
-The case's own seed passes. Of the 20 from 49207 on, none fails at 8ed1b816, 10 at 88a8e1d0 and 9 at e24108a4.
+A regression. In the kept case `stop-after-restart`, a whole tree restarts, bus 1 with a corrupt disk. Its machine is then paused for 51 s with its clocks stopped, and it reported a session from that time as `in_doubt` without having voted.
+Of the 20 seeds from 49207 on, none failed at 8ed1b816, 10 at 88a8e1d0 and 9 at e24108a4.
 
-**Likely cause,** from reading `set_clocks`. A bus without its disk now moves the stamps of boots forward when the tree's time jumps, so that [no session is committed twice](a-session-was-committed-twice-after-a-reload.md) once clocks are put right.
-A stopped monotonic clock looks the same, and the boot then seems later than the session. That rule stays, since a second commit is worse than a doubt. No fix has been tried.
+**Cause.** A bus without a survivor moves the stamps of boots forward when the tree's time jumps, so that [no session is committed twice](a-session-was-committed-twice-after-a-reload.md) once clocks are put right.
+A stopped monotonic clock looks the same. A link shows it, but not whether the clocks were set as well, so a bus without its disk did not believe its links.
 
-**Test.** `kept::known_issue_a_wiped_bus_whose_clock_stood_still_doubts_a_session_from_after_its_boot`.
+**Fix.** A link now measures the time lost. Every bus leaves out that much, and moves the stamps by the rest if that is over 3 s.
+A neighbour whose monotonic clock has leapt would feign such a pause, so it says so in its report of the clocks, and its link does not count.
+
+**Cost.** One byte in that report.
+
+**What failed.** Believing any jump on a link, without measuring it: a pause of 2 s then let a session be committed twice.
+
+**Tests.** `kept::a_wiped_bus_whose_clock_stood_still_does_not_doubt_...`, and in the controller's `wall_clocks` those with `a_pause`, `a_long_pause` and `a_leap` at the start of their names. None of 200 seeds of the kept case fails now.
+
+**Left.** A bus sees nothing on its links if each neighbour was paused with it, as on one machine, or has restarted since. If no bus of the tree ran on, a run in which the wall clocks are put right instead looks the same, and needs the stamps moved.
+Otherwise the buses at the machine's edge could pass their measurement on, which has not been built. The rule stays, since a second commit is worse than a doubt: `kept::known_issue_a_stopped_clock_that_no_link_shows_...`.
+That case has the doubt in 54 of 1,200 seeds, and had it in 77 before the fix. Of 200 other seeds, none has it at 8ed1b816.

@@ -28,6 +28,8 @@ pub struct Clocks {
     pub has_majority: bool,
     /// The tree's time at the boot or later, from when that was first known.
     pub booted: Option<UnixTime>,
+    /// For how long a neighbour has seen the monotonic clock stand still since then.
+    pub paused: Duration,
 }
 
 /// The same in a form that lasts: each clock as the moment at which it read zero.
@@ -41,6 +43,8 @@ pub(crate) struct Calendar {
     set_forward_us: i64,
     /// The same when the clocks were last compared.
     compared_us: i64,
+    /// How far it has seemed to go beyond all pauses that were measured. The clocks may have been set just as a link jumped.
+    unexplained_us: i64,
     /// How much further it has seemed to go, because the monotonic clock has stood still.
     stood_still_us: i64,
     /// Whether a link has shown a jump since the clocks were last compared.
@@ -48,20 +52,24 @@ pub(crate) struct Calendar {
 }
 
 impl Calendar {
-    pub fn new(Clocks { own, agreed, has_majority, booted }: Clocks, booted_at: Start, now: Instant) -> Self {
+    pub fn new(clocks: Clocks, booted_at: Start, now: Instant) -> Self {
+        let Clocks { own, agreed, has_majority, booted, paused } = clocks;
         let zero = |reading: UnixTime| Start::at(now).plus_micros(reading.as_micros().saturating_neg());
         // Without a majority, the tree's time may be that of one clock which is ahead.
         let time = agreed.map_or(own, |agreed| if has_majority { agreed } else { agreed.min(own) });
         let boot_by_now = time - booted_at.age(now);
-        let set_forward = booted.map(|stamp| boot_by_now - stamp).filter(|&span| span > CLOCK_ERROR);
-        let set_forward_us = set_forward.map_or(0, |span| span.as_micros().try_into().unwrap_or(i64::MAX));
+        let since_stamp_us = |boot: UnixTime| {
+            let span = booted.map(|stamp| boot - stamp).filter(|&span| span > CLOCK_ERROR);
+            span.map_or(0, |span| span.as_micros().try_into().unwrap_or(i64::MAX))
+        };
         Self {
             own: zero(own),
             agreed: agreed.map(zero),
             has_majority,
             booted,
-            set_forward_us,
+            set_forward_us: since_stamp_us(boot_by_now),
             compared_us: 0,
+            unexplained_us: since_stamp_us(boot_by_now - paused),
             stood_still_us: 0,
             has_link_jumped: false,
         }
@@ -78,6 +86,9 @@ impl Calendar {
             (false, true) => self.set_forward_us.saturating_sub(self.stood_still_us).max(0),
             (false, false) => before.set_forward_us,
         };
+        if !may_move {
+            self.unexplained_us = self.unexplained_us.min(before.unexplained_us);
+        }
         self.compared_us = if self.is_agreed() { self.set_forward_us } else { before.compared_us };
         self.has_link_jumped = before.has_link_jumped && !self.is_agreed();
         self
@@ -85,7 +96,7 @@ impl Calendar {
 
     /// The latest that a boot with this `stamp` can have been.
     pub fn restamp(self, stamp: UnixTime) -> UnixTime {
-        UnixTime::from_micros(stamp.as_micros().saturating_add(self.set_forward_us))
+        UnixTime::from_micros(stamp.as_micros().saturating_add(self.set_forward_us.max(self.unexplained_us)))
     }
 
     pub fn is_agreed(self) -> bool {

@@ -98,6 +98,8 @@ pub(crate) struct Delays {
     told: Option<(Stamp, Instant)>,
     /// Whether a clock has jumped by more than drift can explain.
     pub has_seen_jump: bool,
+    /// What this end's clock has lost against the neighbour's in jumps, less what it has gained.
+    pub lost_ms: i32,
 }
 
 /// A time in which every datagram has been slow.
@@ -126,6 +128,7 @@ impl Delays {
             outbound: (assumed, 0),
             told: None,
             has_seen_jump: false,
+            lost_ms: 0,
         }
     }
 
@@ -156,6 +159,7 @@ impl Delays {
         self.least_lags[0] = self.least_lags[0].least(lag);
         if self.has_clock_jumped() {
             self.has_seen_jump |= self.round_trip_ms() < -NOTABLE_JUMP_MS;
+            self.lost_ms = self.lost_ms.saturating_add(before.ms_above(lag));
             (self.least_lags, self.spell) = ([lag; 2], None);
         }
         // The neighbour's clock may have stood still, and it may know of only part of that, or none. Ages are then too low.

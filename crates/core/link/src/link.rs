@@ -254,6 +254,12 @@ impl Link {
         self.pairing.as_mut().is_some_and(|pairing| std::mem::take(&mut pairing.delays.has_seen_jump))
     }
 
+    /// For how long this end's clock has stood still while this incarnation of the neighbour ran on, unless that one's has leapt.
+    pub fn time_lost(&self) -> Duration {
+        let lost_ms = self.pairing.as_ref().map_or(0, |pairing| pairing.delays.lost_ms);
+        Duration::from_millis(lost_ms.max(0).unsigned_abs().into())
+    }
+
     /// Counts a value that was authentic, but that made no sense to the caller.
     pub fn count_malformed(&mut self) {
         self.counters.malformed += 1;

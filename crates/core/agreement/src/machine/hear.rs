@@ -58,9 +58,9 @@ impl<P: Payload> Agreement<P> {
     }
 
     /// A link has shown that a monotonic clock has jumped or stood still, and the clocks are being compared again.
-    /// Setting a wall clock has no such effect. A bus without its disk takes no chances, and moves the stamps all the same.
+    /// Setting a wall clock has no such effect.
     pub fn on_link_jump(&mut self) {
-        self.calendar.has_link_jumped = !self.was_blank;
+        self.calendar.has_link_jumped = true;
     }
 
     /// The monotonic clock has jumped forward by this `leap`, which has made no session older. Otherwise the bus would

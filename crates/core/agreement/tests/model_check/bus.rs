@@ -244,7 +244,10 @@ impl Bus {
 
     pub fn learn_time(&mut self, now: Instant) {
         let (own, booted) = (reading(now), self.untold_boot.take());
-        self.agreement.set_clocks(now, Clocks { own, agreed: Some(own), has_majority: true, booted });
+        self.agreement.set_clocks(
+            now,
+            Clocks { own, agreed: Some(own), has_majority: true, booted, ..Clocks::default() },
+        );
     }
 
     pub fn move_setpoints(&mut self) {

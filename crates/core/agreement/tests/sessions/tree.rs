@@ -174,7 +174,13 @@ impl Tree {
         let agreement = self.buses[bus].incarnation.insert(Agreement::boot(boot, self.now));
         agreement.set_clocks(
             self.now,
-            Clocks { own: time, agreed: Some(time), has_majority: true, booted: Some(time) },
+            Clocks {
+                own: time,
+                agreed: Some(time),
+                has_majority: true,
+                booted: Some(time),
+                ..Clocks::default()
+            },
         );
         self.poll(bus);
         for neighbour in neighbours {

@@ -194,7 +194,7 @@ impl Controller {
                     .is_some()
             }
             Some(Received::Update(update)) if update.lane == TREE_WIDE_LANE => {
-                self.tree_wide.hear(port, update, now)
+                self.tree_wide.hear(port, update, link.time_lost(), now)
             }
             Some(Received::Update(update)) if update.lane == SCENARIO_LANE => {
                 self.iteration.hear_scenarios(port, update.bytes)

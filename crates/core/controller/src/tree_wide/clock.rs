@@ -89,6 +89,8 @@ pub(super) struct Report {
     reading: UnixTime,
     /// Empty until that side has been heard.
     sample: Sample,
+    /// Whether the sender's monotonic clock may have jumped forward. On the link that looks like a pause of the hearer.
+    has_leapt: bool,
 }
 
 impl Report {
@@ -126,6 +128,11 @@ pub(crate) struct TreeClock {
     booted_at: Instant,
     /// The boot's stamp, and how many clocks it rests on.
     booted: Option<(UnixTime, usize)>,
+    /// See [`Report::has_leapt`].
+    has_leapt: bool,
+    /// For how long the monotonic clock is known to have stood still, and how much of that was before the boot was stamped.
+    paused: Duration,
+    paused_before_stamp: Duration,
     /// The tree's time before the reports were last voided.
     former: Option<Offset>,
     /// The tree's time when two clocks last agreed on it, of which one may have been the client's.
@@ -161,6 +168,9 @@ impl TreeClock {
             other_behind: Duration::ZERO,
             booted_at: now,
             booted: None,
+            has_leapt: false,
+            paused: Duration::ZERO,
+            paused_before_stamp: Duration::ZERO,
             former: None,
             borne_out: None,
             heard: vec![None; ports],
@@ -179,6 +189,7 @@ impl TreeClock {
         let fallen_behind = before.latest.reading(now) - reading;
         let may_be_leap = has_jumped && fallen_behind <= now - before.read_at + NOTICEABLE.span();
         let leap = if may_be_leap { fallen_behind } else { Duration::ZERO };
+        self.has_leapt |= !leap.is_zero();
         self.booted_at = now.min(self.booted_at + leap);
         self.borne_out = self.borne_out.map(|time| time.minus(Offset::by(leap)));
         // A step takes the boot with it. What was too small to notice before it, such as a short pause, still does not.
@@ -204,8 +215,11 @@ impl TreeClock {
         expected.is_some_and(|expected| report.offset(age, now).ahead_of(expected) > Offset(0))
     }
 
-    /// Takes a report that was made `age` ago.
-    pub(super) fn hear(&mut self, port: Port, report: Report, age: Duration, now: Instant) {
+    /// Takes a report that was made `age` ago, by a neighbour against whose monotonic clock this one has `lost` time.
+    pub(super) fn hear(&mut self, port: Port, report: Report, age: Duration, lost: Duration, now: Instant) {
+        if !report.has_leapt {
+            self.paused = self.paused.max(lost);
+        }
         let theirs = report.offset(age, now);
         let sample = report.sample.into_iter().take(SAMPLE_SIZE).map(|(id, ahead)| (id, theirs.plus(ahead)));
         let before = self.heard[port].replace(Heard { theirs, sample: sample.collect() });
@@ -227,7 +241,7 @@ impl TreeClock {
             before - stamp >= NOTICEABLE.span() && (clocks > fewer || correction == Offset(0))
         };
         if self.booted.is_none_or(is_better) {
-            self.booted = Some((stamp, clocks));
+            (self.booted, self.paused_before_stamp) = (Some((stamp, clocks)), self.paused);
         }
     }
 
@@ -269,7 +283,8 @@ impl TreeClock {
     /// What to tell the neighbour on `port`. It gets the sample only once it `has_spoken`, and so may have shown a pause.
     pub(super) fn report(&self, port: Port, has_spoken: bool, now: Instant) -> Report {
         let sample = self.sample(Some(port)).filter(|_| has_spoken).unwrap_or_default();
-        Report { reading: self.own.map_or(Offset(0), |own| own.latest).reading(now), sample }
+        let reading = self.own.map_or(Offset(0), |own| own.latest).reading(now);
+        Report { reading, sample, has_leapt: self.has_leapt }
     }
 
     /// This host, unless the tree is known to have no other.
@@ -298,7 +313,8 @@ impl TreeClock {
         let own = self.own.map_or(Offset(0), |own| own.latest);
         let agreed = self.agreed().map(|agreed| agreed.reading(now));
         let has_majority = self.sample(None).is_some_and(|sample| sample.len() >= 3);
-        Clocks { own: own.reading(now), agreed, has_majority, booted: self.booted.map(|(stamp, _)| stamp) }
+        let (booted, paused) = (self.booted.map(|(stamp, _)| stamp), self.paused - self.paused_before_stamp);
+        Clocks { own: own.reading(now), agreed, has_majority, booted, paused }
     }
 
     /// The earliest that the time may be: the tree's, unless only two clocks went into that. Time does not go back, so

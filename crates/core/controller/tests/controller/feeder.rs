@@ -330,6 +330,11 @@ impl Feeder {
         }
     }
 
+    /// Makes the monotonic clocks of these `buses` jump forward by all that they have lost in pauses.
+    pub fn leap(&mut self, buses: &[usize]) {
+        buses.iter().for_each(|&bus| self.buses[bus].stood_still = Duration::ZERO);
+    }
+
     /// Runs, and shows the feeder to `check` after every tick.
     pub fn watch(&mut self, seconds: f64, mut check: impl FnMut(&Self)) {
         let stop = self.now + Duration::from_secs_f64(seconds);

@@ -166,9 +166,42 @@ fn a_pause_just_as_the_clocks_are_set_gets_no_session_committed_again_with_empty
 }
 
 #[test]
-#[should_panic(expected = "Converged: true")]
-fn known_issue_a_pause_just_as_the_clocks_are_set_gets_a_session_committed_again_with_old_disks() {
+fn a_pause_just_as_the_clocks_are_set_gets_no_session_committed_again_with_old_disks() {
     assert_no_second_commit_after(Feeder::after(1), true, 3e7, 0..BUSES, pause_two_buses);
+}
+
+/// The pause accounts for only a part of what the time has gained.
+#[test]
+fn a_long_pause_just_as_the_clocks_are_set_gets_no_session_committed_again() {
+    for (has_backup, behind_s) in [(false, 8.0), (false, 30.0), (true, 8.0), (true, 30.0)] {
+        let pause = |feeder: &mut Feeder| feeder.pause(&[1, 4], 20.0);
+        assert_no_second_commit_after(Feeder::after(1), has_backup, behind_s, 0..BUSES, pause);
+    }
+}
+
+/// Bus 1's monotonic clock can leap by 20 s.
+fn ready_to_leap() -> Feeder {
+    let mut feeder = Feeder::after(1);
+    feeder.pause(&[1], 20.0);
+    feeder.run(10.0);
+    feeder
+}
+
+/// To its neighbours that looks like a pause of their own, which is just as long as the time has gone forward.
+#[test]
+fn a_leap_just_before_the_clocks_are_set_gets_no_session_committed_again() {
+    for has_backup in [false, true] {
+        assert_no_second_commit_after(ready_to_leap(), has_backup, 20.0, 0..BUSES, |feeder| {
+            feeder.leap(&[1]);
+            feeder.run(0.001);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "Converged: false")]
+fn known_issue_a_wall_clock_that_is_put_right_by_a_leap_gets_a_session_committed_again() {
+    assert_no_second_commit_after(ready_to_leap(), false, 20.0, 0..BUSES, |feeder| feeder.leap(&[1]));
 }
 
 #[test]

@@ -34,14 +34,24 @@ fn assert_recovers(name: &str, options: Options) {
     assert_eq!(checked(&case, &options).last().unwrap().outcome, Verdict::Applied);
 }
 
-/// Nearly every second seed shows it.
+/// Nearly every second seed used to show it.
 #[test]
-#[should_panic(expected = "bus 1 was in doubt without having voted")]
-fn known_issue_a_wiped_bus_whose_clock_stood_still_doubts_a_session_from_after_its_boot() {
+fn a_wiped_bus_whose_clock_stood_still_does_not_doubt_a_session_from_after_its_boot() {
     for seed in 49208..49228 {
         let options =
             Options { period: Duration::from_secs(20), links: Profile::Field, seed, ..Options::default() };
         assert_recovers("stop-after-restart", options);
+    }
+}
+
+/// The same, but bus 2 is paused too, and bus 0 restarts meanwhile. One seed in 20 shows it.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_stopped_clock_that_no_link_shows_makes_the_boot_seem_later() {
+    for seed in 0..300 {
+        let options =
+            Options { period: Duration::from_secs(20), links: Profile::Field, seed, ..Options::default() };
+        assert_recovers("stop-without-witness", options);
     }
 }
 
