@@ -55,12 +55,13 @@ In 600 sweep seeds with random faults, 1,719 sessions were applied in time again
 Finding 38, in `gale 551217 fcud`. Bus 4 had been rewired for session 9, and came back with a disk from session 1. Meanwhile another tree had committed session 10, and one of its buses had been moved to this one.
 Bus 4 asked only whether it had voted in the newest commit that the replies named. That was session 10, so it released session 9.
 
-**Fix.** The reply's rival commit counts too, if the newest has come with a moved bus. The test is `switching::a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one`.
+**Fix.** A reply also names the newest commit that its sender is known to have voted in, and that counts if the newest of all has come with a moved bus.
 
-**Still open.** A second such move hides the rival in turn: `switching::known_issue_a_rewired_bus_releases_if_moved_buses_tell_of_two_newer_commits`. Both scenarios fail at 8ed1b816 too.
+**What failed.** Reading the reply's rival commit instead, which a second move hides in turn.
 
-**What failed.** A third commit in the reply, the newest that its sender is known to have voted in, mended that. It joined no more sessions in 7,600 random histories, and 600 sweep seeds passed.
-But `kept::a_clock_that_stands_still_does_not_make_a_forecast_older_than_the_boot` then had a bus in doubt without a vote. That is [an open bug](a-wiped-bus-doubts-a-session-after-its-clock-stood-still.md) which the test's seed misses without the longer reply, so the change waits for its fix.
+**Cost.** One more named commit in a recovery reply. In 7,600 random histories of moves, lost disks and old bundles, the same 13 joined two sessions as with the rival, all after bundles had been put back.
+
+**Tests.** `switching::a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one` and `..._moved_buses_tell_of_two_newer_ones`. Both fail at 8ed1b816 too.
 
 ## What is left
 

@@ -117,6 +117,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             side_released,
             newest_commit,
             rival_commit,
+            own_commit,
             peak,
             ..
         } = self.recovery_reply.unwrap_or_default();
@@ -135,6 +136,7 @@ impl<S, O: Copy + Ord> Message<S, O> {
             side_released.0,
             newest_commit.session,
             rival_commit.session,
+            own_commit.session,
             peak.0,
         ]
         .into_iter()

@@ -51,6 +51,8 @@ pub struct RecoveryReply {
     pub newest_commit: NamedCommit,
     /// Likewise the newest that other buses have made.
     pub rival_commit: NamedCommit,
+    /// And the newest that [is the sender's own](NamedCommit::is_own). Moved buses can bring any number of newer ones.
+    pub own_commit: NamedCommit,
     /// The newest commit again, and the highest revision that the tree has been seen to have since. Only an old bundle can lower that again.
     pub peak: (SessionId, u64),
 }
@@ -74,6 +76,11 @@ impl NamedCommit {
         let newest = all.iter().copied().max().unwrap_or_default();
         let rivals = all.iter().copied().filter(|other| !other.tree.has_buses_of(newest.tree));
         (newest, rivals.max().unwrap_or_default())
+    }
+
+    /// This one, unless the `other` is newer and its own.
+    pub(crate) fn or_newer_own(self, other: Self) -> Self {
+        if other.is_own { self.max(other) } else { self }
     }
 
     /// As it stands at a neighbour with this `revision`. If that has not been changed since, it had the same line to a voter then.

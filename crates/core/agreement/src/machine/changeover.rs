@@ -59,10 +59,9 @@ impl<P: Payload> Agreement<P> {
                 tree.has_buses_of(self.view) || (is_own && self.commit_record.is_before(self.revision));
             session > committed && has_voted && self.revision <= revision
         };
-        // A moved bus may have brought word of a newer commit. That hides its own tree's, which is then the rival.
+        // A moved bus may have brought word of a newer commit. That must not hide this bus's own.
         let is_newest_foreign = !self.foretold.is_own && self.foretold.revision < self.highest_revision(None);
-        if has_voted_in(self.foretold) || (is_newest_foreign && self.rival.is_own && has_voted_in(self.rival))
-        {
+        if has_voted_in(self.foretold) || (is_newest_foreign && has_voted_in(self.voted_in)) {
             // It has voted since, with the site that it has now.
             return false;
         }

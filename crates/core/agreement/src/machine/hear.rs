@@ -171,6 +171,7 @@ impl<P: Payload> Agreement<P> {
         let [newest, rival] = [reply.newest_commit, reply.rival_commit].map(|it| it.passed_to(self.revision));
         (self.foretold, self.rival) =
             NamedCommit::newest_and_rival(&[self.foretold, self.rival, newest, rival]);
+        self.voted_in = self.voted_in.or_newer_own(reply.own_commit.passed_to(self.revision));
         self.peak = self.peak.max(reply.peak);
         for (_, other) in self.peers.iter_mut().enumerate().filter(|&(other, _)| other != port) {
             other.side_released = other.side_released.max(reply.side_released);

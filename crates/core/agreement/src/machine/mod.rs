@@ -91,6 +91,8 @@ pub struct Agreement<P: Payload> {
     foretold: NamedCommit,
     /// And its [rival](crate::RecoveryReply::rival_commit).
     rival: NamedCommit,
+    /// The newest in the answers that this bus is known to have voted in.
+    voted_in: NamedCommit,
     /// See [`RecoveryReply::peak`](crate::RecoveryReply::peak).
     peak: (SessionId, u64),
 
@@ -169,6 +171,7 @@ impl<P: Payload> Agreement<P> {
             switch: Switch::restore(commit_record.applied),
             foretold: Default::default(),
             rival: Default::default(),
+            voted_in: Default::default(),
             peak: Default::default(),
             saved_applied: commit_record.applied,
             saved_commit: commit_record.commit,

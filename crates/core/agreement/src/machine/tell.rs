@@ -160,6 +160,7 @@ impl<P: Payload> Agreement<P> {
             side_released,
             newest_commit,
             rival_commit,
+            own_commit: self.voted_in.or_newer_own(self.named_commit()),
             peak: self.peak,
             joined,
             ..reply
@@ -168,15 +169,14 @@ impl<P: Payload> Agreement<P> {
 
     /// The newest commit that this bus has or was told of as it caught up, and the newest that other buses have made.
     pub(super) fn named_commits(&self) -> (NamedCommit, NamedCommit) {
+        NamedCommit::newest_and_rival(&[self.foretold, self.rival, self.named_commit()])
+    }
+
+    /// The commit that this bus has.
+    fn named_commit(&self) -> NamedCommit {
         let is_own = self.commit_record.chosen.is_some();
-        let own = self.outcomes.commit.zip(self.commit_record.tree);
-        let own = own.map(|(Commit { session, revision, .. }, tree)| NamedCommit {
-            session,
-            tree,
-            revision,
-            is_own,
-        });
-        NamedCommit::newest_and_rival(&[self.foretold, self.rival, own.unwrap_or_default()])
+        let name = |(Commit { session, revision, .. }, tree)| NamedCommit { session, tree, revision, is_own };
+        self.outcomes.commit.zip(self.commit_record.tree).map(name).unwrap_or_default()
     }
 
     fn reply_on_votes(&self, port: Port) -> RecoveryReply {

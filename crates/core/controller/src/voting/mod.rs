@@ -386,7 +386,7 @@ mod tests {
         fn reply(message: &mut Message) -> &mut RecoveryReply {
             message.recovery_reply.insert(RecoveryReply { border: SessionId::MAX, ..Default::default() })
         }
-        let claims: [fn(&mut Message, SessionId); 16] = [
+        let claims: [fn(&mut Message, SessionId); 17] = [
             |message, session| message.outcomes.commit = Some(commit(session)),
             |message, session| message.outcomes.closed = session,
             |message, session| message.outcomes.forgotten = session,
@@ -403,6 +403,7 @@ mod tests {
             |message, session| reply(message).side_released.0 = session,
             |message, session| reply(message).newest_commit.session = session,
             |message, session| reply(message).rival_commit.session = session,
+            |message, session| reply(message).own_commit.session = session,
             |message, session| reply(message).peak.0 = session,
             |message, session| {
                 let (commit, tree) = (commit(session), Fingerprint(1));

@@ -152,8 +152,7 @@ fn a_later_commit_keeps_the_setpoints_although_a_moved_bus_tells_of_a_newer_one(
 
 /// The same, but the other tree goes on to commit session 4 without bus 2, and then its bus 1 is moved too.
 #[test]
-#[should_panic(expected = "bus 4 keeps session 2")]
-fn known_issue_a_rewired_bus_releases_if_moved_buses_tell_of_two_newer_commits() {
+fn a_later_commit_keeps_the_setpoints_although_moved_buses_tell_of_two_newer_ones() {
     let mut feeder = two_trees();
     let disk = feeder.buses[4].disk.clone();
     feeder.buses[4].config.site.devices[0].s_max_mva *= 2.0;
