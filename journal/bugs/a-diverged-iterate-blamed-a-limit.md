@@ -8,6 +8,7 @@ K12.
 
 **Fix.** Such an iterate blames nothing, so the reason is that the iteration has not converged. Those sessions still fail, or commit only by luck at their last call.
 The test of that, `known_issue_a_tree_whose_relaxation_is_inexact_commits_only_by_chance`, used to need such luck in one of 300 timings, and ceased to find any. It now first demands that all five sessions commit, of which three fail.
+The luck was greater at 8ed1b816. On that case as written to files, `sim` committed 40 of 200 sessions in 40 timings, and now commits none. The one such commit that was verified cost 5,116% over the optimum. The sweep's own run of seed 20206759 commits two of five with both.
 
 **Test.** `blame::an_iterate_that_has_diverged_blames_no_limit`.
 

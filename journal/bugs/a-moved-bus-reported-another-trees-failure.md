@@ -35,6 +35,7 @@ With those 2.5 to 11 s behind, the bus reported its old tree's commit as `failed
 It still doubts a new forecast for the old network within those 13 s (`known_issue_a_moved_bus_without_a_disk_doubts_a_session_from_just_after_its_boot`). That looks just like the repeat of an old one, and a false `failed` is worse.
 So did a newly installed bus, on which the deep searches that join two trees and move the centre at the deadline failed, after 10.4 and 3.4 million states. It had committed an older session with the named tree since its boot,
 so that tree had not got to the newer one before. That now counts as having seen it: `a_new_bus_fails_a_forecast_for_its_tree_from_before_a_join`.
+That is untrue if the whole tree has lost its disks and its clocks have gone back to before both sessions: `known_issue_a_wiped_tree_whose_clocks_go_back_fails_a_repeated_forecast_after_a_change`. Without the rule, two of its three buses still report `failed` there.
 
 **A rewired bus with its disk** doubted, without a vote, a session that the change had interrupted. The search `deep_change_that_joins_two_trees_at_the_deadline` found it.
 A centre that has lost no neighbour now fails such a session, since one of those would have heard of a commit. That ends the doubt of its old tree too: `a_centre_that_gains_a_neighbour_fails_the_interrupted_session`.

@@ -805,6 +805,67 @@ fn a_restored_centre_fails_no_commit_that_a_timekeeper_beyond_a_relay_has_forgot
     }
 }
 
+/// Buses 0 to 2 apply session 2 and lose their disks. Then the other tree, which has not had that forecast, is joined to them.
+fn a_wiped_tree_is_joined(is_repeated_first: bool) -> Feeder {
+    let mut feeder = two_trees();
+    feeder.run(70.0);
+    feeder.named_trees = Some(vec![feeder.status(2).tree.unwrap()]);
+    feeder.offer(2, 0..3);
+    feeder.run(1.0);
+    assert_eq!(feeder.reporters(EventKind::Apply, 2), [0, 1, 2]);
+    feeder.buses.iter_mut().for_each(|bus| bus.events.clear());
+    (0..3).for_each(|bus| feeder.restart_with_empty_disk(bus));
+    feeder.run(1.0);
+    feeder.offer(2, (0..3).filter(|_| is_repeated_first));
+    feeder.run(5.0);
+    feeder.buses[3].config.site.line = feeder.buses[4].config.site.line;
+    switch(&mut feeder, &[(2, &[1, 3]), (3, &[2, 4])]);
+    feeder.run(5.0);
+    feeder.offer(2, 0..3);
+    feeder.run(300.0);
+    feeder
+}
+
+#[test]
+#[should_panic(expected = "they have applied that session")]
+fn known_issue_a_wiped_tree_that_is_joined_to_another_fails_a_repeated_forecast() {
+    let failed = a_wiped_tree_is_joined(false).reporters(EventKind::Failed, 2);
+    assert!(failed.iter().all(|&bus| bus > 2), "they have applied that session");
+}
+
+#[test]
+#[should_panic(expected = "the rewired bus never answers")]
+fn known_issue_the_bus_that_joins_a_wiped_tree_to_another_does_not_report_its_doubt() {
+    let feeder = a_wiped_tree_is_joined(true);
+    assert!(feeder.reporters(EventKind::Failed, 2).iter().all(|&bus| bus > 2));
+    assert!(feeder.reported(2, EventKind::Forecast, 2).is_some());
+    assert!(feeder.reported(2, EventKind::InDoubt, 2).is_some(), "the rewired bus never answers");
+}
+
+/// Having committed session 2 since its boot, bus 0 believes that its tree had not got to session 3 before.
+#[test]
+#[should_panic(expected = "it has applied that session")]
+fn known_issue_a_wiped_tree_whose_clocks_go_back_fails_a_repeated_forecast_after_a_change() {
+    let mut feeder = two_trees();
+    feeder.run(70.0);
+    feeder.named_trees = Some(vec![feeder.status(2).tree.unwrap()]);
+    feeder.issue(Session(2));
+    feeder.run(2.0);
+    feeder.offer(3, 0..3);
+    feeder.run(0.5);
+    assert_eq!(feeder.reporters(EventKind::Apply, 3), [0, 1, 2]);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = -3.0);
+    (0..3).for_each(|bus| feeder.restart_with_empty_disk(bus));
+    feeder.run(0.2);
+    feeder.offer(2, 0..3);
+    feeder.run(10.0);
+    switch(&mut feeder, &[(1, &[0]), (2, &[5]), (5, &[4, 2])]);
+    feeder.run(2.0);
+    feeder.offer(3, 0..3);
+    feeder.run(130.0);
+    assert!(feeder.reported(0, EventKind::Failed, 3).is_none(), "it has applied that session");
+}
+
 #[test]
 fn a_moved_bus_reports_an_earlier_forecast_that_it_gets_after_the_change() {
     let mut feeder = two_trees();
