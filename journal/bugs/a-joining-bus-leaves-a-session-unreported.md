@@ -25,7 +25,7 @@ The minute was at first cut to 51 s for every bus, because leaps of 1.6 and 2 s 
 `a_bus_is_out_of_touch_only_after_a_restart_and_a_wait` forges records against that. The model check accepts it only from a bus that does not see the session's tree, and now demands a report from a bus that cannot catch up.
 
 **What is left.** A bus shows `joining` with a session that it knows to be committed, and with one whose deadline has not come. Neither is due a report.
-If the only buses that had a forecast lose their disks while they wait, nothing is left that could report it.
+If the only buses that had a forecast lose their disks while they wait, nothing is left that could report it: `known_issue_a_joining_bus_that_loses_its_disk_leaves_a_session_unreported`.
 
 **What failed.** We had the bus report `in_doubt` as it gave the session up for a newer commit. But it cannot tell whether others have answered for the session, and they nearly always have:
 74 of 2,000 seeds, and 39 of 1,000 with standbys, then had doubt without a vote. It was undone.

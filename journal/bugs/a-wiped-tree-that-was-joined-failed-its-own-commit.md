@@ -1,7 +1,7 @@
 # A wiped tree that was joined to another failed its own commit
 
 **Open.** Three buses apply a session, and all restart with empty or old disks. Another tree, which never had that forecast, is joined to them. The forecast is then repeated, and all three report `failed`.
-The clocks are right, and it showed with up to 70 s before the join. The session is not committed again.
+The clocks are right, and it also showed with 70 s between the restart and the join. The session is not committed again.
 
 **Cause.** The other tree's survivors have not voted, which proves nothing about this one. Two rules allow for that: the rewired bus discounts such an answer, and the others note the change in their watermarks.
 But both cover only the sessions that the bus has heard of by then, and not one from before its boot that it hears of later.

@@ -193,6 +193,29 @@ fn a_bus_without_its_disk_reports_an_earlier_session_while_a_neighbour_is_down()
     }
 }
 
+/// Bus 5 restarts cut off from bus 4, and is the only one to get the forecast.
+fn is_logged_by_a_joining_bus(loses_its_disk: bool) -> bool {
+    let mut feeder = Feeder::after(1);
+    (feeder.buses[5].muted, feeder.buses[5].deaf_to) = (true, Some(4));
+    feeder.restart(5);
+    feeder.run(5.0);
+    feeder.offer(2, [5]);
+    feeder.run(30.0);
+    if loses_its_disk {
+        feeder.restart_with_empty_disk(5);
+    }
+    (feeder.buses[5].muted, feeder.buses[5].deaf_to) = (false, None);
+    feeder.run(130.0);
+    [EventKind::Failed, EventKind::InDoubt].iter().any(|&kind| !feeder.reporters(kind, 2).is_empty())
+}
+
+#[test]
+#[should_panic(expected = "the session is in no log")]
+fn known_issue_a_joining_bus_that_loses_its_disk_leaves_a_session_unreported() {
+    assert!(is_logged_by_a_joining_bus(false));
+    assert!(is_logged_by_a_joining_bus(true), "the session is in no log");
+}
+
 /// A standby hands a shard back only when it is settled, and successors everywhere could report nothing but doubt.
 #[test]
 fn a_bus_is_not_settled_until_it_has_reported_a_failure() {
