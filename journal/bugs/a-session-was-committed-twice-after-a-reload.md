@@ -31,3 +31,5 @@ Tests: the three in `wall_clocks` with `put_right` in their names, and `pause-af
 
 **Left.** If one of only two clocks stays behind, each bus sees just what it would in a new fleet of which one clock has gone ahead: `known_issue_one_of_two_clocks_that_stays_behind_...`.
 A host whose wall clock is put right by a leap of both its clocks sees just what it would after a pause with its clocks running. It keeps its stamps, and dates the session for the rest: `known_issue_a_wall_clock_that_is_put_right_by_a_leap_...`.
+If that host then restarts, measuring the pause has changed which wrong answer comes: of 248 probes, four with empty disks went from a false `failed` to a second commit, and four with old disks the other way. It mended 12 others, and none that was right went wrong.
+Without any leap, a bus that restarts after the clocks are put right makes the tree report the repeat as `failed`. That has not been traced: `known_issue_a_restart_after_the_clocks_are_put_right_...`.

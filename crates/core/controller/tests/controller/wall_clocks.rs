@@ -205,6 +205,24 @@ fn known_issue_a_wall_clock_that_is_put_right_by_a_leap_gets_a_session_committed
 }
 
 #[test]
+#[should_panic(expected = "a commit is reported as failed")]
+fn known_issue_a_restart_after_the_clocks_are_put_right_gets_a_lost_commit_reported_as_failed() {
+    let mut feeder = ready_to_leap();
+    assert!(feeder.commits(2));
+    for bus in 0..BUSES {
+        feeder.buses[bus].clock.1 = -20.0;
+        feeder.restart_with_empty_disk(bus);
+    }
+    feeder.run(5.0);
+    feeder.buses.iter_mut().for_each(|bus| bus.clock.1 = 0.0);
+    feeder.run(4.0);
+    feeder.restart(1);
+    feeder.run(1.0);
+    feeder.run_session(2, 70.0);
+    assert!(feeder.reporters(EventKind::Failed, 2).is_empty(), "a commit is reported as failed");
+}
+
+#[test]
 #[should_panic(expected = "Converged: false")]
 fn known_issue_one_of_two_clocks_that_stays_behind_gets_a_session_committed_again() {
     let mut feeder = Feeder::after(1);
