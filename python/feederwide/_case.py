@@ -139,6 +139,7 @@ class Case:
         phasors = self._checked().power_flow(session, told, {int(row["device"]): int(row["position"]) for row in rows(positions)})
         return None if phasors is None else pd.DataFrame(phasors)
 
+    # For `best_effort`, see `solve --best-effort` in crates/cli, and journal/soft-limits.md.
     def solve(self, session: int | None = None, *, best_effort: bool = False, threads: int | None = None, progress: bool | None = None) -> Optimum:
         """Finds the central optimum of every session, or of one. With `best_effort`, limits may be exceeded at their prices.
 
@@ -157,10 +158,14 @@ class Case:
         links: Links = "field",
         seed: int = 1,
         period_s: float = 300.0,
+        # For its gain and when to give it, see `Options::faults` of the simulator, and journal/faults.md.
         faults: str | PathLike[str] | None = None,
         machines: int | None = None,
+        # For its gain and when to turn it on, see `provision --failover` in crates/cli, and journal/failover.md.
         failover: bool = False,
+        # For what the others gain and when to choose them, see `Policy` in crates/core/model, and journal/soft-limits.md.
         policy: str = "strict",
+        # For its gain and when to give it, see `Options::weather` of the simulator, and journal/weather.md.
         weather: str | None = None,
         threads: int | None = None,
         progress: bool | None = None,
@@ -219,6 +224,7 @@ def in_range(**settings: Any) -> dict[str, Any]:
     return settings
 
 
+# For `unbalanced`, see `generate --unbalanced` in crates/cli, and journal/unbalanced.md.
 def generate(
     buses: int, depth: int, *, sessions: int = 12, start_hour: float = 11.0, unbalanced: bool = False, seed: int = 1
 ) -> Case:

@@ -23,6 +23,9 @@ from .opendss.shapes import follow_series, powers_in_sessions
 def from_pandapower(
     net: Any,
     *,
+    # Gains each phase: the European low-voltage feeder is then within 5.7e-6 pu of `runpp_3ph`. Off since it needs zero-sequence
+    # data and takes the slower solver. Turn it on if the phases are unevenly loaded. See journal/importers.md, "Asymmetric
+    # networks".
     unbalanced: bool = False,
     v_min_pu: float | None = None,
     v_max_pu: float | None = None,
@@ -32,9 +35,14 @@ def from_pandapower(
     step_min: float | None = None,
     sessions: int | None = None,
     start_hour: float | None = None,
+    # Gains something to control in a network that has nothing. Its gain was not measured. Off since the case is then not the
+    # user's network. Set it only for a study. See journal/test-networks.md, "Real networks".
     add_devices: float = 0.0,
     seed: int = 1,
     curves_and_margins: bool = True,
+    # Gains an import that is otherwise refused, such as `case33bw`. Off since setpoints may then break the original's limits: an
+    # opened loop gave 1.0523 pu. Name a difference only if you will answer for it. See
+    # journal/bugs/imports-known-to-be-wrong-only-warned.md.
     accept: Iterable[str] = (),
 ) -> Case:
     """Makes a case of a radial pandapower network. docs/study/import.md says what becomes of each element.
@@ -101,6 +109,8 @@ def from_opendss(
     load_scale: float = 1.0,
     v_min_pu: float = 0.95,
     v_max_pu: float = 1.05,
+    # `True` gains limits on the lines' currents too. That has no measured figure. Off since a line's rating is often just
+    # OpenDSS's default. Turn it on if the circuit's are real. See journal/importers.md, "Ratings".
     ratings: bool | Literal["transformers"] = "transformers",
     energy_price: "float | pd.Series[float]" = 70.0,
     loss_price: float = 50.0,
@@ -110,6 +120,7 @@ def from_opendss(
     sessions: int | None = None,
     start_hour: float = 0.0,
     curves_and_margins: bool = True,
+    # As for `from_pandapower`. See journal/bugs/imports-known-to-be-wrong-only-warned.md.
     accept: Iterable[str] = (),
 ) -> Case:
     """Makes an unbalanced case from an OpenDSS circuit. docs/study/import.md says what becomes of each element.

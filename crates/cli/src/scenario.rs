@@ -36,9 +36,11 @@ pub struct Scenario {
     #[arg(long, value_name = "SECONDS", default_value_t = DeviceTiming::default().revert.as_secs(), value_parser = clap::value_parser!(u64).range(4..=3600))]
     revert_s: u64,
     /// Give each machine standbys, which run its controllers while it is down.
+    // For its gain and when to turn it on, see `provision --failover` and journal/failover.md.
     #[arg(long)]
     failover: bool,
     /// A fault script, or `random` to draw one from the seed that spares the last two sessions.
+    // For its gain and when to give it, see `Options::faults` of the simulator, and journal/faults.md.
     #[arg(long, value_name = "FILE|random")]
     faults: Option<PathBuf>,
 }
@@ -49,10 +51,12 @@ pub struct Scenario {
 pub struct PolicyFlags {
     /// Commit setpoints that are proved safe, if time runs out before their cost is proved. This gives up the promise
     /// that the cost is within 1% of the optimum.
+    // For its gain and when to turn it on, see `Policy::SafeButUnproved` and journal/soft-limits.md.
     #[arg(long)]
     safe_but_unproved: bool,
     /// Do that, and also exceed limits that cannot be kept, at a price and by declared amounts. This changes the promise
     /// about the limits.
+    // For its gain and when to turn it on, see `Policy::BestEffort` and journal/soft-limits.md.
     #[arg(long)]
     best_effort: bool,
 }

@@ -13,6 +13,9 @@ import numpy as np
 from .._errors import InputError, UnsupportedElement
 
 
+# `trusted` gains `.m` files, of which MATPOWER has 23 that convert their own units in code (journal/importers.md). Off since Octave runs the file
+# with all the user's rights. Turn it on only for a folder whose files you trust. See
+# journal/bugs/a-circuits-file-could-run-code-and-overwrite-files.md.
 def read_matpower(file: str | os.PathLike[str], *, trusted: bool = False) -> Any:
     """Reads a MATPOWER case as a pandapower network with the same bus numbers, for `from_pandapower`.
 

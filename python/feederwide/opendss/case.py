@@ -49,6 +49,7 @@ class Imported:
     """The elements that the case does not do justice to, each with its problem."""
 
 
+# `from_opendss` turns `steppers` on by default. See `Wiring::steppers` in crates/core/model, and journal/regulators.md.
 def import_circuit(master, out, *, load_scale, v_min_pu, v_max_pu, ratings, steppers=False):
     """Writes the circuit of the file `master` as a case into the folder `out`. `feederwide.from_opendss` explains the options."""
     imported, files = with_circuit(master, load_scale, lambda circuit: read_circuit(circuit, master, (v_min_pu, v_max_pu), RATED_CLASSES[ratings], steppers))

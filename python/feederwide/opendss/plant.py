@@ -29,6 +29,9 @@ class OpenDssPlant:
         self.buses = {row["bus"]: row for row in read(self.case / "buses.csv") if row["parent"]}
         self.devices = {row["device"]: row for row in read(self.case / "devices.csv")}
 
+    # `controls`, here and below, gains a view of regulators that are left to themselves: on the IEEE 8500 at noon they put 1,639
+    # to 2,496 nodes outside their limits, against 0. Off since the proof is for positions that are held. Turn it on to see what
+    # leaving their controls on would do. See journal/regulators.md.
     def excesses(self, session: int, record: str | Path | None = None, *, controls: bool = False) -> dict[str, float]:
         """How far each voltage is outside its limits, per unit. It is negative where there is room.
 

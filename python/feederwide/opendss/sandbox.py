@@ -23,6 +23,9 @@ from tempfile import TemporaryDirectory
 from .._errors import InputError
 from .answers import Reader, Writer
 
+# Gains circuits that need a library or write reports, and systems that cannot confine the engine. That has no measured figure.
+# Off since a circuit's file can then run code and overwrite files. Set it only for files that you trust. See
+# journal/bugs/a-circuits-file-could-run-code-and-overwrite-files.md.
 TRUST = "FEEDERWIDE_TRUST_CIRCUITS"
 ADVICE = f"If you trust the file, set the environment variable {TRUST}=1"
 

@@ -15,6 +15,8 @@ pub struct Args {
     /// The folder that holds the case. Its files are changed.
     case: PathBuf,
     /// Also bring the bundles in this folder into line with the case, and say which hosts that affects.
+    // Gains a change without provisioning anew: moving load between the substations of MV Oberrhein affected 3 of 12
+    // hosts. Off since a case need not have a fleet. Give it whenever it has one. See journal/switching.md.
     #[arg(long, value_name = "DIR")]
     bundles: Option<PathBuf>,
     /// Open these switches.
@@ -38,13 +40,21 @@ pub struct Args {
     remove_bus: Vec<u64>,
     /// Give each unrated line with next to no resistance a rating that its current cannot reach. That keeps the
     /// relaxation from wasting reactive power in it.
+    // Gains sessions whose cost such a line keeps from being proved: with its 8 reactances rated, the IEEE 8500 applied
+    // both sessions, within 0.13% of the optimum. Off since it changes the problem. Turn it on if `check` warns of such
+    // lines, or a failure names one. See journal/certificate.md, "Sessions that look exact and are not".
     #[arg(long)]
     rate_reactances: bool,
     /// With standbys: give other hosts the seats that retired hosts have left in their groups. Every host that an earlier
     /// change retired must be switched off for good.
+    // Gains back the failure that a group bears less for each vacant seat. That was not measured in sessions. Off since
+    // a retired host that is left on can then give a shard two holders. Turn it on once all retired hosts are off for
+    // good. See journal/failover-groups.md and journal/bugs/two-hosts-can-believe-in-one-lease.md.
     #[arg(long, requires = "bundles")]
     refill_groups: bool,
     /// Only check the change, and say which hosts it would affect.
+    // Gains a look at a change before it is made, so there is no gain to measure. Off since nothing is then changed.
+    // Turn it on to plan a change. No journal entry covers it.
     #[arg(long)]
     dry_run: bool,
 }

@@ -13,6 +13,9 @@ pub struct Args {
     /// The folder that holds the case.
     case: PathBuf,
     /// Also say whether the deadline is within reach over these links: lan, field, uniform, bursty or radio.
+    // Gains a verdict on the deadline without a simulation: on `field` it estimated 36.0 s where 32.0 s was simulated.
+    // Off since a case does not say what its links are. Give it before choosing links for a deep tree. See
+    // journal/test-networks.md, "What links allow".
     #[arg(long, value_name = "PROFILE")]
     links: Option<Profile>,
     /// How to print the result.

@@ -52,6 +52,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR", default_value = "feederwide-demo")]
     out: PathBuf,
     /// Run 120 buses and not 12,000. That takes about a minute.
+    // Gains a shorter demo. The journal has no time for it, and 143 to 204 s for the full one. Off since the demo is to
+    // show the full size. Turn it on for a quick look. See journal/operating.md, "The demo".
     #[arg(long)]
     small: bool,
 }

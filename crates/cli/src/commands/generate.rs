@@ -36,27 +36,40 @@ pub struct Args {
     #[arg(long, default_value_t = Recipe::default().seed)]
     seed: u64,
     /// Give the network these quirks, and engineer its limits to bind.
+    // Gains a harder test: in the family, which has such quirks, 77% of sessions are exact and have a limit that binds.
+    // Off since the default is the reference case. Use it to test a change of the solver. See journal/test-networks.md.
     #[arg(long, value_name = "QUIRKS", value_delimiter = ',', value_parser = quirk_parser())]
     with: Vec<Quirk>,
     /// Give each battery a capacity of this many hours at its rating. It starts half full.
+    // For its gain and when to give it, see `Charge::capacity_mwh` and journal/devices.md.
     #[arg(long, value_name = "HOURS", conflicts_with = "family", value_parser = crate::numbers::positive)]
     battery_hours: Option<f64>,
     /// Cap each solar device at this while it has no setpoint, as when it is out of reach.
+    // For its gain and when to give it, see `Device::fallback_mw` and journal/devices.md.
     #[arg(long, value_name = "KW", conflicts_with = "family", value_parser = crate::numbers::non_negative)]
     fallback_kw: Option<f64>,
     /// Have inverters follow a volt-var curve through each session's setpoint, and leave those uncapped that are not curtailed.
+    // For its gain and when to turn it on, see `ControlMode::Curve` and journal/weather.md.
     #[arg(long, conflicts_with = "family")]
     curves: bool,
     /// Write `limits.csv`, with margins that suit the network.
+    // For its gain and when to turn it on, see `Prices::margin` and journal/weather.md.
     #[arg(long, conflicts_with = "family")]
     margins: bool,
     /// Write `provisional.csv`, in which each session but the first has the rows of the session before.
+    // For its gain and when to turn it on, see `publish --provisional` and journal/forecasts.md.
     #[arg(long, conflicts_with = "family")]
     provisional: bool,
     /// Make the network unbalanced, with laterals, transformers and connections that are drawn from the seed.
+    // Gains a model with each phase: setpoints from a balanced equivalent of the IEEE 8500 were 0.03 to 0.07 pu off.
+    // Off since the reference case is balanced, and deep unbalanced trees often miss their cold session. Turn it on to
+    // study feeders with uneven phases. See journal/unbalanced.md.
     #[arg(long, conflicts_with = "family")]
     unbalanced: bool,
     /// Make most of its loads depend on their voltages.
+    // Gains loads like those of real models, without which EPRI's feeders were up to 0.023 pu off. Off so that the
+    // simplest case has constant powers. Turn it on to test such loads. See journal/unbalanced.md, "Loads that depend
+    // on their voltages".
     #[arg(long, requires = "unbalanced")]
     zip: bool,
     /// Instead of one case, write this many of the standard family of awkward networks, each in a subfolder.

@@ -35,25 +35,37 @@ pub struct Args {
     #[arg(long, value_name = "PROFILE", default_value_t)]
     links: Profile,
     /// Have the nodes add that profile's loss and delay to every link themselves.
+    // For its gain and when to turn it on, see `BenchConfig::emulation` and journal/many-machines.md.
     #[arg(long)]
     emulate: bool,
     /// The seed of the emulated losses and delays. Keys never come from it.
     #[arg(long, value_name = "N", default_value_t = 1, requires = "emulate")]
     seed: u64,
     /// For a test bench: the nodes keep logbooks, and drive the devices that `feed` simulates.
+    // For its gain and when to turn it on, see `BenchConfig` and journal/layout.md.
     #[arg(long)]
     bench: bool,
     /// With `--bench`: the devices are simulated by `feederwide plant` on these machines, and not by `feed`. Each is a
     /// `host` or `host:port`, and gets an equal share of the hosts. The default port is 8400.
+    // Gains simulated devices that outlive their host. That has no measured figure. Off since it needs further
+    // machines. A bench with standbys must have it, and one on 1,000 machines used twenty. See
+    // journal/many-machines.md.
     #[arg(long, value_name = "ADDRESS", num_args = 1.., requires = "bench", value_parser = |text: &str| Endpoint::parse(text, PLANT_PORT))]
     plant: Vec<Endpoint>,
     /// Give each host standbys, which run its controllers while it is down. They must be able to reach its devices.
+    // Gains sessions while a machine is down, which otherwise fails them all: with one of 1,000 killed, frozen or cut
+    // off in each session, 200 of 200 were applied. Off since standbys must reach their homes' devices, hold their
+    // buses and keys, and take 1.24 times the bytes on `field` and 1.83 on `bursty`. Turn it on for any fleet in which
+    // some machine is often down. See journal/failover.md.
     #[arg(long)]
     failover: bool,
     /// Let one machine hold the whole network. Nodes on this machine, which has the case anyway, need no leave.
+    // Gains a fleet of one host, so there is no gain to measure. Off since no machine is to see the whole network. Turn
+    // it on only for a trial, or where that does not matter. See journal/bugs/a-small-fleet-held-the-whole-network.md.
     #[arg(long)]
     whole_network: bool,
     /// The hosts take forecasts from an MQTT broker at this `host` or `host:port`; the default port is 8883.
+    // For its gain and when to give it, see `NodeConfig::broker` and journal/publishing.md.
     #[arg(long, value_name = "ADDRESS", value_parser = |text: &str| Endpoint::parse(text, mqtt::DEFAULT_PORT))]
     broker: Option<Endpoint>,
     /// The folder for that broker's settings, certificate and access list. It must be new or empty.

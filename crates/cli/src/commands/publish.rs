@@ -34,24 +34,43 @@ pub struct Args {
     #[arg(long, value_name = "PRICE", allow_negative_numbers = true)]
     loss_price: f64,
     /// A table for the next session, which a host falls back on if the real one does not reach it.
+    // Gains sessions in which some forecast is lost: with 1% of 12,000 buses lacking theirs, 40 of 40 were applied,
+    // where none commits without. Off since the proof is then for the provisional rows, and 1 of those 40 passed a
+    // tolerance under the real ones. Give it if forecasts get lost and the case has margins. See journal/forecasts.md
+    // and journal/bugs/a-provisional-forecast-is-not-the-real-one.md.
     #[arg(long, value_name = "TABLE")]
     provisional: Option<PathBuf>,
     /// The fleet's case, if that is from OpenDSS. Loads above their imported peaks then narrow the limits less.
+    // Gains wider limits under heavy loads. Its gain was not measured. Off since the publisher then holds the whole
+    // network. Give it if sessions fail on limits that the jump factor has narrowed. See
+    // journal/bugs/the-import-narrowed-the-band-until-nothing-fitted.md.
     #[arg(long, value_name = "DIR")]
     case: Option<PathBuf>,
     /// Take the table's sun to be that of a clear sky, and plan each plant for its highest share of that in these readings.
+    // Gains money on dull days: in a separate model of the IEEE 123, 2.6% over the ideal cost against 5.7% for a clear
+    // sky. Off since it needs readings, and sun that returns then meets inverters without caps: under broken clouds and
+    // fronts, 358 millionths of the time outside the limits against 43. Give it with curves, if the cost matters more
+    // than that. See journal/weather.md, "High sun, or a clear sky?".
     #[arg(long, value_name = "TABLE")]
     readings: Vec<PathBuf>,
     /// The same, with the readings in the hosts' histories, which are fetched over HTTP.
+    // As `readings`, for hosts that have a `[history]` and an open API. See also
+    // journal/bugs/forged-history-changed-the-forecast.md.
     #[arg(long)]
     history: bool,
     /// Publish through the MQTT broker whose files `provision` wrote into this folder, and not over HTTP.
+    // For its gain and when to give it, see `NodeConfig::broker` and journal/publishing.md.
     #[arg(long, value_name = "DIR")]
     broker: Option<PathBuf>,
     /// Speak HTTPS to the hosts, and trust the certificates in this PEM file.
+    // Needed exactly when the hosts have TLS: see `HttpConfig::tls`, and
+    // journal/bugs/one-tls-key-collected-every-token.md.
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
     /// Speak HTTP without TLS to other machines. Anybody on the way can then forge forecasts.
+    // Gains publishing without certificates. That has no measured figure. Off since anybody on the way can forge data,
+    // and one forged reading gave 1.070 pu. Turn it on only where nobody else can reach the network. See
+    // journal/bugs/forged-history-changed-the-forecast.md.
     #[arg(long, conflicts_with = "trust")]
     plain_http: bool,
     /// To publish a session again: the time of issue that was printed the first time. The default is now.

@@ -16,6 +16,9 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     processes: Option<u32>,
     /// Serve a live web page of the run, as `watch` does, on a free port of this machine.
+    // Gains a map of where a session is held up. Its gain was not measured. Off since a run needs no page, and watching
+    // 12,000 buses took 0.13 cores and 76 MB. Turn it on to follow a run by eye. See journal/operating.md, "The live
+    // view".
     #[arg(long)]
     watch: bool,
 }

@@ -19,13 +19,16 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     machines: Option<usize>,
     /// Let devices take only multiples of this many W and var, as a real device's registers do.
+    // For its gain and when to give it, see `DeviceOptions::resolution` and journal/devices.md.
     #[arg(long, value_name = "WATTS", value_parser = crate::numbers::positive)]
     device_step_w: Option<f64>,
     /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
+    // For its gain and when to give it, see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_request_ms: u16,
     /// Run the plant under moving clouds, with wandering loads and an inexact model, and compare the sessions with local
     /// control: broken, fronts, dull or clear.
+    // For its gain and when to give it, see `Options::weather` and journal/weather.md.
     #[arg(long, value_name = "SKY")]
     weather: Option<Sky>,
     /// What the meters read: plant, which takes --weather and a case with curves; none; or erratic, drawn from the seed.

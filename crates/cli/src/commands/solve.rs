@@ -17,6 +17,8 @@ pub struct Args {
     #[arg(long)]
     session: Option<u32>,
     /// Let limits be exceeded, at their prices.
+    // Gains the optimum that `Policy::BestEffort` is judged by, so there is no gain to measure. Off as that policy is.
+    // Turn it on to compare with a run that had it. See journal/soft-limits.md.
     #[arg(long)]
     best_effort: bool,
     /// Also write the optimal setpoints to this CSV file.

@@ -32,30 +32,46 @@ pub struct Args {
     #[arg(long, value_name = "PROFILE", default_value_t, requires = "case")]
     links: Profile,
     /// Make each seed's small network unbalanced.
+    // This switch and those down to `failover` each gain a sweep of code that the plain one leaves out. They are off so
+    // that the plain sweep tests the default settings. Turn each on after a change to what it covers. This one covers
+    // the unbalanced solver and proof, and found a stall of the central solver. See journal/unbalanced.md and
+    // journal/bugs/the-central-optimum-was-too-high-or-missing.md.
     #[arg(long, conflicts_with = "case")]
     unbalanced: bool,
     /// Make most of its loads depend on their voltages.
+    // Covers those loads' terms in the proof. Two of 8,000 seeds found a cost that could not be proved. See
+    // journal/unbalanced.md and journal/three-phase-inverters.md.
     #[arg(long, requires = "unbalanced")]
     zip: bool,
     /// Give it regulators and capacitors that their buses command.
+    // Covers the commanding of taps. Three of 600 seeds found a session that was lost to a step. See
+    // journal/regulators.md.
     #[arg(long, requires = "unbalanced")]
     steppers: bool,
     /// Give each seed's small network margins and limits that are hard to keep, and most of them best effort.
+    // Covers margins and best effort. Of over 10,000 seeds, 18 found a tree that did not recover. See
+    // journal/soft-limits.md.
     #[arg(long, conflicts_with = "case")]
     strained: bool,
     /// Give the inverters of each seed's small network volt-var curves.
+    // Covers the curves. Its gain was not measured apart from the other switches. See journal/weather.md, "Faults".
     #[arg(long, conflicts_with = "case")]
     curves: bool,
     /// Give them caps for when they have no setpoint.
+    // Covers `Device::fallback_mw`. Its gain was not measured, and no journal entry covers this switch.
     #[arg(long, conflicts_with = "case")]
     caps: bool,
     /// Give every bus a meter that reports overloads at random, and dies, freezes and goes mad.
+    // Covers shedding: see `Meters::Erratic`, and journal/weather.md, "Faults".
     #[arg(long)]
     meters: bool,
     /// Let devices take this long for each Modbus request, so that faults can fall between two registers.
+    // Covers the supervisor: see `DeviceOptions::request_time`. No journal entry covers it.
     #[arg(long, value_name = "MS", default_value_t = 0)]
     device_request_ms: u16,
     /// Give each machine standbys.
+    // Covers leases, copies and takeovers. When pauses were first drawn, 95 of 1,200 seeds failed with it, and 44 of
+    // 4,000 without. See journal/clocks.md and journal/failover.md.
     #[arg(long)]
     failover: bool,
     /// Share the case's buses among this many machines.
@@ -65,6 +81,8 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// For each failing seed, keep here its case, the fewest faults that still fail, and their record.
+    // Gains a failure that can be read: shrinking left a single fault in 11 of the first 14. Off since it runs each
+    // failing seed many times more, and writes files. Give it once a seed has failed. See journal/faults.md.
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
     /// How to print the totals.

@@ -17,6 +17,8 @@ pub struct Args {
     /// The folder that holds the record: the `--out` of `sim` or `run`.
     record: PathBuf,
     /// Require this share of the feasible sessions to be applied everywhere in 60 s.
+    // This and `p99_s` gain an exit code for a missed target, so there is no gain to measure. Off since a session that
+    // fails safely breaks no promise. Give them to hold a run to a target. No journal entry covers them.
     #[arg(long, value_parser = non_negative)]
     share: Option<f64>,
     /// Require the 99th percentile of that time to be at most this. A failed session counts as infinite.
@@ -26,6 +28,9 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     cold: u32,
     /// Leave out the sessions whose relaxation is inexact too.
+    // Gains figures that count only sessions which surely have a right answer, so there is no gain to measure. Off
+    // since an operator misses the others too. Turn it on to compare with the tables for other networks in
+    // journal/deadline.md, which count that way.
     #[arg(long)]
     exact_only: bool,
     /// How to print the result. With `csv`, broken promises and figures go to standard error.
@@ -40,6 +45,10 @@ pub struct Args {
 #[command(next_help_heading = "For a record that does not say how it was made, such as one from `merge`")]
 pub struct Circumstances {
     /// Nodes or links failed, so an outcome may have reached some buses late.
+    // This and the options below gain no false alarms for a record without `allowances.json`. Off since a lenient guess
+    // can hide a broken promise. Give each only if it is true of the run. See journal/operating.md, "A false alarm".
+    // One run on 1,000 machines failed with 0.1 s for the clocks and passed with 0.2 s (journal/many-machines.md); the
+    // others' gain was not measured.
     #[arg(long)]
     faults: bool,
     /// The controllers ran with best effort.

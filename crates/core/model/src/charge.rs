@@ -23,6 +23,10 @@ const RESERVE: f64 = 0.02;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Charge {
     /// The usable energy from empty to full.
+    // Giving a battery a capacity gains setpoints that it can keep up: in a simulated day none of 52 batteries had to
+    // stop itself, against 50 without. It has none by default, since each forecast must then carry its charge, and a
+    // half-full battery of one hour may use only 48% of its rating. Give one to every real battery. See
+    // journal/devices.md, "Batteries".
     pub capacity_mwh: f64,
     /// The state of charge, from 0 to 1.
     pub soc: f64,

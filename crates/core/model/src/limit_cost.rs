@@ -33,8 +33,15 @@ pub enum Policy {
     #[default]
     Strict,
     /// If time runs out before their cost is proved, setpoints that are proved to keep every limit.
+    // Gains sessions that fail only for want of a proof of their cost, such as two on the unrated IEEE 8500 that were
+    // truly 0.5 to 0.6% over the optimum. Off since it gives up the promise of 1%: another commit was 71% over. Turn it
+    // on if such failures leave old setpoints that overload a line. See journal/soft-limits.md.
     SafeButUnproved,
     /// Setpoints that exceed limits too, at a price, and by no more than each bus has declared.
+    // Gains sessions in which some limit cannot be kept: 24 of 24 warm ones on the reference case with weak lines
+    // (docs/results.md). Off since it gives up the promises of the limits and of the cost, and the worst commit of
+    // those runs was 249% over the optimum. Turn it on if one incurable limit fails every session of its tree. See
+    // journal/soft-limits.md.
     BestEffort,
 }
 
@@ -45,6 +52,10 @@ pub enum Policy {
 #[serde(deny_unknown_fields)]
 pub struct Prices {
     /// How far inside the limit the cost begins, in the units of [`Limit::tolerance`].
+    // Gains room for a wrong forecast. With an error of 5%, 4 of 12 noon sessions broke a limit, and hard limits that
+    // were 0.002 pu and 3% tighter cured that for 0.7% of the cost. It is 0 unless `limits.csv` sets it, since the 1%
+    // does not count that cost and no one width suits all feeders. Set it for any real feeder, as the importers do. See
+    // journal/weather.md.
     pub margin: f64,
     /// The price from there on.
     pub margin_price: f64,

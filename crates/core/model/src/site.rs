@@ -95,6 +95,11 @@ pub enum ControlMode {
     #[default]
     Fixed,
     /// It follows a volt-var curve through that point, and takes all the sun unless it is curtailed.
+    // Gains an answer to clouds. With margins and meters, 2,000 buses under broken clouds were outside their voltage
+    // limits for 116 millionths of the time, against 10,416 with fixed setpoints; that was before curves had a dead
+    // band. Off since curves alone can do harm: with a forecast that was 10% wrong, a line went 17.9% over its rating,
+    // against 1.6%. Turn it on for real inverters, together with margins and a forecast of high sun. See
+    // journal/weather.md.
     Curve,
 }
 
@@ -128,6 +133,9 @@ pub struct Device {
     /// The quadratic cost of reactive power; at least 0.
     pub cost_qq: f64,
     /// The most that it injects while it has no setpoint. Without this it has no cap.
+    // Gains sessions that would fail because a lost inverter, uncapped, breaks a limit by itself. How many was not
+    // measured. Off since the right cap depends on the line, and it curtails the device whenever that has no setpoint.
+    // Set it for a plant that can break a limit alone. See journal/devices.md, "Caps".
     #[serde(default)]
     pub fallback_mw: Option<f64>,
     /// What it does between sessions.

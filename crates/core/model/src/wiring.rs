@@ -47,6 +47,11 @@ pub struct Wiring {
     /// Where each device is connected.
     pub connections: BTreeMap<DeviceId, Connection>,
     /// The regulators and capacitors that the bus commands.
+    // Gains taps that follow the optimum. Their own controls undo the setpoints, and left 1,639 to 2,496 of the IEEE
+    // 8500's 8,531 nodes outside their limits at noon. The gain over taps that are merely held was not measured. There
+    // are none unless `steppers.csv` lists them, since each needs a control that takes remote orders, and one that
+    // cannot be read stops its tree's commits. List those that would otherwise move by themselves. See
+    // journal/regulators.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub steppers: Vec<Stepper>,
 }

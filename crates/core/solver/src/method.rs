@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 #[strum(serialize_all = "lowercase", parse_err_ty = UnknownMethod, parse_err_fn = unknown)]
 pub enum Method {
     /// Classic ADMM: a scalar penalty on each copy. It is kept as the baseline.
+    // Gains only a baseline to compare with. Off since it applied 0 of 3 noon sessions of the reference case, where the
+    // default applied 3. Choose it only to repeat that comparison. See journal/baseline.md.
     Plain,
     /// A matrix penalty that says how everything behind the sender would respond.
     #[default]

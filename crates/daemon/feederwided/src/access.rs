@@ -18,9 +18,14 @@ pub const WITHHELD: &str = "note: without its token, a node shows no links, powe
 #[derive(clap::Args)]
 pub struct Access {
     /// Speak HTTPS to the nodes, and trust the certificates in this PEM file.
+    // Needed exactly when the nodes have TLS: see `HttpConfig::tls`, and
+    // journal/bugs/one-tls-key-collected-every-token.md.
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
     /// Send tokens to other machines without TLS. Whoever overhears one can read all that its node shows.
+    // Gains the full status of other machines without certificates. That has no measured figure. Off since the tokens
+    // then travel in clear. Turn it on only where nobody else can reach the network. See
+    // journal/bugs/anybody-could-read-the-network.md for what a token shows.
     #[arg(long, conflicts_with = "trust")]
     plain_http: bool,
     /// The nodes' tokens for reading. By default `read-tokens.json` in the folder `bundles`, and that of this machine's node.

@@ -35,12 +35,16 @@ def arguments():
     parser.add_argument("step", nargs="?", choices=["list", "run", "page"])
     parser.add_argument("--out", type=absolute, help="the folder of results; by default out/results/COMMIT-SEED")
     parser.add_argument("--seed", type=int, default=20_000_000, help="the first of all seeds")
+    # Gains a short trial of every kind of job. Its time is not on record, and the full run took 52 core-hours (docs/results.md).
+    # Off since tiny networks give no results. Turn it on after a change to these scripts. No journal entry covers it.
     parser.add_argument("--quick", action="store_true")
     parser.add_argument("--feeders", type=absolute, metavar="DIR", help="OpenDSS's folder IEEETestCases, with EPRI's circuits in `epri`")
     parser.add_argument("--cases", type=absolute, metavar="DIR", help="a folder of cases, such as crates/testbench/bench/scripts/real-cases makes")
     parser.add_argument("--only", default="", metavar="REGEX", help="leave out the jobs whose names do not start so; docs/ is then left alone")
     parser.add_argument("--shard", type=shard, default=(0, 1), metavar="I/N", help="run the Ith of N equal shares, counting from 0")
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
+    # Gains the files with which to trace a job, so there is no gain to measure. Off since they take much disk. Turn it on with
+    # --only, for a job that went wrong. No journal entry covers it.
     parser.add_argument("--keep", action="store_true", help="keep each job's case and record beside its result")
     return parser.parse_args()
 

@@ -50,6 +50,9 @@ pub enum Effect {
         change: Change,
         /// Whether a running host with standbys takes it, although it can tell that it is the older. This stands for a
         /// bundle that is newer than the host's own, but older than that of its standbys.
+        // Gains a test of a reload that the host would refuse: three failing sweep seeds each shrank to faults that
+        // include one (journal/faults.md). Off since a real host refuses it. Turn it on to test the handover to a newer
+        // bundle. See journal/one-host.md, "Reloads and old bundles".
         #[serde(default)]
         is_forced: bool,
     },

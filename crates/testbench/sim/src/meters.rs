@@ -17,6 +17,9 @@ pub enum Meters {
     /// There are none.
     None,
     /// They are drawn from the seed, whatever the devices do: overloads, and meters that die, freeze or go mad.
+    // Gains a test of shedding under bad meters. No seed failed in the sweeps that are on record, so no gain was
+    // measured. Off since the readings are unrelated to the plant. Choose it after a change to shedding. See
+    // journal/weather.md, "Faults".
     Erratic,
 }
 

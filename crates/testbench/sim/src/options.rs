@@ -32,14 +32,23 @@ pub struct Options {
     /// What the meters read.
     pub meters: Meters,
     /// What goes wrong.
+    // Gains a test of the promises under faults: 16 of the first 100 random seeds failed. Off so that a run shows the
+    // times of a healthy fleet. Turn it on to test recovery. See journal/faults.md.
     pub faults: Faults,
     /// How many machines the buses are shared among, as `provision` would. By default, the square root of their number.
     pub machines: Option<usize>,
     /// Whether each machine has standbys.
+    // For its gain and when to turn it on, see `provision --failover` and journal/failover.md.
     pub failover: bool,
     /// The weather of a run with a plant. Without any, the forecasts come true.
+    // Gains a measure of what happens between sessions, where nothing is proved: under broken clouds, fixed setpoints
+    // left 2,000 buses outside their limits for 10,416 millionths of the time. Off since the promises are for the
+    // forecast, so an excursion under weather breaks none. Turn it on to judge curves, margins or meters. See
+    // journal/weather.md.
     pub weather: Option<Sky>,
     /// A mistake to plant in every controller, to show that the checks find it.
+    // Gains evidence that the checks can fail, with a bug against each promise. That has no measured figure. Off since
+    // it breaks the controllers. Only tests of the checks set it. See journal/faults.md, "Can the checks fail?".
     pub bug: Option<Bug>,
 }
 
@@ -49,8 +58,14 @@ pub struct DeviceOptions {
     /// Its revert timer.
     pub timing: DeviceTiming,
     /// The steps of its registers. By default it has none.
+    // Gains a view of what real registers cost: with fixed setpoints, steps of 25 W applied 96 of 96 sessions, and
+    // steps of 100 W applied 25. Off since each make of device has its own. Set it to that of the real ones. See
+    // journal/devices.md, "Register steps".
     pub resolution: Resolution,
     /// What it takes to answer one Modbus request. With none, a whole order is one write.
+    // Gains faults that fall between two registers of one order. Its gain was not measured. Off since it adds events
+    // for every request. Set it after a change to the supervisor. No journal entry covers it, but
+    // journal/bugs/a-kill-left-half-a-setpoint.md is such a fault.
     pub request_time: Duration,
 }
 

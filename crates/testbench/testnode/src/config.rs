@@ -12,10 +12,16 @@ use toml_edit::{Array, DocumentMut, Table, value};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct BenchConfig {
     /// Where to keep a logbook, if anywhere. A relative path starts at the bundle's folder.
+    // This and `plant` gain a record of real nodes that `verify` can judge. That has no measured figure. Off since such
+    // a node drives no real device, and `feederwided` refuses its bundle. Turn them on only for a test bench. See
+    // journal/layout.md and journal/daemon.md, "The record must survive the fault".
     pub record_dir: Option<PathBuf>,
     /// The simulated devices, if the node drives any.
     pub plant: Option<PlantConfig>,
     /// Loss and delay to add to every link.
+    // Gains slow links on a fast network: with it, warm sessions on 20 to 300 machines were within 1 s of the
+    // simulator's. Off since the node then drops and delays its own datagrams. Turn it on only for a test bench. See
+    // journal/many-machines.md.
     pub emulation: Option<EmulationConfig>,
 }
 

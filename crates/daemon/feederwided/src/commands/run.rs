@@ -25,6 +25,9 @@ pub struct Args {
     #[arg(long, value_name = "LEVEL", default_value = "info")]
     log_level: LevelFilter,
     /// End when this parent process ends, however it ends.
+    // Gains that no node outlives a test run that was killed. That has no measured figure. Off since a service must
+    // outlive whoever started it. Turn it on when a program starts nodes of its own, as `feederwide run` does. See
+    // journal/daemon.md, "Two threads".
     #[arg(long, value_name = "PID")]
     die_with_parent: Option<i32>,
 }

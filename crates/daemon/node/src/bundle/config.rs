@@ -44,10 +44,17 @@ pub struct NodeConfig {
     #[serde(default)]
     pub http: HttpConfig,
     /// The MQTT broker that it takes forecasts from, besides the HTTP API.
+    // Gains forecasts without an open port on each host. One broker reached 12,000 connections on loopback in under a
+    // second; HTTP was not measured beside it. Off since it is one more service to run, whose restart took those
+    // connections 73 s and so can cost a session. Turn it on if the publisher cannot or should not reach every host.
+    // See journal/publishing.md.
     pub broker: Option<BrokerConfig>,
     /// How setpoints reach the equipment.
     pub devices: DevicesConfig,
     /// What it keeps of what devices were told, and of what was measured. By default, nothing.
+    // Gains the readings for `publish --history`, and a record of what devices were told. Its own gain was not
+    // measured. Off since no session needs it, and it writes to the disk all the time. Turn it on for either use. See
+    // journal/weather.md for the readings' use, and journal/bugs/the-documented-history-kept-nothing.md for the file.
     pub history: Option<HistoryConfig>,
 }
 
@@ -89,6 +96,9 @@ pub struct LinksConfig {
     /// The address of the node's one UDP socket.
     pub listen: SocketAddr,
     /// What each link can carry in each direction. Repeats are paced to stay within it.
+    // Gains repeats that do not flood a slow link. Its gain was not measured. Off if left out, since a node cannot know
+    // its links' rate; `provision` sets it from `--links`. Set it whenever a link has a limit. No journal entry is
+    // about this setting, but journal/transport.md is about the repeats.
     pub rate_bit_s: Option<u64>,
 }
 
@@ -97,8 +107,14 @@ pub struct LinksConfig {
 #[serde(deny_unknown_fields, default)]
 pub struct HttpConfig {
     /// Where to listen; loopback by default.
+    // Another address gains forecasts over HTTP and monitoring from other machines. Its gain was not measured. It is
+    // loopback so that no stranger reaches the API. Open it for either use, with `tls`. See
+    // journal/bugs/anybody-could-read-the-network.md.
     pub listen: SocketAddr,
     /// If given, the API speaks HTTPS only.
+    // Gains tokens and forecasts that nobody on the way can read or forge. That has no measured figure. Off since each
+    // host needs a certificate, and loopback needs none. Turn it on whenever `listen` is not loopback. See
+    // journal/bugs/forged-history-changed-the-forecast.md and journal/bugs/one-tls-key-collected-every-token.md.
     pub tls: Option<TlsConfig>,
 }
 
@@ -125,6 +141,9 @@ pub enum DevicesConfig {
     /// Nothing is driven: the setpoints are only shown in the status.
     Advisory {},
     /// Real devices, over SunSpec Modbus TCP.
+    // Gains setpoints that reach the equipment. That was not measured on any physical device. `provision` writes
+    // `advisory`, since a case does not have the devices' addresses. Turn it on, at every host of a tree that has
+    // devices, once the advice looks right. See journal/devices.md.
     Sunspec(SunSpecConfig),
 }
 
@@ -141,9 +160,14 @@ pub struct SunSpecConfig {
     /// One for each device of the node.
     pub units: Vec<SunSpecUnit>,
     /// One for each regulator and capacitor that the node commands.
+    // Needed exactly when the case has steppers: see `Wiring::steppers`, and journal/regulators.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub steppers: Vec<StepperUnit>,
     /// At most one for each bus.
+    // Gains the shedding of overloads by export between sessions: 964 line-seconds became 8 on 300 unbalanced buses,
+    // for 0.1% of the sun, but two networks whose ratings bind both ways gained only 2% and 10%. Off since it needs
+    // real meters, and a wrong but plausible one is believed. List one for each line that exports near its rating. See
+    // journal/weather.md, "Shedding".
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub meters: Vec<SunSpecMeter>,
 }
@@ -161,6 +185,8 @@ pub struct SunSpecMeter {
     /// The volts from phase to neutral that are 1 pu at the bus.
     pub base_v: f64,
     /// Whether it counts export as positive.
+    // Gains the right sign from such a meter, so there is no gain to measure. Off since it would turn any other meter's
+    // import into export. Turn it on only for one that counts that way. No journal entry covers it.
     #[serde(default)]
     pub is_reversed: bool,
 }
@@ -185,6 +211,10 @@ pub struct SunSpecUnit {
     /// Its Modbus unit identifier.
     pub unit: u8,
     /// The serial number that it must give, so that no other device is driven in its place.
+    // Gains a check of addresses that are already swapped when the node starts; without it the first serial number that
+    // is read counts. A swap once had a battery discharge 40 kW that was to charge at 40 kW; how often that happens was
+    // not measured. Off since a case has no serial numbers. Give it wherever it is known. See
+    // journal/bugs/swapped-devices-took-each-others-setpoints.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serial: Option<String>,
 }

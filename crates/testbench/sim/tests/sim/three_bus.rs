@@ -194,6 +194,8 @@ fn the_page_shows_what_the_code_does() {
     let path = root.join("docs/develop/three-bus-example.md");
     let page = std::fs::read_to_string(&path).unwrap();
     let expected = filled(&page, &blocks);
+    // Gains a page that is renewed and not edited by hand, so there is no gain to measure. Off since the test then
+    // cannot fail. Set it after a change to the solver or the certificate. No journal entry covers it.
     if std::env::var_os("UPDATE_DOCS").is_some() {
         std::fs::write(path, expected).unwrap();
     } else {
