@@ -1,5 +1,7 @@
 # A bad sector in the store's log kept the node down
 
+Found by the review of 0.2.0's storage.
+
 S14.
 
 **Seen.** Each start ended with `disk I/O error` and exit 3. The same fault in `state.db` was handled.

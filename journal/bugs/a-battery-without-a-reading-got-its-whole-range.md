@@ -1,5 +1,7 @@
 # A battery without a reading got its whole range
 
+Who found it was not recorded.
+
 K34. A row without `soc` was taken as it was, although the case gave the battery a capacity. A battery of 10 kWh could be told 100 kW, and would then stop itself, for which no limit is proved.
 
 **Cause.** Only the row said that a battery has a capacity, so a node could not miss the reading.

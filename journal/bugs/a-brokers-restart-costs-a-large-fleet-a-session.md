@@ -1,5 +1,7 @@
 # A broker's restart can cost a large fleet a session
 
+Found by the measurement of publishing to 12,000 hosts.
+
 K51. Still open. The session fails safely.
 
 **Seen.** 12,000 hosts took 73 s to connect again, and a `publish` in that time ended with 3 ([the measurements](../publishing.md)).

@@ -1,6 +1,6 @@
 # A change spoiled the bundles of an older version
 
-Found by following the upgrade from 0.2.0.
+Found by following the upgrade from 0.2.0. Who did that was not recorded.
 
 **Seen.** `change --bundles` of this version ended with 0 on bundles of 0.2.0. It had rewritten `sites.json` so that 0.2.0 refused it, under a `node.toml` that this version refuses.
 It had also dropped keys, and put tokens into `tokens.json` that the running nodes did not know. The bundles are the only copy of the keys.

@@ -1,5 +1,7 @@
 # A circuit's file could run code and overwrite files
 
+Found by the review of 0.2.0's security.
+
 H10. `from_opendss` loaded the library that `usermodel=` named, and `export voltages PATH` overwrote any file.
 
 **Cause.** The engine ran the file in the caller's process, with all its rights.

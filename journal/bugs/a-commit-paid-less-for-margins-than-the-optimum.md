@@ -1,5 +1,7 @@
 # A commit paid less for its margins than the optimum did
 
+Found by the review of 0.2.0's proofs.
+
 C4.
 
 **How it showed.** With margins on 200 buses at noon, 12 of 12 commits were more than 1% over `solve`, by the formula in the manual, while `verify` passed them.

@@ -1,5 +1,7 @@
 # A commit was reported as failed after a reload
 
+Found by the sweep.
+
 A3 and K7, which is sweep seed 20066177. After lost disks and a change of bundle, buses reported a session as failed that others had applied.
 
 **Causes.** A bus dropped the mark of *forgotten* sessions when its tree changed. If the tree changed back, the centre closed such a session as failed.

@@ -1,5 +1,7 @@
 # A curtailed inverter without reactive power made every session fail
 
+Found by the review of 0.2.0's behaviour on healthy feeders and hosts.
+
 F2.
 
 **How it showed.** A three-phase plant of 5 MW with a `kvarMax` of 44%, or of 0, had to be curtailed at the voltage limit. No session had any bound on its cost.

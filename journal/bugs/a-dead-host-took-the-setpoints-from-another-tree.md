@@ -1,5 +1,7 @@
 # A dead host took the setpoints from another tree
 
+Found by the outside audit of 0.2.0's promises.
+
 P1 and X29.
 
 **How it showed.** Without standbys, one host had buses in two trees, and a host of the second died. The first tree committed its next session, but the

@@ -1,5 +1,7 @@
 # A dead neighbour left a wrong time behind
 
+Found by the sweep.
+
 Sweep seed 77013807.
 
 **How it showed.** A bus without any fault refused a right forecast as 13 s from the future, and the session was committed on its provisional one. The centre of a star had been paused for 25 s with its clocks standing still, and was killed 0.1 s after it woke.

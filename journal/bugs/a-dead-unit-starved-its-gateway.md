@@ -1,5 +1,7 @@
 # A dead unit starved its gateway
 
+Who found it was not recorded.
+
 Left over from [D12](healthy-devices-were-left-out-for-want-of-connections.md).
 
 **How it showed.** Behind a gateway that takes one connection, the unit that was visited first was dead. The seven healthy ones got no reading in ten tries, so every session would have left them out.

@@ -1,5 +1,7 @@
 # A device can stop following after the vote
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 K42 and K37. Neither can be mended.
 
 **How it shows.** A device is lost after its bus has voted, and misses its setpoint while the tree shows `applied` (K42). A battery runs empty under its last setpoint after an hour of failed sessions, and stops itself (K37).

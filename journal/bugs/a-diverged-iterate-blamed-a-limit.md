@@ -1,5 +1,7 @@
 # A diverged iterate blamed a limit
 
+Found by the sweep.
+
 K12.
 
 **How it showed.** With `sweep --strained` seed 20206759, sessions failed because a voltage "stays 0.950 pu below its limit". The true voltages were too high.

@@ -1,5 +1,7 @@
 # A false epoch stopped a shard for good
 
+Found by the review of 0.2.0's security.
+
 H8.
 
 **How it showed.** A witness said once that the highest epoch was 2⁶⁴ − 1. After the home's next restart nobody could gain the lease, and restarting every host in turn did not help.

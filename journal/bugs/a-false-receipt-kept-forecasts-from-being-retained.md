@@ -1,6 +1,6 @@
 # A false receipt kept forecasts from being retained
 
-Found by reading.
+Found by reading. Who did that was not recorded.
 
 **Seen.** One host left a receipt for a forecast that nobody had published. `publish` then repeated its messages without having them retained, so an older forecast stayed at the broker for a host that was down.
 

@@ -1,5 +1,7 @@
 # A forecast from the future came back
 
+Found by the reviews of 0.2.0's protocol and security, and by the outside audit.
+
 A1, H1 and P2. Running nodes refused a forecast that was dated ahead, but a starting node or a standby kept it. After a restart or a takeover it shut out every right forecast, or was committed over newer sessions when its time came.
 
 **Cause.** A controller checked nothing until it knew the tree's time, and a standby checked nothing at all. A refused forecast was taken once it was no longer ahead.

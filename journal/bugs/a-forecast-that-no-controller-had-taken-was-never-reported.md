@@ -1,5 +1,7 @@
 # A forecast that no controller had taken was never reported
 
+Who found this part was not recorded. The outside audit and the review of 0.2.0's storage showed the rest.
+
 The rest of S15 and P10. With standbys, a split stopped every controller for two sessions. The hosts confirmed both forecasts, but afterwards no bus put the first on record.
 
 **Cause.** A host keeps the newest forecast, and those that its controller has taken and not recorded. One that came while no controller ran was dropped by the next.

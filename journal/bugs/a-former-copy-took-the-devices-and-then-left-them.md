@@ -1,5 +1,7 @@
 # A former copy took the devices, and then left them
 
+Found by a test of two copies.
+
 **How it showed.** A test of two copies failed once leases took a heartbeat longer to gain. The former copy was heard again, gained the lease and marked the devices, so the other stopped
 renewing them. Only then did it learn that it was displaced, and stop too. The devices fell back.
 

@@ -1,5 +1,7 @@
 # With a broker, a failing disk stopped all later forecasts
 
+Found by the review of 0.2.0's storage.
+
 S12.
 
 **Seen.** The node took one forecast and no more, so later sessions were neither recorded nor reported, and `broker_problem` stayed empty.

@@ -1,5 +1,7 @@
 # A handback turned a failure into doubt
 
+Found by the sweep.
+
 Sweep seed 83026088, with `--failover`.
 
 **How it showed.** Five minutes after the last fault, every bus of a tree reported a session as `in_doubt`, and none as `failed`.

@@ -1,6 +1,6 @@
 # A hostile broker could fill the log
 
-This has no id. It was found by playing a hostile broker to a real node.
+This has no id. It was found by playing a hostile broker to a real node. Who did that was not recorded.
 
 **Seen.** 200,000 messages of two bytes made 26 MB of log, which can be on the store's disk. Oversize and deeply nested messages, unasked acknowledgements, random bytes and 5,000 forecasts with absurd values did no harm.
 

@@ -1,5 +1,7 @@
 # A hung disk made the memory grow without bound
 
+Found by the review of 0.2.0's storage.
+
 S11.
 
 **Seen.** With a sync that never returned, a host grew from 14 to 110 MB in 300 sessions.

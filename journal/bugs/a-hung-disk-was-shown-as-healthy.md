@@ -1,5 +1,7 @@
 # A hung disk was shown as healthy
 
+Found by the review of 0.2.0's behaviour on healthy feeders and hosts.
+
 F3.
 
 **How it showed.** With a disk that hung, no session could commit, but `feederwided status` exited with 0 and `watch` listed no problem. With standbys, that host still counted as a spare.

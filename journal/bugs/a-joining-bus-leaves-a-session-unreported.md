@@ -1,5 +1,7 @@
 # A joining bus leaves a session unreported
 
+Found by the outside audit and the sweep.
+
 X20 and K43. A bus that had restarted and had no survivor's answer reported nothing. That had three parts.
 
 **It stayed silent after it had caught up,** in sweep seed 43002414, and the session was in no log. Its neighbour had been up since before the forecast and had not voted, which proves failure.

@@ -1,5 +1,7 @@
 # A kill left a device with half a setpoint
 
+Found by the outside audit.
+
 D9, P7, K23 and X4.
 
 **How it showed.** A host died between two writes. A battery gave its real power without its reactive power for 29 s, 0.0194 pu over the limit. A renewal had the same gap.

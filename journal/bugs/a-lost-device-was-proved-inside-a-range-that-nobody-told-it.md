@@ -1,5 +1,7 @@
 # A lost device was proved inside a range that nobody had told it
 
+Found by the review of 0.2.0's proofs.
+
 C2 and C3.
 
 **How it showed.** An inverter with 65 kW of sun and a limit of 20 kW on its export was out of reach. Sessions committed with it at 20 kW, and it delivered 65 kW:

@@ -1,5 +1,7 @@
 # A margin's edge stopped the proof of the limits
 
+Who found it was not recorded.
+
 A new bug, from [the fix of C4](a-commit-paid-less-for-margins-than-the-optimum.md).
 
 **How it showed.** With the usual margins, feasible sessions that 0.2.0 committed in 4 s failed as "the iteration has not converged": 2 of 3 on the IEEE 34 in the evening, even with best effort,

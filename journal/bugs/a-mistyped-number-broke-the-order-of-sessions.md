@@ -1,5 +1,7 @@
 # A mistyped number broke the order of sessions
 
+Found by the reviews of 0.2.0's protocol and checks, by both audits, and by the simulated day with every fault.
+
 A4, A5, A6, K1, K2, K3, P3, P8, P9, P10 and S15. In the older lists they are K14, K16, K17, X24 and the first half of X26.
 
 **How it showed.** After a mistyped session number:

@@ -1,5 +1,7 @@
 # A moved bus reported another tree's failure
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 X23 and K47. A bus applied a session, was moved to another tree, and lost its disk. It then reported that session as failed, because its new tree had failed it.
 A moved bus that had its disk never reported a forecast for the old network, if that came after the change.
 

@@ -1,5 +1,7 @@
 # A new session was written off as forgotten
 
+Found by the sweep.
+
 K9, and seed 20068545 of K5. A calm session failed with "the controllers that could have committed it have restarted since it began", although it had begun after every boot.
 
 **Cause.** Old bundles had given the buses different versions, and the tree had never committed. An answer from another version rules out no session that the bus has heard of.

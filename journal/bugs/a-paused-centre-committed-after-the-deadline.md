@@ -1,5 +1,7 @@
 # A paused centre committed after the deadline
 
+Found by the outside audit and the sweep.
+
 X21 and K22. A centre whose clocks had stood still could commit late although the tree had another machine. The model check excused that after any restart.
 
 **Causes.** A timekeeper that had lost its disk went by the centre's idea of the time, unless it had been given the forecast again. And a bus on the centre's own machine took the decision, in place of passing it on, if it had lost its vote.

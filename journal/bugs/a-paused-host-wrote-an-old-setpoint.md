@@ -1,5 +1,7 @@
 # A paused host wrote an old setpoint
 
+Found by the outside audit.
+
 D10, K20, K21, K30, X9 and X10.
 
 **How it showed.** A host was stopped between its check and its write. On waking it put session 1's real power into a device that held session 2: 0.0115 pu over the limit, for 1 s.

@@ -1,5 +1,7 @@
 # A provisional forecast is not the real one
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 K32. Open, and no fix is possible.
 
 **How it showed.** Sweeps found commits that pass a voltage limit by up to 0.013 pu under the real forecast, where some buses had solved on their provisional rows.

@@ -1,5 +1,7 @@
 # A provisional forecast told a battery more than it could keep up
 
+Who found it was not recorded.
+
 **Seen.** With provisional forecasts and random faults, in 2 of 12 simulated cases, a battery was told a power that in an hour would have taken it over 80% of its capacity beyond its reserve. `verify` passed.
 
 **Cause.** Only the real forecast was narrowed to the battery's reading, in the simulator and in `run`. A node did narrow a provisional row that had a reading, but as if no time would pass.

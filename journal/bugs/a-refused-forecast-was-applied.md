@@ -1,5 +1,7 @@
 # A refused forecast was applied
 
+Found by the outside audit.
+
 Finding 32 of the audit, against its row 23. With most clocks 11 to 16 s behind, every host answered 422 for a right forecast, and `publish` ended with 1. The forecast was applied 4.5 s later.
 
 **Cause.** A host kept what it had refused as being from the future, and took it once better clocks showed that it had been current. That was meant for a host that has just started with a wrong clock.

@@ -1,5 +1,7 @@
 # A device that refuses setpoints spoiled every other commit
 
+Found by the review of 0.2.0's device driver.
+
 D6.
 
 **How it showed.** An inverter lacked `VarSet`, or refused every value. Sessions 1, 3 and 5 counted on it, and were 0.044 pu over the limit.

@@ -1,5 +1,7 @@
 # A release was confirmed for a device that held the old session
 
+Found by the review of 0.2.0's device driver.
+
 D8.
 
 **How it showed.** A device that had lapsed was given session 1 again, just as forecast 2 arrived. For 5 s it held session 1 beside a neighbour's session 2.

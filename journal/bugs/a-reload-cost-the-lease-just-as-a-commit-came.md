@@ -1,5 +1,7 @@
 # A reload cost the lease just as a commit came
 
+Found by the outside audit.
+
 Findings 33 and 37 of the audit.
 
 **How it showed.** Without standbys, a host took a change that gave it a new adjacent host, in the same 10 ms as a commit. A cut followed. Three buses neither released nor renewed their devices, which fell back after 14 s.

@@ -1,5 +1,7 @@
 # A reload while the name server was down cut the host off
 
+Found by the review of 0.2.0's storage.
+
 S8.
 
 **Seen.** A node that ran well without its name server reloaded a changed `sites.json`, and then sent nothing. Its tree's sessions failed.

@@ -1,5 +1,7 @@
 # A removed cap stayed in the device for good
 
+Found by the review of 0.2.0's device driver.
+
 D5.
 
 **How it showed.** After its `fallback_kw` was removed, a battery was told 40 kW and gave 4: 0.0416 pu under the limit, with no warning.

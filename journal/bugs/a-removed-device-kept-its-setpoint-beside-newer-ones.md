@@ -1,5 +1,7 @@
 # A removed device kept its setpoint beside newer ones
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 X13.
 
 **How it showed.** A device was taken out of the case while it held a setpoint. The next session was applied around it before its timer had run out.

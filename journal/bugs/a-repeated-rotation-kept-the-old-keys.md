@@ -1,5 +1,7 @@
 # A repeated step of `rotate-keys` kept the old keys
 
+Found by the reviews of 0.2.0's security and storage.
+
 H4 and S2.
 
 **Seen.** Step 2 failed part of the way and was run again. Step 3 then said "old keys are refused", with up to all of them in force.

@@ -1,5 +1,7 @@
 # A replayed datagram was forwarded again
 
+Found by the review of 0.2.0's security.
+
 **How it showed.** 5,000 copies of one request to forward had a standby send 20,000 datagrams. A stranger could replay a recorded one.
 
 **Cause.** Unlike a message, that request had nothing to show that it was fresh.

@@ -1,5 +1,7 @@
 # A restart brought back the iterate of an infeasible session
 
+Found by the sweep.
+
 A7, which is sweep seed 9327128. A calm session failed, or took twice as long, if some buses had restarted just before it and the session before had been infeasible.
 
 **Cause.** After a failed session, a bus drops an iterate that has had ample time. A restarted bus counted that time from its boot, so it alone kept the old multipliers.

@@ -1,5 +1,7 @@
 # A restart of the whole tree stranded a changeover
 
+Found by the review of 0.2.0's checks.
+
 K4, and part of K38. All controllers were down for 3 s while a commit crossed the tree. With every disk intact, 27 of 30 buses then stayed under local control until the next forecast, five minutes later.
 
 **Cause.** With no survivor, a bus releases for a saved commit but does not apply it. Every disk may be old, and a newer session may have been applied and forgotten.

@@ -1,5 +1,7 @@
 # A restart released setpoints with no new commit
 
+Shown by the outside audit of 0.2.0's promises. Who first found it, before 0.2.0, was not recorded.
+
 P4, X17, K39 and K40. A host that came back with an empty or old disk, or a standby that lacked the last vote, switched off devices that held the committed session. They stayed off until the next commit.
 A bus with a sound disk did the same for some seconds, if it was killed just after its order.
 

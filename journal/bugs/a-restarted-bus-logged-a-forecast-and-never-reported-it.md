@@ -1,5 +1,7 @@
 # A restarted bus logged a forecast and never reported it
 
+Found by the sweep.
+
 Sweep seeds 81001185 and 81001743, once a kill no longer excused the next incarnation's silence. A bus voted, lost its disk, put the forecast on record again, and said nothing while all others reported doubt.
 
 **Cause.** A bundle lacked a line, so the bus saw another tree. That tree might have committed the session, so it was sure to report `in_doubt`, and logged the forecast.

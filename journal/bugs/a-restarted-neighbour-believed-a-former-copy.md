@@ -1,5 +1,7 @@
 # A restarted neighbour believed a former copy
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 X7 and K26.
 
 **How it showed.** Without standbys, a node was cut off and replaced. When its neighbour restarted and was reached by the former copy first, it took that copy's old state and votes for true.

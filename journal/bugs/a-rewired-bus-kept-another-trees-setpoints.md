@@ -1,5 +1,7 @@
 # A rewired bus kept another tree's setpoints
 
+Who found it was not recorded.
+
 Two adjacent buses held different sessions until the next commit, against promise 2.
 
 - A bus was moved to another tree, which committed a session while the first did not. It was moved back, with an empty or old disk. Its neighbour applied the first tree's session again, beside it.

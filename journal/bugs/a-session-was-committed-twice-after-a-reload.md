@@ -1,5 +1,7 @@
 # A session was committed twice after a reload
 
+Found by the review of 0.2.0's protocol.
+
 A2. A commit was applied near the centre while the link to the rest was cut. Those buses lost their disks, came back with a bundle that lacked that line, and got the right one within the 60 s.
 The centre then committed the session again, with other setpoints.
 

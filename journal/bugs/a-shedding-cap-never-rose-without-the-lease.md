@@ -1,5 +1,7 @@
 # A shedding cap never rose without the lease
 
+Found by the review of 0.2.0's device driver.
+
 D13.
 
 **How it showed.** An overload ended, and the only neighbouring host died. 75 s later the inverter was still held to 15.1 kW, of its committed 26 kW.

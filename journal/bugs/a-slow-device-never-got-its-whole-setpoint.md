@@ -1,5 +1,7 @@
 # A slow device never got its whole setpoint
 
+Found by the review of 0.2.0's device driver.
+
 D1.
 
 **How it showed.** Eight inverters shared a gateway that needs 30 ms for a request. The bus showed `applied`, with no warning, while none had its curve: 0.0107 pu over the limit.

@@ -1,5 +1,7 @@
 # A host of a small fleet held the whole network
 
+Shown by the outside audit. Who first found it, before 0.2.0, was not recorded.
+
 P11, which is K52.
 
 **Seen.** With standbys and three or four hosts, a host had every bus and key. `provision` only warned.

@@ -1,5 +1,7 @@
 # A split network dropped every setpoint
 
+Shown by the outside audit of 0.2.0's promises. Who first found it, before 0.2.0, was not recorded.
+
 P5, X19 and K41.
 
 **How it showed.** With standbys, no host heard any other for one session. All 24 devices fell back, 0.0108 pu over the limit, and no host showed any bus.

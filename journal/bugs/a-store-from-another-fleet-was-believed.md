@@ -1,5 +1,7 @@
 # A store from another fleet was believed
 
+Found by the review of 0.2.0's storage.
+
 S3, and with it A8 and the second half of X8. A spare host still had its store from a trial of the same case. It gave its devices the trial's setpoints, and if the trial had got to a higher session,
 every other bus released.
 

@@ -1,5 +1,7 @@
 # A takeover lacked records that live hosts had
 
+Found by a review of the mend for old bundles, and reproduced by the review of 0.2.0's storage.
+
 S10 and K18.
 
 **How it showed.** In three orders of reloads, a host ran a shard without some records, and released those buses' devices until the next commit: the holder died just as the home

@@ -1,5 +1,7 @@
 # A wiped tree that was joined to another failed its own commit
 
+Who found it was not recorded.
+
 **Open.** Three buses apply a session, and all restart with empty or old disks. Another tree, which never had that forecast, is joined to them. The forecast is then repeated, and all three report `failed`.
 The clocks are right, and it also showed with 70 s between the restart and the join. The session is not committed again.
 

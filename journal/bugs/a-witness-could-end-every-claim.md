@@ -1,5 +1,7 @@
 # A witness could end every claim
 
+Found by the fuzzer.
+
 **How it showed.** The new fuzz target `hosts` found a claim that was over as soon as a lying member had granted it.
 
 **Cause.** A claim lasts for 5 s from the oldest stamp among its majority's grants. A compromised witness that answered first with an old stamp was in that majority, and so could keep a shard from running for as long as it liked. A stamp in the future kept a claim alive that could not win.

@@ -1,5 +1,7 @@
 # A woken machine showed a commit as failed
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 X22, and half of K46.
 
 **How it showed.** For up to 5 s, a machine that woke from a pause could show a session as `failed` that its successor had committed. This was known from the code.

@@ -1,5 +1,7 @@
 # An absurd rating crashed the solver
 
+Who found it was not recorded.
+
 **How it showed.** A device rated 1e-306 kVA made `sim` panic. So each number of a two-bus case was set to 15 extreme values, balanced and unbalanced. No impedance, capacity, cost or limit caused a panic. But:
 
 - with a rating of 1e8 kVA the central optimum was 75% too low, and with 1e-6 kVA its solver stalled;

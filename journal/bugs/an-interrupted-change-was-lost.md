@@ -1,5 +1,7 @@
 # `change` lost a confirmed change, or left a case that nothing read
 
+Found by the reviews of 0.2.0's inputs and storage.
+
 I8 and S6.
 
 **Seen.** Two runs at once both exited with 0, and one change was gone. A kill between two renames left a case that was half old, a new bus on the wrong host, or affected hosts that no run named.

@@ -1,5 +1,7 @@
 # An inverter in full sun made every session fail
 
+Found by the review of 0.2.0's behaviour on healthy feeders and hosts.
+
 F1.
 
 **How it showed.** On a feeder of four buses with no limit near, an inverter with a curve had as much sun as its rating. Every session failed with "the cost is not proved".

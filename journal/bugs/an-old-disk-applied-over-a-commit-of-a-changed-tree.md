@@ -1,5 +1,7 @@
 # An old disk applied over a commit of a changed tree
 
+Found by the outside audit.
+
 Finding 34 of the audit, in `gale 917316 mcop`.
 
 **How it showed.** A tree applied session 27, was changed, and applied 34. One host then reloaded its old bundle, and another restarted with its disk of session 27. A leaf there put 27 in force again, beside a neighbour that held 34.

@@ -1,5 +1,7 @@
 # An older forecast pushed out a confirmed one
 
+Found by the sweep.
+
 Sweep seed 83000932. A host whose clock was 49 s behind confirmed a forecast, reloaded, and no longer had it on its disk.
 
 **Cause.** It still held the forecast before, which was not on record yet, and gave both to the new controller. By its own clock the older was current and the newer from the future.

@@ -1,5 +1,7 @@
 # An order that waited was shown as in force
 
+Found by the outside audit.
+
 Promise 44 of the audit.
 
 **How it showed.** A host lost its neighbours just after a commit. Its bus released, and ordered the new setpoint, which then waited for the lease. After 18 s the device was still under local

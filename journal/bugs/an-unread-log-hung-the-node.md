@@ -1,5 +1,7 @@
 # A log that nobody read hung the node
 
+Found by the review of 0.2.0's storage.
+
 S9.
 
 **Seen.** Once the pipe of standard error was full, the node stopped for good. Its API was silent, its devices fell back, and it ignored SIGTERM.

@@ -1,5 +1,7 @@
 # Any fault excused any lost setpoint
 
+Found by the review of 0.2.0's checks.
+
 K6 and K10. The sweep and `verify` had one flag for a whole run, so any fault excused any late apply, doubt, fallback or device that was left out. A crash at any time, even a later one,
 excused a release without a commit, and the end of a pause counted as a restart. That hid K4 and K40. The manual pointed to a list of these excuses that did not exist.
 

@@ -1,5 +1,7 @@
 # Anybody who reached the API could read the whole network
 
+Found by the review of 0.2.0's security.
+
 H9.
 
 **Seen.** Without a credential, six nodes gave away 199 of 199 lines and the powers of all 150 devices. The publisher, which must reach every node, thus saw what the threat model said it did not.

@@ -1,5 +1,7 @@
 # Best effort hid cost behind its excesses
 
+Found by the review of 0.2.0's proofs (C4), and by the runs for its results (K36).
+
 The rest of C4, and K36.
 
 **How it showed.** With five of 2,000 service lines overloaded by fixed loads, a commit cost 1.4% more money than the priced optimum's own setpoints.

@@ -1,5 +1,7 @@
 # Bundles from a backup used a revision again
 
+Who found it was not recorded.
+
 **How it showed.** After the folder of bundles had been restored, `change` gave a bus a revision that the tree's commit already had. The bus took its new site for one from before the commit, and kept setpoints that were proved for the former.
 
 **Cause.** `change` counted on from the bundles that it found. So it did for the revisions of shards, by which standbys tell the newer bundle.

@@ -1,5 +1,7 @@
 # Capacitors and voltage-dependent loads were frozen
 
+Found by the review of 0.2.0's importers and inputs.
+
 I4. With a pandapower capacitor of 3 Mvar a commit gave 1.0615 pu against 1.05, and a load of constant impedance put its line at 106.8%.
 
 **Cause.** A balanced case has only constant powers, so the import fixed both at the network's own voltage. It compared itself with pandapower in that same state.

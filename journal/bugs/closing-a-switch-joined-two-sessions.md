@@ -1,5 +1,7 @@
 # Closing a switch joined buses that held different sessions
 
+Found by the audit's trial of switching, and shown again by the outside audit and the review of 0.2.0's device driver.
+
 D11 and P6, which are K24 and the exception X12.
 
 **Seen.** After a quick reclosing, or a transfer between two trees, the ends of the switch held sessions 2 and 1. A section whose host ran on kept its old setpoints for good.

@@ -1,5 +1,7 @@
 # Coarse steps failed sessions on an unbalanced feeder
 
+Who found it was not recorded.
+
 `devices::a_step_that_would_break_a_voltage_limit_is_rounded_the_other_way` passed only by its seed. With steps of 200 W on 30 unbalanced buses, 10 of 12 seeds failed a session as "the iteration has not converged".
 
 **Cause.** A late vote rounds every coarse step the way that relieves the limits by their prices. Between phases that need not relieve each limit, and once the solver had settled, no other rounding was tried.

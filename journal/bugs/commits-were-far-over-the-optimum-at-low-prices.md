@@ -1,5 +1,7 @@
 # Commits were far over the optimum at low prices
 
+Shown by the review of 0.2.0's proofs. Who first found it, before 0.2.0, was not recorded.
+
 C5 and K31.
 
 **How it showed.** With energy at 20 or less, 5 of 60 commits on 200 buses were more than 1% over the optimum.

@@ -1,5 +1,7 @@
 # Commits were proved for a tap that had moved
 
+Found by the review of 0.2.0's device driver.
+
 D7.
 
 **How it showed.** A regulator in automatic mode lost its link, and moved three taps. Sessions went on committing for the old tap: 0.0188 pu over the limit, with no warning.

@@ -1,5 +1,7 @@
 # Committed curves came to rest beyond a limit, or oscillated
 
+Found by the reviews of 0.2.0's proofs and device driver.
+
 C1, D14 and C6.
 
 **How it showed.** With an exact model and forecast, and one forecast 17 s late, a line carried 10% over its rating for a whole session. Without any fault curves rested up to 0.0016 pu beyond a limit.

@@ -1,5 +1,7 @@
 # Curves behind a tap were for the wrong voltage
 
+Found by the review of 0.2.0's importers and inputs.
+
 I1. Behind a pandapower transformer on tap +1, an inverter followed its curve to 1.0598 pu, with a limit of 1.05.
 
 **Cause.** A balanced case refers the voltages behind a ratio to the other side. The curve's corners were in those voltages, and the inverter measures real ones.

@@ -1,5 +1,7 @@
 # Forged history changed the forecast
 
+Found by the review of 0.2.0's security.
+
 H2.
 
 **Seen.** One forged row had `publish --history` plan a plant for no sun. The commit left it uncapped, and the real sun gave 1.070 pu. Any host could do that to any tree, and with a broker so could a stranger.

@@ -1,5 +1,7 @@
 # `generate` and `Case.write` destroyed an existing case
 
+Found by the reviews of 0.2.0's inputs and storage.
+
 I7 and S5.
 
 **Seen.** `feederwide generate case`, as the manual shows it, replaced the user's own network, deleted its optional tables and exited with 0. Python's `Case.write` on a disk that filled left half a case.

@@ -1,5 +1,7 @@
 # Healthy devices were left out for want of connections
 
+Found by the reviews of 0.2.0's device driver and storage.
+
 D12 and S1.
 
 **How it showed.** Behind a gateway that takes four connections, four of eight inverters were left out of every session. So were 487 of a node's 1,496 devices, under a limit of 1,024 open files.

@@ -1,5 +1,7 @@
 # Imports that were known to be wrong only warned
 
+Found by the review of 0.2.0's importers and inputs (I6), and by the runs on EPRI's feeders (K33).
+
 I6 and K33. A loop that the import opened gave 1.0523 pu, and broke limits on EPRI's ckt24. A source that may take no power back got 247 kW, and an inverter of 250 kVA was told 300 kW.
 Two kinds of MATPOWER case were off by 0.011 and 0.042 pu.
 

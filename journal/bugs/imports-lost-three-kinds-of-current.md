@@ -1,6 +1,6 @@
 # Imports broke ratings in three more ways
 
-Found by putting commits on 300 random pandapower networks back into it, and by reading.
+Found by putting commits on 300 random pandapower networks back into it, and by reading. Who did that was not recorded.
 
 | seen | cause | fix |
 | --- | --- | --- |

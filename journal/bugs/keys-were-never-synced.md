@@ -1,5 +1,7 @@
 # Keys, tokens and the case were never synced
 
+Found by the review of 0.2.0's storage.
+
 S7.
 
 **Seen.** Ten seconds after `provision` had exited with 0, 19 of 23 files were empty on the disk, among them the only copy of the keys.

@@ -1,5 +1,7 @@
 # One host could crash its standbys
 
+Found by the review of 0.2.0's security.
+
 H7.
 
 **How it showed.** A compromised host sent fragments for buses that do not exist, and a standby's memory grew by 217 MB. Then it sent one record of 51 MB.

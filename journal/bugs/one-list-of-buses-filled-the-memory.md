@@ -1,6 +1,6 @@
 # One host's list of buses filled the memory of `status`
 
-Found by reading.
+Found by reading. Who did that was not recorded.
 
 **Seen.** A false host answered `/v1/buses` with one bus of 60 MB, and `status` took 2,585 MB. `watch` reads with the same code.
 

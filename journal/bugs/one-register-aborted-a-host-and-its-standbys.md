@@ -1,5 +1,7 @@
 # One register aborted a host, and then its standbys
 
+Found by the review of 0.2.0's device driver.
+
 D4.
 
 **How it showed.** An inverter's `VarSet_SF` read 400. Four of seven hosts aborted, as each took the bus over.

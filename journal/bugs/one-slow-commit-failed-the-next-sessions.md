@@ -1,5 +1,7 @@
 # One slow commit failed the next sessions
 
+Found by the sweep.
+
 K49. After a commit over very slow links, a chain of 200 buses failed its next sessions with "the votes did not reach the centre in time", although its links were healthy again.
 
 **Cause.** Each link times the urgent news that crosses it, and remembers about 128 such timings. A few of 2.5 s on every link added up to a variance that left the centre no time to commit.

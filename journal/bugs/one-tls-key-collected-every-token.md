@@ -1,5 +1,7 @@
 # One host's TLS key collected every token
 
+Found by the review of 0.2.0's security.
+
 H3.
 
 **Seen.** With the manual's certificates, ash's key signed one for elm, and `publish --trust` sent it elm's token.

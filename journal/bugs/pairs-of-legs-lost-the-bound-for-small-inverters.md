@@ -1,5 +1,7 @@
 # Pairs of legs lost the bound for small inverters
 
+Who found it was not recorded.
+
 A new bug, from [the fix of F2](a-curtailed-inverter-without-reactive-power-failed-every-session.md).
 
 **How it showed.** Of 80 generated unbalanced feeders of 25 buses at noon, with margins and no reactive power, 17 failed as unproved, where 0.2.0 failed 11. With reactive power up to 5% of each rating, 12 failed.

@@ -1,5 +1,7 @@
 # Pauses lengthened a holdover
 
+Who found it was not recorded.
+
 A bug of the [fix for split networks](a-split-network-dropped-every-setpoint.md).
 
 **How it showed.** A site was cut off with its devices, and its virtual machine was paused three times for 12 s, which is too short for the devices to revert. They still held session 1 when

@@ -1,5 +1,7 @@
 # Two Python results belonged to another state
 
+Found by the review of 0.2.0's importers and inputs.
+
 I10. `case.power_flow(10, record.setpoints)` gave 0.9220 pu for a commit that had 0.9792. And after a second run into one folder, the first `Record` gave the second's setpoints.
 
 **Cause.** The power flow kept the taps where the case starts. A `Record` reads its files late.

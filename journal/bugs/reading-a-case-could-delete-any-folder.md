@@ -1,5 +1,7 @@
 # Reading a case could delete any folder, or mix two cases
 
+Who found it was not recorded.
+
 Three bugs in the first form of [the transaction](an-interrupted-change-was-lost.md) (I8, S6), found before any release.
 
 | how it showed | cause | fix |

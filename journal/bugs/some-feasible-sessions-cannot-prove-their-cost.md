@@ -1,5 +1,7 @@
 # Some feasible sessions cannot prove their cost
 
+Found by the review of 0.2.0's feeders (F2), the runs for its results (K48), and the audit (finding 31).
+
 What is left of F2 and K48, and the audit's finding 31. Partly open. Such a session fails safely, and [safe but unproved](../../docs/study/soft-limits.md#the-policy) commits it.
 
 **Unbalanced feeders.** The setpoints are right, and the lower bound is what fails. In each case a device on several phases is curtailed to hold one of them at its upper limit.

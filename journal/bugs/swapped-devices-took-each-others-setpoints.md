@@ -1,6 +1,6 @@
 # Swapped devices took each other's setpoints
 
-No id: found by trying it on real daemons.
+No id: found by trying it on real daemons. Who did that was not recorded.
 
 **How it showed.** Two like batteries exchanged their addresses. The one that was to charge at 40 kW discharged at 40 kW, and both were shown as `following`.
 

@@ -1,5 +1,7 @@
 # Sweep seeds that still fail
 
+Found by the sweep.
+
 Each is shrunk to a test in the simulator's `kept`, which is named `known_issue_` while it is open.
 
 **A changeover behind a session in doubt: 61005521, `doubt-after-commit`.** A cut keeps bus 2 from releasing for session 2, so the centre cannot apply it. Both restart in session 3, in which the only survivor has voted.

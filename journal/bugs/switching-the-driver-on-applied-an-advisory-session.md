@@ -1,5 +1,7 @@
 # Switching the driver on applied an advisory session
 
+Found by the review of 0.2.0's storage.
+
 S4. A fleet committed a session while it only advised. One host then got its `[devices]` table and a restart, and at once put that session in force, however old it was.
 It had been proved without the real registers, and for devices that no other host was driving.
 

@@ -1,5 +1,7 @@
 # Taps led to where every session failed
 
+Found by the review of 0.2.0's proofs (C7), and by the sweep (K11).
+
 C7, and most seeds of K11.
 
 **How it showed.** Without any fault, a tree of four buses committed three sessions and then failed 37. With its taps held it committed all 40.

@@ -1,5 +1,7 @@
 # The central optimum was too high, or missing
 
+Found by the review of 0.2.0's proofs (C8), and by the sweep (K13).
+
 C8, K13 and K35.
 
 **How it showed.** On an unbalanced feeder, `solve` gave 0.28332, which is 1.03% above setpoints that keep every limit. So `verify` would

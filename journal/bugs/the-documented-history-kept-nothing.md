@@ -1,5 +1,7 @@
 # The documented `[history]` table kept no history
 
+Found by the review of 0.2.0's storage.
+
 S13.
 
 **Seen.** With the manual's `file = "data/history.db"`, the service lost every sample, and `validate` passed.

@@ -1,5 +1,7 @@
 # The import narrowed the band until nothing fitted
 
+Found by the review of 0.2.0's behaviour on healthy feeders and hosts.
+
 F4 and K34. A rural feeder with four regulators, at 0.966 to 1.036 pu, got the band 0.985 to 1.014 at its far end, and committed nothing.
 
 **Cause.** The room for loads that change their law let every load jump at once, wherever its voltage lay.

@@ -1,5 +1,7 @@
 # The jump factor was taken on trust
 
+Who found it was not recorded.
+
 Brought by [the fix for K34](the-import-narrowed-the-band-until-nothing-fitted.md). Heavy loads push every bus near them, so all must narrow their limits. Real nodes committed without that in four ways:
 
 - A client stated a factor of 1 for loads of 2.5 times their peaks. OpenDSS then stayed at 1.061 pu against 1.05.

@@ -1,5 +1,7 @@
 # The proof counted on a cap that was never written
 
+Found by the review of 0.2.0's device driver.
+
 D2.
 
 **How it showed.** An inverter with a `fallback_kw` of 10 and 30 kW of sun refused all writes, had never answered, or had no registers for a cap. Sessions left it out, counted on 10 kW and gave the room to a battery: 0.031 pu over the limit.

@@ -1,5 +1,7 @@
 # The proof ignored the limits that a device publishes
 
+Found by the review of 0.2.0's device driver.
+
 D3.
 
 **How it showed.** An inverter that can absorb 17.6 kvar was told 29.9, and a battery that an installer had limited to 10 kW was told 37.7. Both stored the value and showed `following`, with the voltage 0.013 and 0.061 pu beyond its limit.

@@ -1,5 +1,7 @@
 # The source's loadshape was ignored
 
+Found by the review of 0.2.0's importers and inputs.
+
 I5. An OpenDSS source that rose to 1.03 pu at noon stayed at 1.00 in the case, and the commit gave 1.0735 pu.
 
 **Cause.** Only the customers were read at each hour.

@@ -1,5 +1,7 @@
 # Transformers were limited on one side only
 
+Found by the review of 0.2.0's importers and inputs.
+
 I2 and I3. Commits loaded a pandapower transformer on tap -9 to 113.5%, an OpenDSS tap changer to 104.2%, and a grounded wye-delta bank to 172.8%.
 
 **Cause.** A branch has one limit, on its series current at the far end. The primary carries more on a raising tap, a commanded tap moves after the import, and the zero sequence of a grounded wye never reaches the secondary.

@@ -1,5 +1,7 @@
 # Two checks failed on correct runs
 
+Found by the sweep, and one by the model check.
+
 K8 and K15. Neither was a fault of the controllers.
 
 - **Sweep seed 20031622** used a provisional forecast, since a bus whose clocks had stood still refused the real one. The simulator did not log the stopped clock, because the bus was

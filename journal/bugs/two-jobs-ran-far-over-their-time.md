@@ -1,5 +1,7 @@
 # Two jobs ran far over their time
 
+Found by the runs for the results of 0.2.0.
+
 K19. The results' jobs `plain-0` and `unbalanced-100-1` were stopped after over half an hour, and nobody knew whether they hung.
 
 **Cause.** The plan's estimates were wrong, and no controller was. It allowed 150 and 130 core-seconds a session, and so gave each job one thread. But the first session of each fails, and so iterates on 12,000 buses for all of its 60 s:

@@ -1,5 +1,7 @@
 # Two reloads rested a healthy device
 
+Found by the outside audit.
+
 Finding 36 of the audit, in `storm 436704 fcm`. Two reloads, 3.5 s apart, came while a device was being given its setpoint. Every later commit left it out, for the 12 minutes that the run went on.
 
 **Cause.** A reload replaces the driver, and answered its open requests as if their devices had been silent. So each write counted as refused, and two refusals rest a device for 30 minutes.

@@ -1,5 +1,7 @@
 # Unread answers filled a node's memory
 
+Found by the review of 0.2.0's security.
+
 H5.
 
 **Seen.** A client without a token asked for the history 32 times and read nothing. The node grew from 13 MB to 1,015 MB.

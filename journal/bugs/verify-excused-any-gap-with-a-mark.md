@@ -1,5 +1,7 @@
 # `verify` excused any gap that came with a mark
 
+Who found it was not recorded.
+
 A gap in the check of [C5's fix](commits-were-far-over-the-optimum-at-low-prices.md). No run showed it.
 
 **Cause.** The strict policy may commit within the floor, and marks that as unproved. A record did not name its policy, so `verify` accepted whatever gap such a mark claimed.

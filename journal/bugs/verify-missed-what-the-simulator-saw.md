@@ -1,5 +1,7 @@
 # `verify` missed the broken promises that the simulator saw
 
+Found by the review of 0.2.0's importers and inputs.
+
 I9.
 
 **How it showed.** `sim` printed 15 lines of `BROKEN` and ended with 0. `verify` and the report then said "0 broken".

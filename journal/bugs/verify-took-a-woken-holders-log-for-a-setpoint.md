@@ -1,5 +1,7 @@
 # `verify` took a woken holder's log for a setpoint
 
+Found by the sweep.
+
 Seeds 50096, 61103805, 71000080, 71100789 and 72019141 with `--failover`. The first two also pass since a successor [releases only for a commit that can be applied](a-restart-released-setpoints-with-no-new-commit.md#a-release-that-made-way-for-nothing).
 
 **How it showed.** A holder woke from a pause with its clocks, and logged `apply`. Its successor, which lacked the vote, logged `release`. `verify` said that the bus "dropped its setpoints for no newer session".

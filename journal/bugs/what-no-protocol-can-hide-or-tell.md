@@ -1,5 +1,7 @@
 # A restored snapshot, a one-way delay and a lying controller
 
+Who found it was not recorded: the documents of 0.2.0 already had it.
+
 K53. The threat model admits these, and none can be mended.
 
 **A restored snapshot repeats its counters.** No nonce is reused, since AES-SIV takes none: a repeated counter shows only whether two datagrams are identical. Take one run in which a machine is paused and a datagram is
