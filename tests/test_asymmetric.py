@@ -131,3 +131,31 @@ def test_what_is_not_supported_is_named(table, column, value, message):
     net[table].loc[0, column] = value
     with pytest.raises(feederwide.InputError, match=message):
         feederwide.from_pandapower(net, unbalanced=True)
+
+
+def stiff_grid(kv):
+    net = pp.create_empty_network()
+    pp.create_buses(net, 2, [kv, 0.4])
+    pp.create_ext_grid(net, 0, s_sc_max_mva=100, rx_max=0.1, x0x_max=1, r0x0_max=0.1)
+    pp.create_load(net, 1, 0.003, type="wye")
+    return net
+
+
+def test_parallel_cables_with_different_neutrals_are_not_overloaded_by_a_plant_on_one_phase():
+    """The plant is nearly idle in the network's own state, so the import's comparison shows nothing."""
+    net = stiff_grid(0.4)
+    for zero in [1.5, 6]:
+        pp.create_line_from_parameters(net, 0, 1, 0.05, 0.2, 0.08, 0, 0.1, r0_ohm_per_km=0.2 * zero, x0_ohm_per_km=0.08 * zero, c0_nf_per_km=0)
+    pp.create_asymmetric_sgen(net, 1, p_a_mw=0.001, sn_mva=0.1, controllable=True)
+    case = feederwide.from_pandapower(net, unbalanced=True, curves_and_margins=False, sessions=1, start_hour=12)
+    case.simulate(links="lan").to_pandapower(net)
+    pp.runpp_3ph(net, numba=False)
+    assert 70 < net.res_line_3ph["loading_percent"].max() < 100.5
+
+
+def test_a_network_needs_no_line():
+    net = stiff_grid(20)
+    windings = {"vector_group": "Dyn", "vk0_percent": 4, "vkr0_percent": 1.2, "mag0_percent": 100, "mag0_rx": 0, "si0_hv_partial": 0.9}
+    pp.create_transformer_from_parameters(net, 0, 1, 0.1, 20, 0.4, 1.2, 4, 0, 0, shift_degree=150, **windings)
+    pp.create_sgen(net, 1, 0.01, type="wye", controllable=True)
+    assert len(feederwide.from_pandapower(net, unbalanced=True).buses) == 3

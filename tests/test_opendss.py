@@ -77,6 +77,24 @@ def test_regulators_and_capacitors_are_commanded_and_opendss_agrees_where_they_e
     assert all(abs(max(plant.excesses(session, record).values())) < 0.001 for session in range(1, 5))
 
 
+@pytest.mark.parametrize("bank", ["bus1=b cuf=[5]", "bus1=b cuf=[2] conn=delta", "bus1=b.2 phases=1 cuf=[5]", "bus1=b kvar=300 basefreq=50"])
+@pytest.mark.parametrize("position", [0, 1])
+def test_a_capacitors_step_is_what_it_gives_however_it_is_specified(tmp_path, bank, position):
+    def imported(position):
+        settings = "onsetting=-8000 offsetting=-9000" if position else "onsetting=9000 offsetting=8000"
+        return from_opendss(master(tmp_path, f"new capacitor.k kv=12.47 {bank}\nnew capcontrol.k capacitor=k element=line.trunk type=kvar {settings}"))
+
+    case, other = imported(position), imported(1 - position)
+    assert case.steppers["position"].tolist() == [position]
+    moved = case.power_flow(1, None, other.steppers)
+    assert moved["v_pu"].tolist() == pytest.approx(other.power_flow(1, None, other.steppers)["v_pu"].tolist(), abs=1e-6)
+
+
+def test_a_capacitor_with_unequal_phases_is_held(tmp_path):
+    case = from_opendss(master(tmp_path, "new capacitor.k bus1=b cmatrix=[5|0 4|0 0 3]\nnew capcontrol.k capacitor=k element=line.trunk"))
+    assert case.steppers is None and any("held in position" in note for note in case.notes)
+
+
 def test_the_power_flow_of_a_commit_has_its_positions(tmp_path):
     circuit = master(tmp_path, CONTROLS)
     case = from_opendss(circuit, shapes="daily", sessions=3)

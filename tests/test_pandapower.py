@@ -58,6 +58,15 @@ def test_what_is_not_controllable_keeps_its_power(flag, unbalanced):
     assert net.res_bus["vm_pu"].max() == pytest.approx(1.03, abs=0.001)
 
 
+def test_a_generators_own_voltage_band_is_kept():
+    net = lane()
+    pp.create_gen(net, 2, 3, min_p_mw=0, max_p_mw=3, min_q_mvar=-0.1, max_q_mvar=0.1, min_vm_pu=0.9, max_vm_pu=1.015, controllable=True)
+    pp.create_gen(net, 1, 3, min_vm_pu=0.99, max_vm_pu=1.01, in_service=False)
+    buses = solved(net).buses.set_index("bus")
+    assert buses.loc[[1, 2], ["v_min_pu", "v_max_pu"]].values.tolist() == [[0.97, 1.03], [0.97, 1.015]]
+    assert net.res_bus.at[2, "vm_pu"] < 1.016
+
+
 def test_a_fixed_generator_follows_the_sun_and_not_the_load():
     net = lane()
     pp.create_sgen(net, 2, 1.0, -0.25)
@@ -406,11 +415,26 @@ def test_a_slack_whose_limits_stand_for_none_needs_no_accepting(tmp_path):
     assert len(case.devices) == 1 and not any("sources" in note for note in case.notes)
 
 
+def with_capability_curve(curve):
+    """The generator at bus 7 has 0 to 3 MW and ±1 Mvar, and these columns from PC1 on."""
+    return {"gen": [MATPOWER["gen"][0] + [0] * 6, [7, 0.2, 0, 1, -1, 1, 100, 1, 3, 0, *curve]]}
+
+
+def test_matpower_limits_that_limit_nothing_are_not_refused(tmp_path):
+    branches = [row + limits for row, limits in zip(MATPOWER["branch"], [[-360, 360], [0, 0]])]
+    scipy.io.savemat(tmp_path / "lane.mat", {"mpc": MATPOWER | with_capability_curve([0, 3, -2, 2, -1, 1]) | {"branch": branches}})
+    assert len(feederwide.read_matpower(tmp_path / "lane.mat").gen) == 1
+
+
 @pytest.mark.parametrize(
     "tables, message",
     [
         ({"branch": [MATPOWER["branch"][0], [5, 7, 0.1, 0.1, 0.05, 3, 0, 0, 1.05, 0, 1]]}, "transformer from bus 5 to bus 7 has a susceptance"),
         ({"gen": [*MATPOWER["gen"], [1, 0, 0, 9, -9, 0.99, 100, 1, 10, 0]]}, "slack bus 1 have different voltages"),
+        ({"branch": [row + [-360, limit] for row, limit in zip(MATPOWER["branch"], [360, 2])]}, "from bus 5 to bus 7 limits its angle"),
+        ({"gen": [MATPOWER["gen"][0], [7, -0.2, 0, 0, -0.1, 1, 100, 1, 0, -0.3]]}, "bus 7 is a dispatchable load"),
+        (with_capability_curve([0, 3, -1, 1, -1, 0.1]), "bus 7 has a capability curve"),
+        (with_capability_curve([0, 3, -0.1, 1, -1, 1]), "bus 7 has a capability curve"),
     ],
 )
 def test_what_pandapower_would_misread_in_a_matpower_case_is_refused(tmp_path, tables, message):

@@ -37,6 +37,7 @@ def read_matpower(file: str | os.PathLike[str], *, trusted: bool = False) -> Any
         raise InputError(str(file), None, "must hold a case `mpc` of format version 2, without DC lines")
     ppc = {table: np.array(mpc[table], float, ndmin=2) for table in ["bus", "gen", "branch"]}
     check_convertible(file, ppc)
+    check_no_limit_is_lost(file, ppc)
     ppc["bus"][:, BASE_KV] = ppc["bus"][:, BASE_KV].max() or 1
     ppc["gen"][:, MBASE] = np.nan  # the converter would take it for a rating
     loaded = ppc["bus"][ppc["bus"][:, [PD, QD]].any(axis=1)]
@@ -60,6 +61,26 @@ def check_convertible(file: str | os.PathLike[str], ppc: dict[str, Any]) -> None
         generators = ppc["gen"][ppc["gen"][:, GEN_BUS] == bus]
         if len(set(generators[generators[:, GEN_STATUS] > 0, VG]) | set(generators[:1, VG])) > 1:
             raise UnsupportedElement(f"{file}: the generators at the slack bus {bus:.0f} have different voltages VG. Give them all the same")
+
+
+def check_no_limit_is_lost(file: str | os.PathLike[str], ppc: dict[str, Any]) -> None:
+    """Refuses the limits that the converter drops. Their columns may be missing."""
+    from pandapower.pypower.idx_brch import ANGMAX, ANGMIN, BR_STATUS, F_BUS, T_BUS
+    from pandapower.pypower.idx_gen import GEN_BUS, GEN_STATUS, PC1, PMAX, PMIN, QC2MAX, QMAX, QMIN
+
+    for row in ppc["branch"]:
+        if row[BR_STATUS] and any(0 < abs(limit) < 360 for limit in row[ANGMIN : ANGMAX + 1]):
+            name = f"the branch from bus {row[F_BUS]:.0f} to bus {row[T_BUS]:.0f}"
+            raise UnsupportedElement(f"{file}: {name} limits its angle, which a case cannot. Set ANGMIN and ANGMAX to -360 and 360")
+    for row in np.nan_to_num(ppc["gen"][ppc["gen"][:, GEN_STATUS] > 0]).clip(-1e18, 1e18):
+        name = f"{file}: the generator at bus {row[GEN_BUS]:.0f}"
+        if row[PMIN] < 0 == row[PMAX] and (row[QMIN] or row[QMAX]):
+            raise UnsupportedElement(f"{name} is a dispatchable load, whose power factor a case cannot keep. Move it into PD and QD")
+        if len(row) > QC2MAX and row[PC1] != row[PC1 + 1]:
+            p1, p2, least1, most1, least2, most2 = row[PC1 : QC2MAX + 1]
+            along = (row[[PMIN, PMAX]] - p1) / (p2 - p1)
+            if (least1 + along * (least2 - least1) > row[QMIN] + 1e-9).any() or (most1 + along * (most2 - most1) < row[QMAX] - 1e-9).any():
+                raise UnsupportedElement(f"{name} has a capability curve, which a case cannot keep. Narrow QMIN and QMAX to fit inside it")
 
 
 def run_in_octave(file: Path, saved: Path, trusted: bool) -> Path:

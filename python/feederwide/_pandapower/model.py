@@ -197,7 +197,7 @@ def loadings(net: Any, unbalanced: bool) -> dict[str, float]:
     """`runpp_3ph` rates a delta by the currents in its lines, and a case by those in its windings, so those are left out."""
     found: dict[str, float] = {}
     for table, results in {"line": net.res_line_3ph}.items() if unbalanced else {"line": net.res_line, "trafo": net.res_trafo}.items():
-        percents = results["loading_percent"].to_dict()
+        percents = dict(results.get("loading_percent", {}))  # `runpp_3ph` makes no columns if there is no line
         found |= {f"{table} {row.Index}": percents[row.Index] / (value(row, "max_loading_percent") or 100) for row in in_service(net, table)}
     return found
 

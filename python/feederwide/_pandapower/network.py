@@ -70,14 +70,16 @@ def in_parallel(branches: list[Branch]) -> Branch:
     if not others:
         return first
     admittances = np.array([1 / (branch.impedance + 1e-30) for branch in branches])
-    shares = abs(admittances[:, 0] / admittances[:, 0].sum())
+    # Each sequence is shared in its own proportion, so a phase of one branch carries parts of all three phases' currents.
+    shares = [abs(in_phases(own)[0] if len(own) == 3 else own).sum() for own in admittances / admittances.sum(axis=0)]
     i_max, spare = min(branch.i_max / share for branch, share in zip(branches, shares)), max(branch.spare for branch in branches)
     return replace(first, impedance=1 / admittances.sum(axis=0), i_max=i_max, spare=spare, beside=tuple(other.name for other in others))
 
 
 def bus_table(net: Any, model: Model, buses: dict[int, Bus], v_min_pu: float | None, v_max_pu: float | None) -> pd.DataFrame:
     # pandapower writes 0 and 2 where no limits were given.
-    limits = net.bus.reindex(columns=["min_vm_pu", "max_vm_pu"]).astype(float)
+    tables = net.bus, net.gen[net.gen["in_service"].astype(bool)].set_index("bus")
+    limits = pd.concat(table.reindex(columns=["min_vm_pu", "max_vm_pu"]).astype(float) for table in tables)
     limits = limits.where((limits > 0) & (limits < 2)).groupby(model.fused)
     lows, highs = limits["min_vm_pu"].max().dropna().to_dict(), limits["max_vm_pu"].min().dropna().to_dict()
     rows = []

@@ -2,13 +2,15 @@
 
 import numpy as np
 
-from .circuit import conductors, number, some
+from .circuit import conductors, some
+from .elements import admittance
 from .loads import LEGS
 
 COLUMNS = "device bus kind connection step lowest highest position wear name"
 # The price of one operation. These are assumed, and a utility has its own.
 WEAR = {"regulator": 0.10, "capacitor": 0.25}
 HELD_CONTROLS = ("regcontrol", "capcontrol")
+WHOLE_MATRIX = 2
 
 
 def read_steppers(circuit, network, first_number):
@@ -57,11 +59,29 @@ def read_capacitor(engine, control, network):
     is_plain = bank.NumSteps() == 1 and not any(float(engine.Properties.Value(key).strip("[] ")) for key in ("R", "XL"))
     if not (bus and is_plain and (count == 3 if bank.IsDelta() else not any(nodes[count:])) and {*nodes[:count]} <= {*bus.nodes}):
         return None
-    rated_kv = number(engine, "kV") / (np.sqrt(3) if count > 1 else 1)
-    row = {"step": round(bank.kvar() * (bus.kv / rated_kv) ** 2, 6), "lowest": 0, "highest": 1}
-    row["position"] = int(bank.States()[0] and not engine.CktElement.IsOpen(1, 0))
+    are_open = {engine.CktElement.IsOpen(1, phase + 1) for phase in range(count)}
+    position = int(bank.States()[0] and not any(are_open))
+    # Its `kvar` is wrong if it was given in microfarads, or has a frequency of its own.
+    siemens = when_closed(engine, position)[:count, :count].imag
+    pattern = 1.5 * np.eye(3) - 0.5 if bank.IsDelta() else np.eye(count)
+    if len(are_open) > 1 or not np.allclose(siemens, siemens[0, 0] * pattern, rtol=0, atol=1e-5 * siemens[0, 0]):
+        return None
+    kvar = 1000 * siemens.trace() * bus.kv**2 * (1.5 if bank.IsDelta() else 1)
+    row = {"step": round(kvar, 6), "lowest": 0, "highest": 1, "position": position}
     legs = LEGS["1231"] if bank.IsDelta() else [str(node) for node in nodes[:count]]
     return row | {"name": engine.CktElement.Name(), "kind": "capacitor", "bus": bus.number, "connection": connection(legs)}
+
+
+def when_closed(engine, position):
+    """The admittance that the active capacitor then has. It stays in its `position`."""
+    if position:
+        return admittance(engine)
+    engine.Capacitors.Close()
+    engine.Solution.BuildYMatrix(WHOLE_MATRIX, False)
+    closed = admittance(engine)
+    engine.Capacitors.Open()
+    engine.Solution.BuildYMatrix(WHOLE_MATRIX, False)
+    return closed
 
 
 def connection(legs):
