@@ -68,6 +68,13 @@ impl Connections {
     }
 }
 
+/// A connection that outlived its listener would serve the sites and the token of the bundle before a reload.
+impl Drop for Connections {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|open| open.task.abort());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -93,6 +100,15 @@ mod tests {
         }
         assert_eq!(tasks.map(|task| task.is_finished()), [false, false, true]);
         assert_eq!(connections.0.len(), CONNECTIONS_MAX);
+    }
+
+    #[tokio::test]
+    async fn no_connection_outlives_its_listener() {
+        let connection = from(1, Instant::now());
+        let task = connection.task.abort_handle();
+        drop(Connections(vec![connection]));
+        tokio::task::yield_now().await;
+        assert!(task.is_finished());
     }
 
     #[tokio::test]
