@@ -96,7 +96,6 @@ pub fn run(args: &Args) -> Result<Exit> {
     for (batch, outcomes) in batches.iter().zip(&outcomes) {
         print_outcomes(&fleet, batch, outcomes)?;
     }
-    // A covered host's standby is one of the hosts, so it too must have saved the forecast.
     let is_complete = outcomes
         .iter()
         .flatten()
@@ -135,7 +134,7 @@ impl Args {
             self.plan_for_high_sun(fleet, clients, &mut tables[0].rows)?;
         }
         let issued_unix_s = self.issued_unix_s.or(Some(UNIX_EPOCH.elapsed()?.as_millis() as f64 / 1e3));
-        Ok(tables.into_iter().map(|whole| fleet.cut(&Submission { issued_unix_s, ..whole })).collect())
+        tables.into_iter().map(|whole| fleet.cut(&Submission { issued_unix_s, ..whole })).collect()
     }
 
     /// A host that gives no history costs no session: its plants are planned for a clear sky.
@@ -143,7 +142,8 @@ impl Args {
         let range =
             |row: &Row| Some(DeviceRange { p_ref: row.p_kw, p_min: row.p_min_kw?, p_max: row.p_max_kw? });
         let clear = rows.iter().filter_map(|row| row.device.zip(range(row))).collect();
-        let mut sun = HighSun::new(clear, self.issued_unix_s.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs_f64()));
+        let now_unix_s = UNIX_EPOCH.elapsed()?.as_secs_f64();
+        let mut sun = HighSun::new(clear, self.issued_unix_s.unwrap_or(now_unix_s), now_unix_s);
         for path in &self.readings {
             sun.read(path, fs::File::open(path).with_context(|| path.display().to_string())?)?;
         }

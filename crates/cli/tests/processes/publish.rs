@@ -35,9 +35,10 @@ fn over_http_each_host_gets_its_rows_and_those_that_it_stands_by_for() {
     let good = bench.read("session-1.csv");
     bench.write("session-1.csv", &format!("{good}\n1,999,,1,1,,"));
     bench.refuses(&first, "bus 999");
+    bench.write("session-1.csv", &good);
+    bench.refuses(&first.replace("--energy-price 80", "--energy-price 1e10"), "energy_price is 1e10");
     assert!(hosts.iter().all(|host| host.status()["session"] == 0), "nothing was sent");
 
-    bench.write("session-1.csv", &good);
     let said = bench.succeed(&format!("{first} --provisional {}", table(&bench, 2)));
     assert!(said.contains("3 of 3 hosts have the provisional forecast for session 2"), "{said}");
     for host in &hosts {
@@ -95,6 +96,53 @@ fn a_forecast_that_is_refused_as_being_from_the_future_is_not_retained() {
     assert_eq!(bench.exits(&early, 1).matches("refused it").count(), 2);
     let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 2", hosts[1].name());
     assert!(broker.client(Some(&hosts[1]), &line).stdout.is_empty());
+}
+
+#[test]
+fn a_withdrawn_forecast_is_not_published_again_when_the_broker_restarts() {
+    let bench = Bench::new(1);
+    let (broker, hosts) = Broker::provision(&bench, 3, "--links lan");
+    let is_retained = |host: &Host| {
+        let line = format!("mosquitto_sub -t feederwide/{}/forecast -C 1 -W 2", host.name());
+        !broker.client(Some(host), &line).stdout.is_empty()
+    };
+    let first_broker = broker.start();
+    start_all(&hosts);
+    hosts[2].kill();
+    let _publisher =
+        bench.start(&to_broker(&bench, 1, &format!("--wait-s 600 --issued-unix-s {}", unix_s() + 3600.0)));
+    wait_until("it is published", || is_retained(&hosts[2]));
+    wait_until("it is withdrawn", || !is_retained(&hosts[0]));
+
+    hosts[0].kill();
+    drop(first_broker);
+    let _broker = broker.start();
+    wait_until("the silent host is sent it again", || is_retained(&hosts[2]));
+    assert!(!is_retained(&hosts[0]));
+}
+
+#[test]
+fn a_bus_with_phases_takes_many_load_rows_and_too_many_are_refused_before_any_is_sent() {
+    let bench = Bench::generated("--buses 30 --depth 6 --sessions 1 --unbalanced");
+    let hosts = bench.fleet(1, "--links lan");
+    let (line, good) = (publish(&bench, 1), bench.read("session-1.csv"));
+    let column = |name| good.lines().next().unwrap().split(',').position(|own| own == name).unwrap();
+    let (device, connection) = (column("device"), column("connection"));
+    let mut rows = good.lines().skip(1).map(|row| Vec::from_iter(row.split(',')));
+    let load = rows.find(|cells| cells[device].is_empty()).unwrap();
+    let cell = |(at, &cell): (usize, &&str)| match at {
+        _ if [column("session"), column("bus"), connection].contains(&at) => cell.to_owned(),
+        _ if [column("p_kw"), column("q_kvar")].contains(&at) => "0.000123456789012345".to_owned(),
+        _ => String::new(),
+    };
+    let row = format!("\n{}", Vec::from_iter(load.iter().enumerate().map(cell)).join(","));
+
+    bench.write("session-1.csv", &(good.clone() + &row.repeat(30 * 200)));
+    bench.refuses(&line, "too many load rows");
+    assert_eq!(hosts[0].status()["session"], 0);
+    bench.write("session-1.csv", &(good.clone() + &row.repeat(30 * 30)));
+    bench.succeed(&line);
+    hosts[0].wait_until_applied(1);
 }
 
 #[test]
@@ -241,6 +289,24 @@ fn over_http_a_dead_host_that_is_covered_is_no_failure() {
     let bench = Bench::new(2);
     let hosts = bench.provision(3, "--links lan --failover");
     a_dead_host_that_is_covered_is_no_failure(&bench, &hosts, "");
+}
+
+#[test]
+fn over_http_a_standby_that_stands_in_is_waited_for_although_its_own_buses_have_no_supply() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(3, "--links lan --failover");
+    bench.edit("bundles/roster.json", |text| {
+        let mut roster: serde_json::Value = serde_json::from_str(&text).unwrap();
+        (0..2).for_each(|host| roster["hosts"][host]["own_buses"] = serde_json::json!([]));
+        roster.to_string()
+    });
+    hosts.iter().for_each(Host::kill);
+    let mut publisher = bench.start(&format!("{} --wait-s 120", publish(&bench, 1)));
+    // The fault: the standbys answer later than a host without supply is waited for.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    start_all(&hosts[..2]);
+    assert!(publisher.0.wait().unwrap().success());
+    assert!(hosts[..2].iter().any(|host| host.status()["session"] == 1));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Which host needs which rows.
 
 use crate::Outcome;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use feederwide_model::{BusId, DeviceId, Forecast, HostId, Peaks};
 use feederwide_node::mqtt::{MessageId, Topic};
 use feederwide_node::{BadForecast, ForecastKind, Row, RowsWanted, Submission};
@@ -76,13 +76,14 @@ impl Fleet {
         whole.check(&self.buses, &self.unsupplied)
     }
 
-    /// Gives each host the rows of its buses, and the fingerprints of their trees.
-    pub fn cut(&self, whole: &Submission) -> Batch {
+    /// Gives each host the rows of its buses, and the fingerprints of their trees. It is an error if a host would not read so much.
+    pub fn cut(&self, whole: &Submission) -> Result<Batch> {
         let &Submission { session, issued_unix_s, energy_price, loss_price, jump_factor, jump_ratio, .. } =
             whole;
         let topic = if whole.kind() == ForecastKind::Real { Topic::Forecast } else { Topic::Provisional };
         let mut rows_of = HashMap::<BusId, Vec<Row>>::new();
         whole.rows.iter().for_each(|row| rows_of.entry(row.bus).or_default().push(*row));
+        let wanted = HashMap::<_, _>::from_iter(self.buses.iter().map(|wanted| (wanted.bus, wanted)));
         let body = |host: &Recipient| {
             let rows = host.buses.iter().filter_map(|bus| rows_of.get(bus)).flatten().copied().collect();
             let (buses, trees) = (Some(host.buses.iter().copied().collect()), host.trees.clone());
@@ -97,11 +98,17 @@ impl Fleet {
                 jump_ratio,
                 rows,
             };
-            serde_json::to_vec(&own).expect("plain data always serialises")
+            let body = serde_json::to_vec(&own).expect("plain data always serialises");
+            let most = Submission::bytes_max(host.buses.iter().filter_map(|bus| wanted.get(bus).copied()));
+            ensure!(
+                body.len() <= most,
+                "{} has too many load rows, {} bytes where it reads {most}: sum those with the same connection and exponents",
+                host.name,
+                body.len()
+            );
+            Ok(body)
         };
-        Batch {
-            id: MessageId { topic, session, issued_unix_s },
-            bodies: self.hosts.par_iter().map(body).collect(),
-        }
+        let bodies = self.hosts.par_iter().map(body).collect::<Result<_>>()?;
+        Ok(Batch { id: MessageId { topic, session, issued_unix_s }, bodies })
     }
 }

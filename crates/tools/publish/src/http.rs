@@ -29,28 +29,40 @@ pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Ve
 pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
     let start = |batch: &Batch| -> Vec<_> {
-        let start = |(place, body): (usize, &Vec<u8>)| {
+        let start = |place: usize| {
             let (until, silence) = match fleet.silence_of(place) {
                 Outcome::Unsupplied => (began + wait.min(ASK_STANDBYS_EVERY), Outcome::Unsupplied),
                 silence => (began + wait, silence),
             };
-            let (client, kind, body) = (clients[place].clone(), batch.id.topic.kind(), body.clone());
-            let post = async move {
-                let (status, answer) = client.post(kind, &body, until).await?;
-                Some(if status.is_success() { Outcome::Saved(began.elapsed()) } else { refusal(answer) })
+            let post = |to: usize| {
+                let (client, kind, body) =
+                    (clients[to].clone(), batch.id.topic.kind(), batch.bodies[to].clone());
+                async move {
+                    let (status, answer) = client.post(kind, &body, until).await?;
+                    Some(if status.is_success() { Outcome::Saved(began.elapsed()) } else { refusal(answer) })
+                }
             };
             let mut race = JoinSet::new();
-            race.spawn_on(post, runtime.handle());
+            race.spawn_on(post(place), runtime.handle());
             for standby in fleet.standbys_of(place) {
-                let home = fleet.hosts[place].number;
-                race.spawn_on(await_takeover(clients[standby].clone(), standby, home), runtime.handle());
+                let takeover = await_takeover(clients[standby].clone(), fleet.hosts[place].number);
+                // The standby's own post may have been given up, as its own buses need none.
+                let post = post(standby);
+                let cover = async move {
+                    takeover.await;
+                    Some(match post.await? {
+                        Outcome::Saved(_) => Outcome::Covered(standby),
+                        refusal => refusal,
+                    })
+                };
+                race.spawn_on(cover, runtime.handle());
             }
             runtime.spawn(async move {
                 let first = timeout_at(until, race.join_next()).await.ok().flatten();
                 first.transpose().map(|outcome| outcome.flatten().unwrap_or(silence))
             })
         };
-        batch.bodies.iter().enumerate().map(start).collect()
+        (0..batch.bodies.len()).map(start).collect()
     };
     let started: Vec<_> = batches.iter().map(start).collect();
     let finish = |posts: Vec<_>| posts.into_iter().map(|post| Ok(runtime.block_on(post)??)).collect();
@@ -62,12 +74,12 @@ pub fn histories(clients: &[Client], since_unix_s: f64) -> Result<Vec<Result<Str
     ask_all(clients.iter().cloned(), |client| client.history(since_unix_s))
 }
 
-/// Ends once the standby at `place` says that it runs the buses of `home`.
-async fn await_takeover(standby: Client, place: usize, home: HostId) -> Option<Outcome> {
+/// Ends once the standby says that it runs the buses of `home`.
+async fn await_takeover(standby: Client, home: HostId) {
     loop {
         sleep(ASK_STANDBYS_EVERY).await;
         if standby.status().await.is_ok_and(|node| node.stands_in_for().contains(&home)) {
-            return Some(Outcome::Covered(place));
+            return;
         }
     }
 }

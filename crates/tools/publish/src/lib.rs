@@ -24,7 +24,7 @@ pub enum Outcome {
     Saved(Duration),
     /// The host refused it, for this reason.
     Refused(String),
-    /// The host did not answer, and need not: the standby at this place among the hosts runs its buses.
+    /// The host did not answer, and need not: the standby at this place among the hosts runs its buses, and has answered.
     Covered(usize),
     /// The host is not waited for: none of its buses has supply.
     Unsupplied,

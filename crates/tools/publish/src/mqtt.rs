@@ -54,6 +54,8 @@ struct Delivery<'a> {
     rivals: Vec<f64>,
     /// Whether some host has taken one of those.
     is_overtaken: bool,
+    /// The batch and host of each message that was refused as being from the future, and so must never come again.
+    early: BTreeSet<(usize, usize)>,
 }
 
 impl<'a> Delivery<'a> {
@@ -72,6 +74,7 @@ impl<'a> Delivery<'a> {
             ask_again_at: None,
             rivals: Vec::new(),
             is_overtaken: false,
+            early: BTreeSet::new(),
         }
     }
 
@@ -143,10 +146,17 @@ impl<'a> Delivery<'a> {
     }
 
     fn publish(&mut self, client: &AsyncClient) -> Result<()> {
-        for batch in self.batches {
-            (0..batch.bodies.len()).try_for_each(|host| self.send(client, batch, host, QoS::AtLeastOnce))?;
+        self.unconfirmed = 0;
+        for (place, batch) in self.batches.iter().enumerate() {
+            for host in 0..batch.bodies.len() {
+                if self.early.contains(&(place, host)) {
+                    self.withdraw(client, place, host);
+                } else {
+                    self.send(client, batch, host, QoS::AtLeastOnce)?;
+                    self.unconfirmed += 1;
+                }
+            }
         }
-        self.unconfirmed = self.batches.len() * self.fleet.hosts.len();
         self.ask_again_at = Some(Instant::now() + ASK_STANDBYS_EVERY);
         Ok(())
     }
@@ -154,6 +164,16 @@ impl<'a> Delivery<'a> {
     fn send(&self, client: &AsyncClient, batch: &Batch, host: usize, qos: QoS) -> Result<()> {
         let (topic, options) = (batch.id.topic.of(&self.fleet.hosts[host].name), PublishOptions::new(qos));
         Ok(client.try_publish(topic, batch.bodies[host].clone(), options.retain(!self.is_overtaken))?)
+    }
+
+    /// Has the broker forget the message, unless a later forecast may have taken its place.
+    fn withdraw(&mut self, client: &AsyncClient, batch: usize, host: usize) {
+        self.early.insert((batch, host));
+        if self.rivals.is_empty() {
+            let topic = self.batches[batch].id.topic.of(&self.fleet.hosts[host].name);
+            let options = PublishOptions::new(QoS::AtLeastOnce).retain(true);
+            self.unconfirmed += usize::from(client.try_publish(topic, Vec::new(), options).is_ok());
+        }
     }
 
     fn note_rival(&mut self, message: &Publish) {
@@ -171,11 +191,8 @@ impl<'a> Delivery<'a> {
         self.is_overtaken |=
             error.is_none() && id.issued_unix_s.is_some_and(|issued| self.rivals.contains(&issued));
         let (batch, elapsed) = (self.batches.iter().position(|batch| batch.id == id)?, self.began.elapsed());
-        if is_early && self.rivals.is_empty() {
-            let (topic, options) =
-                (id.topic.of(&self.fleet.hosts[host].name), PublishOptions::new(QoS::AtLeastOnce));
-            self.unconfirmed +=
-                usize::from(client.try_publish(topic, Vec::new(), options.retain(true)).is_ok());
+        if is_early {
+            self.withdraw(client, batch, host);
         }
         self.settle(batch, host, error.map_or(Outcome::Saved(elapsed), Outcome::Refused));
         let fleet = self.fleet;

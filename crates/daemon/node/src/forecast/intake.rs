@@ -1,14 +1,11 @@
 //! The way from a client's forecast to the controllers, whether it came over HTTP or from the broker.
 
-use super::{BadForecast, Row, Submission};
+use super::{BadForecast, Row, RowsWanted, Submission};
 use crate::engine::Handle;
 use crate::{FailoverPlan, Part};
 use feederwide_controller::{ForecastError, ForecastKind};
 use feederwide_model::{BusId, DeviceId, HostId, Site};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A forecast may take this much for each bus and device of the node, and for 64 more.
-const BYTES_PER_ROW_MAX: usize = 512;
 
 /// Why a forecast was not taken by all of its buses.
 #[derive(Debug, thiserror::Error)]
@@ -41,8 +38,7 @@ impl Intake {
 
     /// The size of the largest forecast that is read.
     pub fn bytes_max(&self) -> usize {
-        let rows: usize = self.sites.iter().map(|site| 1 + site.devices.len()).sum();
-        (rows + 64) * BYTES_PER_ROW_MAX
+        Submission::bytes_max(&Vec::from_iter(self.sites.iter().map(RowsWanted::of)))
     }
 
     /// Gives each bus its share. Returns how many buses there were, once all have saved it.

@@ -27,6 +27,12 @@ const IDLE_KW: f64 = 1e-6;
 /// A client may round the ratio of a load to its peak by this much.
 const RATIO_ROUNDING: f64 = 0.005;
 
+/// A forecast may take this much for each bus and device of the node, and for 64 more.
+const BYTES_PER_ROW_MAX: usize = 512;
+
+/// And for this many more at each bus with phases. Rows are far shorter, so that holds a load for each connection and exponent.
+const ROWS_OF_PHASES: usize = 16;
+
 /// A forecast that cannot be used. The text names the row and the value.
 #[derive(Debug, thiserror::Error)]
 #[error("{0:#}")]
@@ -203,6 +209,13 @@ impl Row {
 }
 
 impl Submission {
+    /// The size of the largest body that a node with these buses reads.
+    pub fn bytes_max<'a>(buses: impl IntoIterator<Item = &'a RowsWanted>) -> usize {
+        let rows =
+            |bus: &RowsWanted| 1 + bus.devices.len() + bus.phases.as_ref().map_or(0, |_| ROWS_OF_PHASES);
+        (buses.into_iter().map(rows).sum::<usize>() + 64) * BYTES_PER_ROW_MAX
+    }
+
     /// Reads a JSON body.
     pub fn from_json(body: &[u8]) -> Result<Self, BadForecast> {
         let mut json = serde_json::Deserializer::from_slice(body);
@@ -298,7 +311,7 @@ impl Submission {
         ensure!(self.session != Session(0), "session is 0, and sessions count from 1");
         for (name, price) in [("energy_price", self.energy_price), ("loss_price", self.loss_price)] {
             match kind {
-                ForecastKind::Real => _ = finite(name, price)?,
+                ForecastKind::Real => _ = within(name, price, Forecast::LARGEST)?,
                 ForecastKind::Provisional => ensure!(price.is_none(), "a provisional forecast has no {name}"),
             }
         }
@@ -376,11 +389,15 @@ impl<'a> Draft<'a> {
         let ranges = self.wanted.devices.iter().zip(self.ranges).map(|(device, range)| {
             range.with_context(|| format!("device {device} at bus {} has no row", self.wanted.bus))
         });
+        let load = self.load.unwrap_or_else(|| PhaseLoad::total(&self.phase_loads));
+        let total = Some(load.p.abs().max(load.q.abs()));
+        within("its load in MW", total, Forecast::LARGEST)
+            .with_context(|| format!("bus {}", self.wanted.bus))?;
         Ok(Forecast {
             session: submission.session,
             energy_price: submission.energy_price.unwrap_or_default(),
             loss_price: submission.loss_price.unwrap_or_default(),
-            load: self.load.unwrap_or_else(|| PhaseLoad::total(&self.phase_loads)),
+            load,
             ranges: ranges.collect::<Result<_>>()?,
             phase_loads: self.phase_loads,
             jump_factor: submission.jump_factor,
@@ -394,7 +411,14 @@ fn row_name(index: usize) -> String {
 }
 
 fn megawatts(column: &str, kw: Option<f64>) -> Result<f64> {
-    Ok(finite(column, kw)? / KW_PER_MW)
+    Ok(within(column, kw, Forecast::LARGEST * KW_PER_MW)? / KW_PER_MW)
+}
+
+/// A controller refuses greater values too, but by then the node's other buses have taken their shares.
+fn within(name: &str, value: Option<f64>, most: f64) -> Result<f64> {
+    let value = finite(name, value)?;
+    ensure!(value.abs() <= most, "{name} is {value:e}, not within ±{most:e}");
+    Ok(value)
 }
 
 fn finite(name: &str, value: Option<f64>) -> Result<f64> {

@@ -72,6 +72,7 @@ fn a_forecast_may_be_for_some_buses_only() {
 fn a_bad_row_is_named_with_its_value() {
     for (row, expected) in [
         ("3,6,,NaN,0,,", "row 2: p_kw is NaN, not a finite number"),
+        ("3,6,,9.97e36,0,,", "row 2: p_kw is 9.97e36, not within ±1e12"),
         ("3,6,,1,lots,,", "row 2: q_kvar cannot be `lots`"),
         ("3,6,,1.5.0,0,,", "row 2: p_kw cannot be `1.5.0`"),
         ("3,6,,1,,,", "row 2: q_kvar is missing"),
