@@ -8,7 +8,7 @@ use crate::{BusConfig, Now, Output, Record, Settings, Tap};
 use feederwide_controller::{
     Controller, DeviceCondition, Followed, ForecastError, ForecastKind, ForecastRecord, Forecasts, Slot,
 };
-use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, SessionId};
+use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, HostId, Instant, SessionId};
 use feederwide_supervisor::Supervisor;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub(crate) struct Bus {
     pub was_sole_holder: bool,
     /// The devices' caps as a controller knew them that a reload has just stopped. Its checkpoint is for another site.
     pub former_caps: Vec<(DeviceId, f64)>,
+    /// The timings that the host last drove devices with, before a reload.
+    pub former_timing: Option<DeviceTiming>,
 }
 
 /// One incarnation of a bus's controller.
@@ -77,6 +79,7 @@ impl Bus {
             supervising: None,
             was_sole_holder: false,
             former_caps: Vec::new(),
+            former_timing: None,
             since: None,
             running: None,
         }
@@ -110,7 +113,9 @@ impl Bus {
             wall,
         );
         let is_needed = self.supervising.is_none() && (has_lost_device || site.equipment().next().is_some());
-        if let Some(timing) = settings.devices.filter(|_| is_needed) {
+        // A host needs no driver once its last device is gone, but must still wait for that one's timer.
+        let former_timing = self.former_timing.filter(|_| site.equipment().next().is_none());
+        if let Some(timing) = settings.devices.or(former_timing).filter(|_| is_needed) {
             let mut supervisor = Supervisor::new(&site.devices, site.steppers(), timing, now);
             if has_lost_device {
                 supervisor.wait_for_removed(self.was_sole_holder, timing, now);

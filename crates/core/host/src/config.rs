@@ -99,10 +99,11 @@ impl<T: Tap> Host<T> {
                 let [was_in, is_in] = homes.each_ref().map(|homes| homes.get(other) == Some(&config.home));
                 was_in == is_in
             });
-            let bus = match former.remove(&config.site.bus) {
+            let mut bus = match former.remove(&config.site.bus) {
                 Some(bus) => bus.reconfigured(config, has_same_shard && settings == self.settings),
                 None => Bus::new(config, BTreeMap::new()),
             };
+            bus.former_timing = self.settings.devices.or(bus.former_timing);
             self.buses.push(bus);
         }
 

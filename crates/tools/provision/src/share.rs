@@ -148,21 +148,41 @@ impl Division<'_> {
     }
 
     /// When each bus last lost a device, which is now for those that have one in the `old` shares and no longer in the case.
+    ///
+    /// A bus that is removed leaves that to the buses next to it, since nobody else would wait for the device's timer.
     fn shrunk_at(&self, old: &Shares) -> BTreeMap<BusId, UnixTime> {
         let now = UnixTime::from_secs_f64(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
         let earlier = old.values().flat_map(|share| share.part.shrunk_at.clone());
-        earlier.chain(self.shrunk(old).map(|bus| (bus, now))).collect()
+        let mut all = BTreeMap::from_iter(earlier.chain(self.shrunk(old).map(|bus| (bus, now))));
+        let sites = old.values().flat_map(|share| &share.part.sites);
+        let removed = sites.filter(|site| self.is_removed(site.bus)).map(|site| (site.bus, site));
+        let removed = BTreeMap::from_iter(removed);
+        let mut pending = Vec::from_iter(removed.values().filter(|site| all.contains_key(&site.bus)));
+        while let Some(site) = pending.pop() {
+            let at = all[&site.bus];
+            for other in &site.neighbours {
+                if all.get(other).is_none_or(|&own| own < at) {
+                    all.insert(*other, at);
+                    pending.extend(removed.get(other));
+                }
+            }
+        }
+        all
     }
 
     /// The buses that have a device in the `old` shares, and no longer in the case.
     pub(crate) fn shrunk(&self, old: &Shares) -> impl Iterator<Item = BusId> {
         let has_shrunk = |before: &&Site| {
             let now = self.case.network().bus_index(before.bus).map(|bus| &self.case.sites()[bus]);
-            now.is_some_and(|now| {
+            now.map_or(self.is_removed(before.bus) && !before.devices.is_empty(), |now| {
                 before.devices.iter().any(|device| now.equipment().all(|id| id != device.id))
             })
         };
         old.values().flat_map(|share| &share.part.sites).filter(has_shrunk).map(|site| site.bus)
+    }
+
+    fn is_removed(&self, bus: BusId) -> bool {
+        self.case.network().bus_index(bus).is_none() && !self.case.unsupplied().contains(&bus)
     }
 
     /// The revision that the home of a shard has for it now, or `this` one if any of the shard's buses differs.

@@ -112,12 +112,86 @@ fn unix_ms() -> u64 {
 
 /// Brings the bundles into line with the case, and returns how many hosts that affects.
 fn change(dir: &Path) -> usize {
-    let case = case();
-    let update = Update::plan(&case, dir, &BTreeMap::new(), false).unwrap();
+    change_to(&case(), dir)
+}
+
+fn change_to(case: &Case, dir: &Path) -> usize {
+    let update = Update::plan(case, dir, &BTreeMap::new(), false).unwrap();
     let mut transaction = Transaction::begin("change", "", &[dir], &|_| Ok(())).unwrap().unwrap();
     update.write(&mut transaction).unwrap();
     transaction.commit("", &|_| Ok(())).unwrap();
     update.effects().count()
+}
+
+/// A chain of five buses on two hosts. Bus 4 has an inverter with a cap of 6 kW. Switch 1 feeds bus 1, switch 3
+/// feeds bus 3, and tie 9 could feed bus 4 from the source.
+struct Chain(tempfile::TempDir);
+
+impl Chain {
+    fn new() -> Self {
+        let chain = Self(tempfile::tempdir().unwrap());
+        let lines = (1..5).map(|bus| format!("{bus},{},0.01,0.01,1,0.9,1.1\n", bus - 1));
+        let buses = "bus,parent,r_pu,x_pu,i_max_pu,v_min_pu,v_max_pu\n0,,,,,1,1\n".to_owned();
+        let switches = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n\
+            1,0,1,true,0.01,0.01,1\n3,2,3,true,0.01,0.01,1\n9,0,4,false,0.01,0.01,1\n";
+        fs::create_dir(chain.path("case")).unwrap();
+        fs::write(chain.path("case/buses.csv"), buses + &String::from_iter(lines)).unwrap();
+        fs::write(chain.path("case/switches.csv"), switches).unwrap();
+        chain.set_cap(6);
+        chain.provision("bundles", Caps::default());
+        chain
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn case(&self) -> Case {
+        Case::read_without_sessions(&self.path("case")).unwrap()
+    }
+
+    fn provision(&self, name: &str, caps: Caps) {
+        let (case, hosts) = (self.case(), Host::parse_list("ash\nelm").unwrap());
+        let division = Division::new(&case, hosts).unwrap().after(caps);
+        division.provision(&self.path(name), &Settings::default()).unwrap();
+    }
+
+    fn set_cap(&self, cap_kw: u32) {
+        let header = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw";
+        fs::write(self.path("case/devices.csv"), format!("{header}\n7,4,solar,60,,0,1,1,{cap_kw}\n")).unwrap();
+    }
+
+    /// Replaces a text in a file of the case.
+    fn edit(&self, file: &str, old: &str, new: &str) {
+        let path = self.path("case").join(file);
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(text.contains(old));
+        fs::write(path, text.replace(old, new)).unwrap();
+    }
+
+    /// Brings the bundles into line with the case, and returns their parts.
+    fn change(&self) -> Vec<Part> {
+        let dir = self.path("bundles");
+        change_to(&self.case(), &dir);
+        assert_eq!(change_to(&self.case(), &dir), 0, "nothing is left to change");
+        let hosts = hosts_in(&dir).unwrap().into_iter().filter(|host| !host.is_retired());
+        hosts.map(|host| Part::read(&dir.join(host.name)).unwrap()).collect()
+    }
+}
+
+#[test]
+fn the_bus_next_to_removed_ones_waits_for_their_devices() {
+    for is_at_once in [true, false] {
+        let chain = Chain::new();
+        chain.edit("devices.csv", "7,4,solar,60,,0,1,1,6\n", "");
+        if !is_at_once {
+            chain.change();
+        }
+        fs::remove_file(chain.path("case/switches.csv")).unwrap();
+        chain.edit("buses.csv", "3,2,0.01,0.01,1,0.9,1.1\n4,3,0.01,0.01,1,0.9,1.1\n", "");
+        let shrunk = chain.change().into_iter().flat_map(|part| part.shrunk_at.into_keys());
+        assert_eq!(Vec::from_iter(shrunk), [BusId(2)], "{is_at_once}");
+    }
 }
 
 /// Makes a change that alters the second site in the `former` bundle of a `host`, and returns its revision.

@@ -736,6 +736,22 @@ fn a_removal_that_was_dated_by_a_wrong_clock_is_waited_out_and_then_forgotten() 
     }
 }
 
+#[test]
+fn a_host_that_loses_its_last_device_waits_for_it_although_it_only_advises_from_then_on() {
+    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 2], false);
+    fleet.run_session(1);
+    fleet.case = chains_without(&[4], Some(2));
+    fleet.shrunk_at.insert(BusId(2), fleet.wall());
+    for machine in 0..3 {
+        let mut config = fleet.config(machine, false);
+        config.settings.devices.take_if(|_| machine == 1);
+        fleet.reload(machine, config);
+    }
+    fleet.run_for(1);
+    fleet.run_session(2);
+    assert_eq!(fleet.held([1, 3]), [Some(2)]);
+}
+
 /// Takes the battery of bus 2 out of the case, while it holds session 1.
 fn remove_a_battery(has_standbys: bool) -> Fleet {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 1, 1, 2], has_standbys);
