@@ -46,8 +46,8 @@ impl Caps {
             };
             let part = part.with_context(|| format!("reading {}", path.display()))?;
             let devices = part.sites.iter().flat_map(|site| &site.devices);
-            let all = all.get_or_insert_default();
-            devices.for_each(|device| all.note(device.id, device.fallback_mw, &part.earlier_caps));
+            let present = devices.map(|device| (device.id, device.fallback_mw));
+            all.get_or_insert_default().note(present, &part.earlier_caps);
         }
         Ok(all)
     }
@@ -55,7 +55,7 @@ impl Caps {
     /// These, and those of a `part`.
     pub(crate) fn with(mut self, part: &Part) -> Self {
         let devices = part.sites.iter().flat_map(|site| &site.devices);
-        devices.for_each(|device| self.note(device.id, device.fallback_mw, &part.earlier_caps));
+        self.note(devices.map(|device| (device.id, device.fallback_mw)), &part.earlier_caps);
         self
     }
 
@@ -63,10 +63,18 @@ impl Caps {
         self.0.get(&device).map_or(&[], Vec::as_slice)
     }
 
-    fn note(&mut self, device: DeviceId, cap_mw: Option<f64>, earlier: &BTreeMap<DeviceId, Vec<f64>>) {
-        let caps = self.0.entry(device).or_default();
-        caps.extend(earlier.get(&device).into_iter().flatten().chain(&cap_mw));
-        caps.sort_by(f64::total_cmp);
-        caps.dedup();
+    /// The `earlier` ones include those of devices that are switched out, and so are not `present`.
+    fn note(
+        &mut self,
+        present: impl Iterator<Item = (DeviceId, Option<f64>)>,
+        earlier: &BTreeMap<DeviceId, Vec<f64>>,
+    ) {
+        let earlier = earlier.iter().flat_map(|(&device, caps)| caps.iter().map(move |&cap| (device, cap)));
+        for (device, cap_mw) in present.filter_map(|(device, cap_mw)| Some((device, cap_mw?))).chain(earlier) {
+            let caps = self.0.entry(device).or_default();
+            caps.push(cap_mw);
+            caps.sort_by(f64::total_cmp);
+            caps.dedup();
+        }
     }
 }

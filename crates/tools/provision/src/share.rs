@@ -61,6 +61,7 @@ impl Division<'_> {
         let shrunk_at = self.shrunk_at(old);
         let caps = old.values().fold(self.former_caps.clone(), |caps, share| caps.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
+        let keepers = self.keepers();
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &caps))).collect();
         let site_revisions = site_revisions(old, self.case.sites(), this);
@@ -68,6 +69,13 @@ impl Division<'_> {
         let share = |(host, mut part): (HostId, Part)| {
             let altered = |site: &Site| Some((site.bus, *site_revisions.get(&site.bus)?));
             part.revisions = part.sites.iter().filter_map(altered).collect();
+            let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
+            part.shrunk_at.extend(shrunk_at.iter().filter(|(bus, _)| is_kept(bus)));
+            for (&device, bus) in self.case.unsupplied_devices() {
+                if is_kept(bus) && !caps.of(device).is_empty() {
+                    part.earlier_caps.insert(device, caps.of(device).to_vec());
+                }
+            }
             let known = old.get(&host).map(Share::known_buses).unwrap_or_default();
             part.unsupplied =
                 self.case.unsupplied().iter().filter(|bus| known.contains(bus)).copied().collect();
@@ -92,6 +100,16 @@ impl Division<'_> {
             (host, Share { part, keys })
         };
         parts.into_iter().map(share).collect()
+    }
+
+    /// For each bus that is switched out, the host whose bundle keeps its past meanwhile: its own, or else the first.
+    fn keepers(&self) -> BTreeMap<BusId, HostId> {
+        let hosts = (0..).map(HostId).zip(&self.hosts).filter(|(_, host)| !host.is_retired());
+        let first = hosts.clone().next().map(|(number, _)| number).unwrap_or_default();
+        let named = hosts.flat_map(|(number, host)| host.buses.iter().map(move |&bus| (bus, number)));
+        let unsupplied = self.case.unsupplied();
+        let own = named.filter(|(bus, _)| unsupplied.contains(bus));
+        unsupplied.iter().map(|&bus| (bus, first)).chain(own).collect()
     }
 
     fn part_of(&self, host: usize, fleet: u32, shrunk_at: &BTreeMap<BusId, UnixTime>, caps: &Caps) -> Part {

@@ -194,6 +194,30 @@ fn the_bus_next_to_removed_ones_waits_for_their_devices() {
     }
 }
 
+/// The cap is raised before the section is switched out, or meanwhile. The fleet may be provisioned anew meanwhile too.
+#[test]
+fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {
+    for (is_raised_first, is_provisioned) in [(true, false), (false, false), (true, true), (false, true)] {
+        let chain = Chain::new();
+        if is_raised_first {
+            chain.set_cap(54);
+            chain.change();
+        }
+        chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
+        chain.change();
+        chain.set_cap(54);
+        if is_provisioned {
+            let caps = Caps::read(&chain.path("bundles")).unwrap().unwrap();
+            fs::remove_dir_all(chain.path("bundles")).unwrap();
+            chain.provision("bundles", caps);
+        }
+        chain.change();
+        chain.edit("switches.csv", "3,2,3,false", "3,2,3,true");
+        let caps = chain.change().into_iter().flat_map(|part| part.earlier_caps);
+        assert_eq!(Vec::from_iter(caps), [(DeviceId(7), vec![0.006])], "{is_raised_first} {is_provisioned}");
+    }
+}
+
 /// Makes a change that alters the second site in the `former` bundle of a `host`, and returns its revision.
 fn alter(dir: &Path, host: &Bundle, mut former: Part) -> u64 {
     former.sites[1].v_max_pu += 0.01;

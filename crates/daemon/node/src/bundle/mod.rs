@@ -85,6 +85,7 @@ pub struct Part {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub shrunk_at: BTreeMap<BusId, UnixTime>,
     /// For each of its devices whose `fallback_kw` has been changed, the values that it had before, in MW.
+    /// A device that is switched out has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
     /// Those of its batteries that have a capacity, and so need a reading with each forecast.

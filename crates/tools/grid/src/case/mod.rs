@@ -94,6 +94,7 @@ pub struct Case {
     coordinates: Coordinates,
     switches: Vec<Switch>,
     unsupplied: BTreeSet<BusId>,
+    unsupplied_devices: BTreeMap<DeviceId, BusId>,
 }
 
 impl Case {

@@ -6,8 +6,8 @@ use super::write::{optional, row, write_if_any};
 use super::{BUSES, Case, Layout, PHASE_COLUMNS};
 use crate::table::{Cell, InputError};
 use crate::{Network, PhaseSpec};
-use feederwide_model::{BusId, Line};
-use std::collections::BTreeSet;
+use feederwide_model::{BusId, DeviceId, Line};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -45,6 +45,11 @@ impl Case {
     /// The buses that an open switch cuts off from their source. They stay in the files, but are no part of the network.
     pub fn unsupplied(&self) -> &BTreeSet<BusId> {
         &self.unsupplied
+    }
+
+    /// The devices of those buses, each with its bus.
+    pub fn unsupplied_devices(&self) -> &BTreeMap<DeviceId, BusId> {
+        &self.unsupplied_devices
     }
 
     pub(super) fn write_switches(&self, folder: &Path) -> io::Result<()> {
