@@ -70,7 +70,8 @@ impl Caps {
         earlier: &BTreeMap<DeviceId, Vec<f64>>,
     ) {
         let earlier = earlier.iter().flat_map(|(&device, caps)| caps.iter().map(move |&cap| (device, cap)));
-        for (device, cap_mw) in present.filter_map(|(device, cap_mw)| Some((device, cap_mw?))).chain(earlier) {
+        for (device, cap_mw) in present.filter_map(|(device, cap_mw)| Some((device, cap_mw?))).chain(earlier)
+        {
             let caps = self.0.entry(device).or_default();
             caps.push(cap_mw);
             caps.sort_by(f64::total_cmp);

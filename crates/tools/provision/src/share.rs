@@ -61,7 +61,7 @@ impl Division<'_> {
         let shrunk_at = self.shrunk_at(old);
         let caps = old.values().fold(self.former_caps.clone(), |caps, share| caps.with(&share.part));
         let present = (0..self.hosts.len()).into_par_iter().filter(|&host| !self.hosts[host].is_retired());
-        let keepers = self.keepers();
+        let (keepers, first_parents) = (self.keepers(), first_parents(old));
         let parts: Vec<_> =
             present.map(|host| (HostId(host as u32), self.part_of(host, fleet, &shrunk_at, &caps))).collect();
         let site_revisions = site_revisions(old, self.case.sites(), this);
@@ -71,6 +71,13 @@ impl Division<'_> {
             part.revisions = part.sites.iter().filter_map(altered).collect();
             let is_kept = |bus: &BusId| keepers.get(bus) == Some(&host);
             part.shrunk_at.extend(shrunk_at.iter().filter(|(bus, _)| is_kept(bus)));
+            let first_of = |bus: BusId| Some((bus, *first_parents.get(&bus)?));
+            let refed = part
+                .sites
+                .iter()
+                .filter_map(|site| first_of(site.bus).filter(|&(_, first)| parent_of(site) != Some(first)));
+            let kept = keepers.keys().copied().filter(is_kept).filter_map(first_of);
+            part.first_parents = refed.chain(kept).collect();
             for (&device, bus) in self.case.unsupplied_devices() {
                 if is_kept(bus) && !caps.of(device).is_empty() {
                     part.earlier_caps.insert(device, caps.of(device).to_vec());
@@ -129,6 +136,7 @@ impl Division<'_> {
             earlier_caps: earlier_caps.collect(),
             sites: own.collect(),
             revisions: BTreeMap::new(),
+            first_parents: BTreeMap::new(),
             peers: peers.collect(),
             unsupplied: BTreeSet::new(),
             former_links: Vec::new(),
@@ -232,6 +240,17 @@ fn site_revisions(old: &Shares, sites: &[Site], this: u64) -> BTreeMap<BusId, u6
     let altered = sites.iter().filter(|site| !old.is_empty() && before.get(&site.bus) != Some(site));
     revisions.extend(altered.map(|site| (site.bus, this)));
     revisions
+}
+
+/// The bus that first fed each bus of the `old` shares. A meter that names no parent is on that line.
+fn first_parents(old: &Shares) -> BTreeMap<BusId, BusId> {
+    let parts = || old.values().map(|share| &share.part);
+    let present = parts().flat_map(|part| &part.sites).filter_map(|site| Some((site.bus, parent_of(site)?)));
+    present.chain(parts().flat_map(|part| part.first_parents.clone())).collect()
+}
+
+fn parent_of(site: &Site) -> Option<BusId> {
+    site.parent_port().map(|port| site.neighbours[port])
 }
 
 /// The keys of a whole fleet. One that it lacks is made when it is first asked for.

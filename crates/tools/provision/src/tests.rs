@@ -158,7 +158,8 @@ impl Chain {
 
     fn set_cap(&self, cap_kw: u32) {
         let header = "device,bus,kind,s_max_kva,q_per_p,cost_p,cost_pp,cost_qq,fallback_kw";
-        fs::write(self.path("case/devices.csv"), format!("{header}\n7,4,solar,60,,0,1,1,{cap_kw}\n")).unwrap();
+        fs::write(self.path("case/devices.csv"), format!("{header}\n7,4,solar,60,,0,1,1,{cap_kw}\n"))
+            .unwrap();
     }
 
     /// Replaces a text in a file of the case.
@@ -216,6 +217,27 @@ fn a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices() {
         let caps = chain.change().into_iter().flat_map(|part| part.earlier_caps);
         assert_eq!(Vec::from_iter(caps), [(DeviceId(7), vec![0.006])], "{is_raised_first} {is_provisioned}");
     }
+}
+
+/// Bus 3 is switched out, comes back fed from bus 4, and is then fed as at first.
+#[test]
+fn a_bundle_tells_which_buses_are_fed_over_another_line_than_at_first() {
+    let chain = Chain::new();
+    let first_parents = || {
+        let all = chain.change().into_iter().flat_map(|part| part.first_parents);
+        Vec::from_iter(BTreeSet::from_iter(all.map(|(bus, parent)| (bus.0, parent.0))))
+    };
+    chain.edit("switches.csv", "3,2,3,true", "3,2,3,false");
+    chain.change();
+    let buses = fs::read(chain.path("case/buses.csv")).unwrap();
+    chain.edit("switches.csv", "9,0,4,false", "9,0,4,true");
+    chain.edit("buses.csv", "\n3,2,", "\n3,4,");
+    chain.edit("buses.csv", "\n4,3,", "\n4,0,");
+    assert_eq!(first_parents(), [(3, 2), (4, 3)]);
+    chain.edit("switches.csv", "9,0,4,true", "9,0,4,false");
+    chain.edit("switches.csv", "3,2,3,false", "3,2,3,true");
+    fs::write(chain.path("case/buses.csv"), buses).unwrap();
+    assert_eq!(first_parents(), []);
 }
 
 /// Makes a change that alters the second site in the `former` bundle of a `host`, and returns its revision.

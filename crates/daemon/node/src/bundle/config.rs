@@ -178,6 +178,9 @@ pub struct SunSpecConfig {
 pub struct SunSpecMeter {
     /// The bus.
     pub bus: BusId,
+    /// The bus at the other end of its line. By default, the one that fed the bus when that was provisioned or added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parent: Option<BusId>,
     /// Its IP address and port.
     pub address: SocketAddr,
     /// Its Modbus unit identifier.

@@ -88,6 +88,9 @@ pub struct Part {
     /// A device that is switched out has all its values here.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub earlier_caps: BTreeMap<DeviceId, Vec<f64>>,
+    /// For each of its buses that is switched out or is fed from another bus than at first, that first parent.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub first_parents: BTreeMap<BusId, BusId>,
     /// Those of its batteries that have a capacity, and so need a reading with each forecast.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
@@ -303,6 +306,13 @@ impl Part {
     pub fn home_buses(&self) -> Vec<BusId> {
         let all = || self.sites.iter().map(|site| site.bus).collect();
         self.failover.as_ref().map_or_else(all, |plan| plan.shards[&plan.host].clone())
+    }
+
+    /// Whether a meter is on the line that feeds its bus now. A change may have turned that line round, or opened it.
+    pub(crate) fn is_fed_through(&self, meter: &SunSpecMeter) -> bool {
+        let Some(parent) = meter.parent.or(self.first_parents.get(&meter.bus).copied()) else { return true };
+        let site = self.sites.iter().find(|site| site.bus == meter.bus);
+        site.is_none_or(|site| site.parent_port().is_some_and(|port| site.neighbours[port] == parent))
     }
 
     /// The shard of each of its buses.

@@ -7,7 +7,7 @@ mod sunspec;
 
 pub use feederwide_supervisor::{DeviceState, DeviceStatus};
 
-use crate::{DevicesConfig, clock};
+use crate::{Bundle, DevicesConfig, Part, SunSpecConfig, clock};
 use feederwide_failover::Lease;
 use feederwide_model::{BusId, DeviceId, DeviceTiming, Epoch, Instant, Measurement, Site};
 use feederwide_supervisor::{Answer, Request};
@@ -25,11 +25,21 @@ pub trait Driver {
 }
 
 /// The driver that a bundle names, unless it only advises.
-pub(crate) fn configured(config: &DevicesConfig) -> Option<Box<dyn Driver>> {
-    match config {
+pub(crate) fn configured(bundle: &Bundle) -> Option<Box<dyn Driver>> {
+    match &bundle.config.devices {
         DevicesConfig::Advisory {} => None,
-        DevicesConfig::Sunspec(config) => Some(Box::new(sunspec::SunSpec::new(config.clone()))),
+        DevicesConfig::Sunspec(config) => {
+            Some(Box::new(sunspec::SunSpec::new(without_turned_meters(config.clone(), &bundle.part))))
+        }
     }
+}
+
+/// Such a meter's current would be held against another line's rating, and its import might count as export.
+fn without_turned_meters(mut config: SunSpecConfig, part: &Part) -> SunSpecConfig {
+    for meter in config.meters.extract_if(.., |meter| !part.is_fed_through(meter)) {
+        tracing::warn!(bus = meter.bus.0, "a meter is not read, since its bus is now fed over another line");
+    }
+    config
 }
 
 /// What a driver is asked. The queue is bounded, since a device has one request at a time.
@@ -98,5 +108,26 @@ impl Answers {
     fn tell(&self, news: News) {
         // Nobody listens once the controllers have stopped.
         let _ = self.0.send(news);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use feederwide_model::Line;
+
+    #[test]
+    fn a_meter_is_read_only_while_its_line_feeds_its_bus() {
+        let line = Some(Line { r_pu: 0.01, x_pu: 0.01, i_max_pu: None });
+        let site = Site { line, neighbours: vec![BusId(4), BusId(2)], ..Site::new(BusId(3)) };
+        let is_read = |parent: &str, first: Option<u64>| {
+            let meter = format!("{{ bus = 3, {parent} address = '127.0.0.1:502', unit = 1, base_v = 230 }}");
+            let config = toml::from_str(&format!("units = []\nmeters = [{meter}]")).unwrap();
+            let first_parents = first.into_iter().map(|first| (site.bus, BusId(first))).collect();
+            let part = Part { sites: vec![site.clone()], first_parents, ..Part::default() };
+            !without_turned_meters(config, &part).meters.is_empty()
+        };
+        assert!(is_read("", None) && is_read("parent = 4,", Some(2)));
+        assert!(!is_read("", Some(2)) && !is_read("parent = 2,", None));
     }
 }

@@ -53,7 +53,7 @@ impl Engine {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
         let mut devices = Devices::default();
-        devices.load(extensions.driver.or_else(|| configured(&bundle.config.devices)), &bundle.part);
+        devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle.part);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
         let config = bundle.host_config(devices.timing())?;
@@ -227,7 +227,7 @@ impl Engine {
         ensure!(is_possible, "failed to reload: a new links.listen or data_dir needs a restart");
         let is_same_fleet = bundle.part.fleet == self.bundle.part.fleet;
         ensure!(is_same_fleet, "failed to reload: a bundle that was provisioned anew needs a restart");
-        let driver = extensions.driver.or_else(|| configured(&bundle.config.devices));
+        let driver = extensions.driver.or_else(|| configured(&bundle));
         let config = bundle.host_config(driver.as_ref().map(|driver| driver.timing()))?;
         ensure!(
             !self.host.is_newer_than(&config),

@@ -66,7 +66,8 @@ impl Case {
             .into_iter()
             .filter_map(|(id, charge)| Some((network.device_index(id)?, charge)))
             .collect();
-        let case = Self { switches, unsupplied, unsupplied_devices, charges, ..Self::new(network, Vec::new()) };
+        let case =
+            Self { switches, unsupplied, unsupplied_devices, charges, ..Self::new(network, Vec::new()) };
         Ok(case.with_coordinates(super::coordinates::read(folder)?))
     }
 
