@@ -21,3 +21,19 @@ If the clock of whoever ran `change` was a day ahead, every takeover in that day
 **Cost.** With the default timers, the bus and its neighbours apply nothing new for 43.5 s after the change, and after every later start of that bus with an empty disk. A takeover from a silent host before the next commit fails sessions for as long as a holdover.
 
 **Tests.** Those named `a_removed_device_...` in `crates/testbench/sim/tests/sim/hosts`, and `bundles_remember_which_buses_have_lost_a_device`.
+
+## Removed with its bus, or with its driver
+
+A tester of the operator's tools found two more ways. If the bus was removed too, the next one applied a new session while the device held the old one for 19 s.
+And if the device was its host's last, and the host went back to `advisory` with the same reload, its neighbour did so for 28 s.
+
+**Cause.** Only the device's own bus waited, and only on a host with a driver.
+
+**Fix.** `change` passes a removed bus's `shrunk_at` on to the buses next to it, also if the device went in an earlier change. A bus without devices waits with the timings that its host had before the reload.
+
+**Cost.** The wait of about 45 s, at the former parent and the buses next to it.
+
+**Tests.** `the_bus_next_to_removed_ones_waits_for_their_devices` in `provision`, and `hosts::a_host_that_loses_its_last_device_waits_for_it_...` in the simulator.
+
+**Left.** A host that restarts as `advisory` has no timings, and cannot tell that it ever drove a device: `known_issue_a_host_that_restarts_without_its_driver_...`. Waiting on every such host would hold up the fleets that only advise.
+A retired host that stays on goes on renewing the setpoint, so the procedure has it switched off before the next session.

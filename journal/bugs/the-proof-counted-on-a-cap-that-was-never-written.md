@@ -59,3 +59,15 @@ Without the old bundles that stays open (`known_issue_a_new_fleet_does_not_know_
 That was tried on eight balanced feeders without any caps. With 1, 2 and 4 lost, it applied 8, 4 and 3 sessions in place of 8, 7 and 5, so it would cost every fleet sessions for caps that it never had.
 
 **Tests.** `obedience::a_lost_inverter_is_proved_at_its_cap_only_while_its_bus_remembers_having_read_that` and `hosts::a_lost_inverter_is_still_proved_at_its_cap_after_a_reload...` in the simulator, as are `a_lost_inverter_whose_cap_is_unknown...` and `verify_does_not_take_the_votes_word_for_a_cap`. `a_limit_that_any_shortfall_breaks_is_refused` and `whatever_is_certified_keeps_the_limits_if_devices_fall_short` for the certificate, and `a_reading_has_the_case_s_cap_only_once_that_is_in_the_device` for the driver.
+
+## A section that was switched out lost its earlier caps
+
+A tester of the operator's tools raised a lost inverter's `fallback_kw`, and switched its section out and in. The next session was applied 0.10 pu under a limit, without `proof_void`.
+
+**Cause.** The notes went only with the buses that had supply, and each change reads them from the bundles before it.
+
+**Fix.** The bundle of a bus's host keeps all its devices' caps while it is switched out, and its `shrunk_at`. In a new fleet, where such a bus may have no host yet, the first bundle does.
+
+**Cost.** Those few numbers in `sites.json`.
+
+**Test.** `a_section_that_is_switched_out_keeps_the_earlier_caps_of_its_devices` in `provision`.

@@ -738,6 +738,16 @@ fn a_removal_that_was_dated_by_a_wrong_clock_is_waited_out_and_then_forgotten() 
 
 #[test]
 fn a_host_that_loses_its_last_device_waits_for_it_although_it_only_advises_from_then_on() {
+    remove_a_battery_and_its_driver(false);
+}
+
+#[test]
+#[should_panic(expected = "hold different sessions")]
+fn known_issue_a_host_that_restarts_without_its_driver_does_not_wait_for_its_last_device() {
+    remove_a_battery_and_its_driver(true);
+}
+
+fn remove_a_battery_and_its_driver(restarts: bool) {
     let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 1, 2], false);
     fleet.run_session(1);
     fleet.case = chains_without(&[4], Some(2));
@@ -746,6 +756,9 @@ fn a_host_that_loses_its_last_device_waits_for_it_although_it_only_advises_from_
         let mut config = fleet.config(machine, false);
         config.settings.devices.take_if(|_| machine == 1);
         fleet.reload(machine, config);
+    }
+    if restarts {
+        fleet.start(1);
     }
     fleet.run_for(1);
     fleet.run_session(2);
