@@ -16,3 +16,7 @@ The test is `a_changeover_behind_a_session_in_doubt_is_finished_if_each_restarte
 
 **A forecast that its bus never got: 86012625, `down-until-replaced`.** Bus 6 is down until a misdated third forecast has replaced the second, so it rightly solves session 2 on its provisional rows. The simulator told `verify` only of forecasts that a fault of the *client* had held up.
 It now adds those that were replaced during an outage of that bus. The test is `a_forecast_that_was_replaced_while_its_bus_was_down_counts_as_held_up_there_alone`.
+
+In seed 89013526, `torn-until-replaced`, bus 7 had had the forecast, and lost it with its disk before the misdated one replaced it. That now counts too, from the kill on, and only before a misdated forecast.
+
+**A takeover did not end an outage.** The simulator counted a bus as down for ever after one, so a session that no bus reported could pass as withheld. A reading of that check found it. The test is `no_forecast_is_withheld_from_a_bus_that_has_been_taken_over`.

@@ -4,6 +4,7 @@ use crate::Spell;
 use crate::excuses::hit_of;
 use crate::log::{Entry, HostEvent, Outage};
 use feederwide_controller::{EventKind, ForecastError, LONGEST_LEAD, OUT_OF_TOUCH};
+use feederwide_faults::DiskDamage::{Intact, PowerLoss};
 use feederwide_faults::{Change, Delivery, Effect, ScheduledFault, Trigger};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{Instant, Session};
@@ -106,10 +107,29 @@ impl Deliveries {
         buses.all(|bus| self.never_reached(bus, session))
     }
 
-    /// The buses that had no controller from the issue of `session` until a newer forecast had taken its place.
+    /// The buses that had no controller from the issue of `session`, or from a later loss of their disks, until a newer
+    /// forecast had taken its place.
     pub fn missed(&self, session: Session) -> impl Iterator<Item = usize> {
         let issued = self.issued(session);
-        (0..self.buses.len()).filter(move |&bus| self.hide(&self.buses[bus].absences, session, issued))
+        (0..self.buses.len()).filter(move |&bus| {
+            let mut times = self.disk_losses(bus, session).chain([issued]);
+            times.any(|since| self.hide(&self.buses[bus].absences, session, since))
+        })
+    }
+
+    /// When kills damaged the disk of `bus` in `session`, if the next forecast is misdated and so does not end that session.
+    fn disk_losses(&self, bus: usize, session: Session) -> impl Iterator<Item = Instant> {
+        let (faults, issued) = (&self.scheduled_faults[bus], self.issued(session));
+        let is_misdated = faults.iter().any(|fault| {
+            fault.session.0 == session.0 + 1 && matches!(fault.effect, Effect::WrongIssueTime { .. })
+        });
+        let kills = faults.iter().filter(move |fault| {
+            let is_loss =
+                matches!(fault.effect, Effect::Kill { disk } if !matches!(disk, Intact | PowerLoss));
+            is_misdated && is_loss && fault.on == Trigger::Start
+        });
+        let times = kills.map(|kill| self.issued(kill.session) + kill.after);
+        times.filter(move |at| (issued..issued + self.period).contains(at))
     }
 
     /// Whether one of the `outages` lasts from the `arrival` of a forecast until the next is issued.
@@ -241,6 +261,7 @@ fn is_of_a_clock(scheduled: &ScheduledFault) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use feederwide_faults::DiskDamage;
     use feederwide_model::{Epoch, HostId};
 
     /// Session 2 is issued at 60 s, and replaced at 120 s.
@@ -261,6 +282,37 @@ mod tests {
         assert!(!misses(twice.collect()));
         let takeover = HostEvent::LeaseGained { shard: HostId(0), host: HostId(1), epoch: Epoch(2) };
         assert!(!misses(vec![(10, HostEvent::Down(Outage::Kill)), (20, takeover)]));
+    }
+
+    #[test]
+    fn a_kill_after_the_issue_costs_a_forecast_only_with_the_disk_and_until_the_next() {
+        let misses = |(disk, from_s, until_s): (DiskDamage, u64, u64)| {
+            let [from, until] = [from_s, until_s].map(Duration::from_secs);
+            let kill = ScheduledFault {
+                bus: 0,
+                device: None,
+                is_aimed_at_machine: true,
+                session: Session(1),
+                on: Trigger::Start,
+                after: from,
+                lasts: Some(until - from),
+                effect: Effect::Kill { disk },
+            };
+            let misdated = ScheduledFault {
+                session: Session(3),
+                effect: Effect::WrongIssueTime { ahead_s: 1e3 },
+                ..kill
+            };
+            let mut deliveries = Deliveries::new(DEADLINE, vec![vec![kill, misdated]], Vec::new(), vec![0]);
+            for (at, what) in [(from, HostEvent::Down(Outage::Kill)), (until, HostEvent::Up(Outage::Kill))] {
+                deliveries.see(&Entry { at: Instant::default() + at, bus: 0, host: None, what });
+            }
+            deliveries.missed(Session(2)).count() == 1
+        };
+        let torn = DiskDamage::Torn;
+        let cases =
+            [(torn, 70, 130), (Intact, 70, 130), (PowerLoss, 70, 130), (torn, 70, 110), (torn, 125, 130)];
+        assert_eq!(cases.map(misses), [true, false, false, false, false]);
     }
 
     /// Of the five machines of the first tree, the first three have two buses each. The second tree has two more.
