@@ -27,6 +27,8 @@ So a recovery reply now has the highest revision on its way, and a restarted bus
 `a_branch_that_comes_back_...` tries three buses that keep running or restart with sound, old or empty disks, in all 64 mixes, before the return and after it.
 
 That costs a number in the reply. And between a change and the next commit, a bus that restarts with a rewired bus on each way to a survivor shows no setpoints. If it had yet to apply them, it never does.
+The sweep found that in seed 89025764: `kept::known_issue_a_changeover_is_not_finished_if_every_survivor_is_beyond_a_rewired_bus`. In another run the change cuts those buses off, they commit a newer session, and come back with backups.
+Their disks and messages are the same, and applying the older commit would put it beside the newer one.
 
 An earlier attempt let no restarted bus apply a commit again once any revision in its tree was higher. It broke two tests: after any change, a bus that merely restarts no longer took up its setpoints.
 

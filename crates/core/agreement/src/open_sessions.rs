@@ -69,8 +69,9 @@ struct Entry<O> {
     session: SessionId,
     /// No earlier than the true start.
     start: Start,
-    /// When this incarnation first heard of it, which no clock and no neighbour can make earlier.
-    opened: Start,
+    /// When this incarnation first looked at it, which no clock and no neighbour can make earlier. Its boot may be dated
+    /// long before, if it has had to wait for its disk.
+    opened: Option<Start>,
     forecast: Forecast,
     /// Known from a forecast, real or provisional, or else from a neighbour.
     issued: Option<UnixTime>,
@@ -87,14 +88,16 @@ struct Entry<O> {
     has_namesake: bool,
     /// Whether one is known to be.
     has_committed_namesake: bool,
-    /// Since when the bus has suspected that it was in another tree then, which may have committed it.
-    foreign_since: Option<Instant>,
+    /// If the bus suspects that it was in another tree then, which may have committed it: when it is to say so.
+    foreign_due: Option<Instant>,
     /// Whether it has seen the session's own tree around it, which no later change takes back.
     is_native: bool,
     /// For a bus with neither its disk nor the forecast: the version that it first heard of.
     first_version: Option<Fingerprint>,
     /// Likewise the [last tree](Past::last_tree), if there was one when it caught up.
     former_tree: Option<Option<Fingerprint>>,
+    /// The bus's [home](Past::home), if it had one before it heard of the session, or before any change.
+    home: Option<Fingerprint>,
 }
 
 impl<O: Copy> Entry<O> {
@@ -102,7 +105,7 @@ impl<O: Copy> Entry<O> {
         Self {
             session,
             start,
-            opened: start,
+            opened: None,
             forecast: Forecast::Rumoured,
             issued: None,
             trees: Vec::new(),
@@ -113,10 +116,11 @@ impl<O: Copy> Entry<O> {
             passed_over: false,
             has_namesake: false,
             has_committed_namesake: false,
-            foreign_since: None,
+            foreign_due: None,
             is_native: false,
             first_version: None,
             former_tree: None,
+            home: None,
         }
     }
 
@@ -142,7 +146,7 @@ impl<O: Copy> Entry<O> {
     }
 
     fn may_be_committed_elsewhere(&self) -> bool {
-        self.has_namesake || self.foreign_since.is_some()
+        self.has_namesake || self.foreign_due.is_some()
     }
 
     /// Whether the tree that the bus sees has other buses than any that the session was for. Without the forecast it goes by
@@ -156,14 +160,27 @@ impl<O: Copy> Entry<O> {
         }
     }
 
+    /// Whether the bus has come up in the session's own tree, whose clocks have then stamped its boot. Without the
+    /// forecast it goes by the last commit or vote.
+    fn is_at_home(&self, past: Past) -> bool {
+        let fits = |home: Option<Fingerprint>, tree| home.is_some_and(|home| home.has_buses_of(tree));
+        if self.trees.is_empty() {
+            self.former_tree.unwrap_or(past.last_tree).is_some_and(|tree| fits(self.home, tree))
+        } else {
+            self.trees.iter().any(|&tree| fits(past.home, tree))
+        }
+    }
+
     /// Finds out whether another tree may have committed the session. Returns whether that cannot be told yet.
     fn review_tree(&mut self, now: Instant, past: Past, calendar: Calendar, issued: UnixTime) -> bool {
         let is_fresh = calendar.is_fresh(issued, now);
-        // If all the clocks are behind, it still shows in when the neighbours knew of the session.
+        // If all the clocks are behind, it still shows in when the neighbours knew of the session. They tell of that as the
+        // bus catches up. A session that it hears of later only seems so old if its monotonic clock has stood still.
         let may_be_older = calendar.is_near_boot(issued)
-            || self.start < past.booted_at
+            || (self.home.is_none() && self.start < past.booted_at)
             || calendar.is_before_issue(self.start, issued);
-        let is_forgotten = past.was_blank && (!is_fresh || (past.is_revised && may_be_older));
+        let may_have_moved = past.is_revised && !self.is_at_home(past);
+        let is_forgotten = past.was_blank && (!is_fresh || (may_have_moved && may_be_older));
         if is_forgotten && self.trees.is_empty() {
             self.first_version = self.first_version.or(past.version);
             self.former_tree = self.former_tree.or(past.view.map(|_| past.last_tree));
@@ -180,7 +197,10 @@ impl<O: Copy> Entry<O> {
             self.is_native |= seen.any(|view| !self.is_for_other_buses(view));
         }
         let may_be_foreign = (is_forgotten || is_stranded) && past.view.is_some() && !self.is_native;
-        self.foreign_since = may_be_foreign.then(|| self.foreign_since.unwrap_or(now));
+        // A forecast that is on record already must still be answered in time.
+        let settled = now + VIEWS_SETTLE_WITHIN;
+        let due = if self.forecast == Forecast::OnRecord { settled.min(self.waits_until()) } else { settled };
+        self.foreign_due = may_be_foreign.then(|| self.foreign_due.unwrap_or(due));
         let may_wait = self.forecast < Forecast::OnRecord || self.deadline == Deadline::Doubted;
         is_forgotten && may_wait && past.view.is_none() && !self.is_native
     }
@@ -191,7 +211,7 @@ impl<O: Copy> Entry<O> {
 
     /// When a bus that is out of touch stops waiting. No commit can follow, whatever the clocks say.
     fn waits_until(&self) -> Instant {
-        self.opened.after(DEADLINE)
+        self.opened.unwrap_or(self.start).after(DEADLINE)
     }
 
     /// When it is to be reported as in doubt, if ever. A bus that `may_have_copy` cannot speak for that one's votes.
@@ -200,7 +220,7 @@ impl<O: Copy> Entry<O> {
             _ if may_have_copy || self.has_namesake => Some(self.ends_at()),
             Part::Voted => Some(self.ends_at()),
             Part::OutOfTouch => Some(self.waits_until()),
-            _ if let Some(since) = self.foreign_since => Some(since + VIEWS_SETTLE_WITHIN),
+            _ if let Some(due) = self.foreign_due => Some(due),
             Part::Unknowable(until) => Some(until),
             // What put it on record has passed, such as a glimpse of another tree. The answer is still owed.
             Part::Unknown if self.forecast == Forecast::OnRecord => Some(self.ends_at()),
@@ -256,6 +276,10 @@ impl<O: Copy> Entry<O> {
     /// Adds what is due to the `events`. Returns whether the session stays open.
     fn report<V>(&mut self, now: Instant, known: &Known<O>, events: &mut Vec<Event<V, O>>) -> bool {
         let (session, Known { past, calendar, committed, blocker, .. }) = (self.session, *known);
+        if self.opened.is_none() || !past.is_revised {
+            self.home = past.home;
+        }
+        self.opened.get_or_insert(Start::at(now));
         let issued = self.issued.filter(|&issued| calendar.is_credible(issued, now));
         self.review_part(now, *known, issued);
         self.has_committed_namesake |= session.is_namesake_of(committed);
@@ -277,7 +301,7 @@ impl<O: Copy> Entry<O> {
         let is_out_of_touch = self.part == Part::OutOfTouch;
         let is_excused =
             had_ended || is_rumour || (session == committed && self.forecast < Forecast::OnRecord);
-        let is_owed = is_out_of_touch || !(self.foreign_since.is_some() && is_excused);
+        let is_owed = is_out_of_touch || !(self.foreign_due.is_some() && is_excused);
         let doubt_due = self.doubt_due(past.sole.is_some()).filter(|_| is_owed);
         if (doubt_due.is_some() || failure.is_some()) && self.announce() {
             events.push(Event::Forecast(session));
@@ -364,7 +388,7 @@ impl<O: Copy + Ord> OpenSessions<O> {
     }
 
     pub fn starts_mut(&mut self) -> impl Iterator<Item = &mut Start> {
-        self.entries.iter_mut().flat_map(|entry| [&mut entry.start, &mut entry.opened])
+        self.entries.iter_mut().flat_map(|entry| [&mut entry.start].into_iter().chain(&mut entry.opened))
     }
 
     /// Notes the `start` that the buses have told each other.

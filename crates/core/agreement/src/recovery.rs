@@ -253,6 +253,8 @@ pub(crate) struct Past {
     pub booted_at: Start,
     /// Whether its disk had no vote to tell which tree it had been in.
     pub was_blank: bool,
+    /// If so: the tree that it saw when it first had a survivor's word, or the age of a session.
+    pub home: Option<Fingerprint>,
     /// Before its first commit: the last tree that it or a former incarnation saw, unless its neighbours are of another.
     pub saved_view: Option<Fingerprint>,
     /// The newest commit, if it has its own vote in that, and the tree that made it.

@@ -31,6 +31,9 @@ impl<P: Payload> Agreement<P> {
         self.settle_decision(out);
         self.close_sessions(now);
         self.report(now, out);
+        if self.was_blank && self.watermark.is_some_and(|watermark| watermark.covers(SessionId::MAX)) {
+            self.home.get_or_insert(self.view);
+        }
         self.change_over(out);
         self.note_end_of_lull(now);
         if self.saving.is_none() && std::mem::take(&mut self.commit_record_unsaved) {
@@ -338,6 +341,7 @@ impl<P: Payload> Agreement<P> {
             undecided: self.undecided,
             booted_at: self.booted_at,
             was_blank: self.was_blank,
+            home: self.home,
             saved_view: self.saved_view(),
             own_commit: self.commit_record.chosen.as_ref().map(|vote| (vote.session, vote.tree)),
             is_revised: self.highest_revision(None) > 0,

@@ -48,6 +48,8 @@ pub struct Agreement<P: Payload> {
     heard_undated: SessionId,
     /// Whether the disk had no vote, so that all it says of the trees that the bus has been in may be hearsay.
     was_blank: bool,
+    /// See [`Past::home`](crate::recovery::Past::home).
+    home: Option<Fingerprint>,
     /// `None` until the bus has caught up.
     watermark: Option<Watermark>,
     /// See [`Past::undecided`](crate::recovery::Past::undecided).
@@ -148,6 +150,7 @@ impl<P: Payload> Agreement<P> {
             booted_at: Start::at(now),
             heard_undated: SessionId(0),
             was_blank: commit_record.chosen.is_none() && votes.latest().is_none(),
+            home: None,
             watermark: None,
             undecided: None,
             is_refuted: false,

@@ -55,6 +55,51 @@ fn known_issue_a_stopped_clock_that_no_link_shows_makes_the_boot_seem_later() {
     }
 }
 
+/// Buses 0 to 2 lose power as they release, and bus 3, which joins them to the only survivor, is rewired.
+#[test]
+#[should_panic(expected = "had not applied it a minute after the last fault")]
+fn known_issue_a_changeover_is_not_finished_if_every_survivor_is_beyond_a_rewired_bus() {
+    assert_recovers_often("survivor-beyond-a-change", 300, Profile::Radio, None);
+}
+
+/// For cases that only some timings used to show.
+fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
+    for seed in 0..30 {
+        let (period, failover) = (Duration::from_secs(period_s), machines.is_some());
+        assert_recovers(name, Options { period, links, seed, machines, failover, ..Options::default() });
+    }
+}
+
+#[test]
+fn a_change_after_its_boot_makes_no_new_bus_doubt_an_early_session() {
+    assert_recovers_often("late-forecast-in-a-change", 150, Profile::Bursty, None);
+}
+
+#[test]
+fn a_change_makes_no_new_bus_doubt_an_early_session_whose_forecast_it_lacks() {
+    assert_recovers_often("rumour-in-a-change", 2, Profile::Radio, None);
+}
+
+#[test]
+fn a_change_makes_no_new_bus_doubt_an_early_session_whose_forecast_comes_after_the_rumour() {
+    assert_recovers_often("forecast-after-rumour", 150, Profile::Field, None);
+}
+
+#[test]
+fn a_stopped_clock_makes_no_later_session_seem_older_than_the_boot() {
+    assert_recovers_often("woken-in-a-change", 70, Profile::Field, None);
+}
+
+#[test]
+fn a_bus_that_has_waited_for_its_disk_still_waits_for_its_neighbours() {
+    assert_recovers_often("start-after-full-disk", 150, Profile::Radio, Some(3));
+}
+
+#[test]
+fn a_late_suspicion_of_another_tree_does_not_put_off_the_report() {
+    assert_recovers_often("suspicion-before-deadline", 70, Profile::Uniform, Some(3));
+}
+
 /// One seed in 50 used to show it.
 #[test]
 fn no_session_is_written_off_while_a_tree_without_a_commit_is_joining() {
@@ -123,6 +168,15 @@ fn a_forecast_that_was_replaced_while_its_bus_was_down_counts_as_held_up_there_a
     let held_up = crate::unchecked(&case, &options).1.fault_times.held_up;
     let others = held_up.iter().filter(|(session, _)| session.0 != 3);
     assert_eq!(Vec::from_iter(others.map(|(session, bus)| (session.0, bus.0))), [(2, 6)]);
+}
+
+/// Bus 7 has had the second forecast, but comes back without it once the third, which is misdated, has taken its place.
+#[test]
+fn a_forecast_that_was_lost_with_a_disk_and_then_replaced_counts_as_held_up() {
+    let period = Duration::from_secs(20);
+    let options = Options { period, links: Profile::Lan, seed: 89013526, ..Options::default() };
+    let (case, options) = read("torn-until-replaced", options);
+    assert_eq!(checked(&case, &options)[1].provisional, 1);
 }
 
 #[test]
