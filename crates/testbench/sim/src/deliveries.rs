@@ -86,6 +86,9 @@ impl Deliveries {
             (HostEvent::Down(_), Some(last)) if !bus.has_caught_up => last.end = FOR_EVER,
             (HostEvent::Down(_), _) => bus.outages.push(entry.at..FOR_EVER),
             (HostEvent::Up(_), Some(last)) => (last.end, bus.has_caught_up) = (entry.at, false),
+            (HostEvent::LeaseGained { .. }, Some(last)) if last.end == FOR_EVER => {
+                (last.end, bus.has_caught_up) = (entry.at, false)
+            }
             (HostEvent::Report(event), _) => {
                 bus.has_caught_up |= !matches!(event.kind, EventKind::Forecast | EventKind::Failed)
                     && event.reason.as_deref() != Some(OUT_OF_TOUCH)
@@ -313,6 +316,19 @@ mod tests {
         let cases =
             [(torn, 70, 130), (Intact, 70, 130), (PowerLoss, 70, 130), (torn, 70, 110), (torn, 125, 130)];
         assert_eq!(cases.map(misses), [true, false, false, false, false]);
+    }
+
+    #[test]
+    fn no_forecast_is_withheld_from_a_bus_that_has_been_taken_over() {
+        let mut deliveries = Deliveries::new(DEADLINE, vec![Vec::new()], Vec::new(), vec![0]);
+        let mut is_withheld_after = |at_s, what| {
+            let at = Instant::default() + Duration::from_secs(at_s);
+            deliveries.see(&Entry { at, bus: 0, host: None, what });
+            deliveries.is_withheld(0..1, Session(2))
+        };
+        assert!(is_withheld_after(10, HostEvent::Down(Outage::Kill)));
+        let takeover = HostEvent::LeaseGained { shard: HostId(0), host: HostId(1), epoch: Epoch(2) };
+        assert!(!is_withheld_after(20, takeover));
     }
 
     /// Of the five machines of the first tree, the first three have two buses each. The second tree has two more.
