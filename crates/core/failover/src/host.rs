@@ -413,25 +413,30 @@ impl Failover {
     }
 
     fn send_if_due(&mut self, place: usize, now: Instant, out: &mut Vec<Action>) {
-        let peer = &mut self.peers[place];
-        if now < peer.due() {
+        if now < self.peers[place].due() {
             return;
         }
-        let (to, process) = (peer.host, peer.process());
+        let (to, process) = (self.peers[place].host, self.peers[place].process());
+        let is_up = |host| self.peers.iter().any(|peer| peer.host == host && peer.is_up(now));
         let shared = || self.seats.iter().filter(|seat| seat.member.group().includes(to));
         let run_by_both = shared().filter(|seat| seat.has_candidate(to) && seat.has_candidate(self.own.host));
         let news = LeaseNews {
             state: HostState {
                 is_ready: now >= self.booted_at + LeaseTiming::STANDARD.grant,
                 has_working_disk: self.has_working_disk,
-                revisions: run_by_both.map(|seat| (seat.home(), seat.revision)).collect(),
+                revisions: run_by_both.clone().map(|seat| (seat.home(), seat.revision)).collect(),
             },
             wall: self.wall_clock.own(now),
             claims: shared().filter_map(|seat| Some((seat.home(), seat.member.claim(now)?))).collect(),
             grants: shared()
                 .filter_map(|seat| Some((seat.home(), seat.member.grant_for(process?)?)))
                 .collect(),
+            unclaimable: run_by_both
+                .filter(|seat| !seat.member.hears_quorum(is_up))
+                .map(Seat::home)
+                .collect(),
         };
+        let peer = &mut self.peers[place];
         let (datagram, train) = peer.send(Moment { nonce: self.own.nonce, at: now }, news, self.rate_bit_s);
         if shared().any(|seat| seat.member.is_claiming(now)) {
             peer.send_by(now + CLAIM_INTERVAL);

@@ -30,6 +30,8 @@ pub(crate) struct Seat {
     pub rival_at: Option<Instant>,
     /// The number of the last claim whose second round each member has granted, and when it first did.
     deferring: BTreeMap<HostId, (u32, Instant)>,
+    /// When each other candidate last said that it could not gain the lease.
+    unable_at: BTreeMap<HostId, Instant>,
 }
 
 /// The shard's controllers have been started here.
@@ -52,6 +54,7 @@ impl Seat {
             told: None,
             rival_at: None,
             deferring: BTreeMap::new(),
+            unable_at: BTreeMap::new(),
         }
     }
 
@@ -103,6 +106,12 @@ impl Seat {
         now: Instant,
     ) {
         let (from, home) = (Process { host: peer.host, nonce: message.stamp.nonce }, self.home());
+        if arrival != Arrival::Stale
+            && message.news.state.is_ready
+            && message.news.unclaimable.contains(&home)
+        {
+            self.unable_at.insert(from.host, now);
+        }
         for &(_, claim) in message.news.claims.iter().filter(|(of, _)| *of == home) {
             let counts = match claim.stage {
                 // A release is true whenever it was sent, and may come from a holder that can no longer hear anybody.
@@ -159,7 +168,7 @@ impl Seat {
             .for_each(|peer| peer.hurry(now));
     }
 
-    /// Whether the shard runs here, and `peer` is a better host for it that is up and has every record.
+    /// Whether the shard runs here, and `peer` is a better host for it that is up, hears a majority and has every record.
     pub fn can_hand_over(&self, peer: &Peer, own: Fitness, now: Instant) -> bool {
         let Some((running, up_since)) = self.running.as_ref().zip(peer.up_since(now)) else { return false };
         let (home, theirs) = (self.home(), peer.state.fitness(self.home()));
@@ -167,6 +176,7 @@ impl Seat {
         let is_preferred = theirs.revision > own.revision || (peer.host == home && running.is_settled);
         let has_waited = now >= up_since.max(self.revised_at) + HANDOVER_AFTER;
         self.has_candidate(peer.host)
+            && self.unable_at.get(&peer.host).is_none_or(|&at| now >= at + HANDOVER_AFTER)
             && theirs.has_working_disk
             && theirs.revision >= own.revision
             && (!own.has_working_disk || (is_preferred && has_waited))

@@ -200,6 +200,12 @@ impl Member {
         }
     }
 
+    /// Whether enough members are up to grant it the lease.
+    pub fn hears_quorum(&self, is_up: impl Fn(HostId) -> bool) -> bool {
+        let is_reachable = |&host: &HostId| self.counts(host) && (host == self.own.host || is_up(host));
+        self.group.members().filter(is_reachable).count() >= self.quorums().to_gain
+    }
+
     /// A host that cannot hear a majority must not claim: the members that hear *it* would be bound for nothing.
     fn claim_due<Fitness: Ord>(
         &self,
@@ -217,16 +223,11 @@ impl Member {
         if now < free_from {
             return Some(free_from);
         }
-        let reachable = self
-            .group
-            .members()
-            .filter(|&host| self.counts(host) && (host == self.own.host || is_up(host)))
-            .count();
         let place = |host| (Reverse(fitness(host)), self.group.rank_of(host));
         let preferred =
             self.group.candidates().filter(|&host| is_up(host) && place(host) < place(self.own.host));
         let wait = self.timing.stagger * preferred.count() as u32;
-        (reachable >= self.quorums().to_gain).then_some(free_from + wait)
+        self.hears_quorum(is_up).then_some(free_from + wait)
     }
 
     fn grant_to_self(&mut self, now: Instant) {

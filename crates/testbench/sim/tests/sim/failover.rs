@@ -204,6 +204,16 @@ fn a_standby_hands_back_although_its_disk_is_full_or_it_is_cut_from_the_shards_n
     }
 }
 
+/// Of its group of seven, the home hears only two standbys for 200 s.
+#[test]
+fn a_home_gets_its_buses_back_only_once_it_hears_a_majority() {
+    let cut = |machine| {
+        fault(7, "session = 1; after_s = 50; for_s = 200", &format!("'cut_path', machine = {machine}"))
+    };
+    let script = [1, 5, 11, 13].map(cut).concat();
+    assert_eq!(takeovers_and_verdicts(&script), (vec![(7, 9), (7, 7)], vec![Applied; 3]));
+}
+
 #[test]
 fn a_home_gets_its_buses_back_only_once_it_has_the_new_bundle() {
     let script = fault(7, "session = 1\nafter_s = 100\nfor_s = 100", "'kill'")
