@@ -35,12 +35,11 @@ impl<P: Payload> Agreement<P> {
     /// A number that was typed one too high is the next session's right one, so it is free again once it is committed.
     fn has_earlier_namesake(&self, session: SessionId) -> bool {
         let committed = self.outcomes.committed();
-        let before = self.forecasts.sessions().filter(|&other| other < committed).max();
-        let has_skipped =
-            before.is_some_and(|before| before.number().0.checked_add(2) == Some(committed.number().0));
-        let holds_number = |known: SessionId| !(known == committed && has_skipped);
-        [self.session, committed]
-            .into_iter()
-            .any(|known| session.is_namesake_of(known) && holds_number(known))
+        let has_skipped = |known: SessionId| {
+            let before = self.forecasts.sessions().filter(|&other| other < known).max();
+            before.is_some_and(|before| before.number().0.checked_add(2) == Some(known.number().0))
+        };
+        let mut known = self.forecasts.sessions().chain([self.session, committed]);
+        known.any(|known| session.is_namesake_of(known) && !(known <= committed && has_skipped(known)))
     }
 }

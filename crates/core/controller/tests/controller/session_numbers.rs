@@ -64,6 +64,16 @@ fn a_number_with_a_fresh_time_is_refused_until_its_deadline() {
 }
 
 #[test]
+fn a_number_with_a_fresh_time_is_refused_also_after_a_later_session() {
+    let mut feeder = Feeder::after(1);
+    assert!(feeder.commits(2) && feeder.commits(3));
+    assert_eq!(takers(&mut feeder, 2, 2), 0);
+    feeder.run(51.0);
+    assert!(feeder.is_applying(3));
+    assert_eq!(takers(&mut feeder, 2, 2), BUSES);
+}
+
+#[test]
 fn a_bus_with_an_empty_disk_that_takes_a_fresh_time_neither_disowns_the_commit_nor_repeats_it() {
     for bus in 0..BUSES {
         let mut feeder = Feeder::after(1);
