@@ -1,13 +1,14 @@
 //! What a bus shows its operator.
 
 use super::Agreement;
+use crate::timing::LEAST_LEAD;
 use crate::{Commit, Failure, Payload, Phase, Reason, Status};
 use feederwide_model::{BusId, Instant, SessionId};
 
 impl<P: Payload> Agreement<P> {
     /// Where this bus stands, as of the last poll.
     pub fn status(&self, now: Instant) -> Status<P::Obstacle> {
-        let phase = if self.is_caught_up() { self.phase() } else { self.joining_phase(now) };
+        let phase = if self.is_caught_up() { self.phase(now) } else { self.joining_phase(now) };
         let reason = match phase {
             Phase::Failed => {
                 self.outcomes.why_failed(self.session).map(|why| why.in_hindsight(self.blocker()))
@@ -43,7 +44,7 @@ impl<P: Payload> Agreement<P> {
     /// Whether the newest session has ended here. An apply has, once the devices have confirmed it, and a failure at the
     /// deadline, when it is reported.
     pub fn is_between_sessions(&self, now: Instant) -> bool {
-        match self.phase() {
+        match self.phase(now) {
             Phase::Applied => self.switch.confirmed() == self.session,
             Phase::Failed => !self.open_sessions.is_in_time(self.session, now),
             phase => matches!(phase, Phase::Idle | Phase::LocalControl),
@@ -74,9 +75,11 @@ impl<P: Payload> Agreement<P> {
         }
     }
 
-    fn phase(&self) -> Phase {
+    fn phase(&self, now: Instant) -> Phase {
         let session = self.session;
-        let is_withheld = (self.sole.is_some() && self.open_sessions.contains(session))
+        // A centre that has given up early can restart, find the links faster, and commit after all.
+        let is_withheld = self.open_sessions.is_in_time(session, now + LEAST_LEAD)
+            || (self.sole.is_some() && self.open_sessions.contains(session))
             || self.open_sessions.may_be_committed_elsewhere(session);
         if !self.is_caught_up() {
             Phase::Joining
