@@ -1,7 +1,7 @@
 //! `allowances.json`: how a run was made, as far as that bears on its verdict. Whatever judges a record starts from it.
 
 use feederwide_grid::InputError;
-use feederwide_model::{BusId, Session};
+use feederwide_model::{BusId, HostId, Session};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -65,12 +65,25 @@ pub struct Allowances {
 pub struct FaultTimes {
     /// Those at each bus.
     pub by_bus: BTreeMap<BusId, Vec<Outage>>,
-    /// With standbys, those of all hosts once more: a lease rests on other machines.
-    pub everywhere: Vec<Outage>,
+    /// With standbys, what each machine runs and relies on.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shards: Vec<Shard>,
     /// The real forecasts that came late, wrongly dated, or never.
     pub held_up: BTreeSet<(Session, BusId)>,
     /// Forecasts were posted to real nodes, so a fault of a host can hold one up too.
     pub is_posted: bool,
+}
+
+/// The buses of one machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shard {
+    /// That machine.
+    pub home: HostId,
+    /// The buses.
+    pub buses: BTreeSet<BusId>,
+    /// The machines that its lease rests on, with the home and the standbys.
+    pub group: Vec<HostId>,
 }
 
 /// One fault. Its times count from the issue of session 1.
@@ -95,6 +108,8 @@ pub enum Hit {
     Device,
     /// A host, its disk, its clocks, its bundle or its links.
     Host,
+    /// With standbys, the whole machine that is the bus's home.
+    Machine,
 }
 
 /// A spell in which the clock of a bus's controller stood still.

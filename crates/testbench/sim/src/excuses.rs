@@ -4,12 +4,15 @@
 //! `docs/study/simulation.md` lists what is excused.
 
 use crate::{Options, Summary, Verdict};
+use feederwide_failover::Group;
 use feederwide_faults::{DiskDamage, Effect, ScheduledFault, Trigger};
 use feederwide_grid::{Network, Tree};
 use feederwide_model::tolerance::DEADLINE;
 use feederwide_model::{BusId, Session, Site};
-use feederwide_record::{AFTERMATH_S, Breach, EventRow, FaultTimes, Hit, Kind, Outage, Promise, Record};
-use std::collections::BTreeMap;
+use feederwide_record::{
+    AFTERMATH_S, Breach, EventRow, FaultTimes, Hit, Kind, Outage, Promise, Record, Shard,
+};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,6 +24,8 @@ pub struct Spell {
     pub(crate) bus: usize,
     pub(crate) span_s: Range<f64>,
     pub(crate) effect: Effect,
+    /// Whether, with standbys, it hits the bus's whole home.
+    is_machine_wide: bool,
     /// The session whose real forecast it held up.
     held_up: Option<Session>,
 }
@@ -37,7 +42,13 @@ impl Spell {
             _ => from_s..from_s + DEADLINE_S + lasts_s,
         };
         let held_up = fault.holds_up_forecast().then_some(fault.session);
-        Self { bus: fault.bus, span_s, effect: fault.effect, held_up }
+        Self {
+            bus: fault.bus,
+            span_s,
+            effect: fault.effect,
+            is_machine_wide: fault.is_machine_wide(),
+            held_up,
+        }
     }
 
     fn bears_on(&self, span_s: &Range<f64>) -> bool {
@@ -61,22 +72,39 @@ pub(crate) fn hit_of(effect: Effect) -> Hit {
     }
 }
 
-/// What `verify` is told of the `spells` at these `sites`.
-pub fn fault_times(spells: &[Spell], sites: &[Site], has_standbys: bool) -> FaultTimes {
-    let mut times = FaultTimes::default();
-    for Spell { bus, span_s, effect, held_up } in spells {
-        let (bus, hit) = (sites[*bus].bus, hit_of(*effect));
+/// What `verify` is told of the `spells` at these `sites`. Only with standbys are there `groups`.
+pub fn fault_times(spells: &[Spell], sites: &[Site], machine_of: &[usize], groups: &[Group]) -> FaultTimes {
+    let shard = |group: &Group| {
+        let own = sites.iter().zip(machine_of).filter(|&(_, &machine)| machine == group.home.0 as usize);
+        Shard {
+            home: group.home,
+            buses: own.map(|(site, _)| site.bus).collect(),
+            group: group.members().collect(),
+        }
+    };
+    let mut times = FaultTimes { shards: groups.iter().map(shard).collect(), ..FaultTimes::default() };
+    for Spell { bus, span_s, effect, is_machine_wide, held_up } in spells {
+        let bus = sites[*bus].bus;
+        let hit = if *is_machine_wide && !groups.is_empty() { Hit::Machine } else { hit_of(*effect) };
         let outage =
             Outage { hit, from_s: span_s.start, until_s: Some(span_s.end).filter(|end| end.is_finite()) };
-        let everywhere = (has_standbys && hit == Hit::Host).then_some(&mut times.everywhere);
-        for outages in everywhere.into_iter().chain([times.by_bus.entry(bus).or_default()]) {
-            if outages.last() != Some(&outage) {
-                outages.push(outage);
-            }
+        let outages = times.by_bus.entry(bus).or_default();
+        if outages.last() != Some(&outage) {
+            outages.push(outage);
         }
         times.held_up.extend(held_up.map(|session| (session, bus)));
     }
     times
+}
+
+/// The buses of a `tree`, and with standbys all whose homes are in the groups of those.
+pub(crate) fn buses_near(network: &Network, tree: &Tree, shards: &[Shard]) -> BTreeSet<usize> {
+    let indices =
+        |shard: &Shard| Vec::from_iter(shard.buses.iter().filter_map(|&bus| network.bus_index(bus)));
+    let own = shards.iter().filter(|shard| indices(shard).iter().any(|bus| tree.buses.contains(bus)));
+    let machines = BTreeSet::from_iter(own.flat_map(|shard| &shard.group));
+    let near = shards.iter().filter(|shard| machines.contains(&shard.home));
+    tree.buses.clone().chain(near.flat_map(indices)).collect()
 }
 
 pub(crate) struct Excuses<'a> {
@@ -94,11 +122,12 @@ impl Excuses<'_> {
     }
 
     fn needless_doubt(&self) -> Option<Breach> {
+        let spells =
+            Vec::from_iter(self.network.trees().iter().map(|tree| Vec::from_iter(self.spells(tree))));
         let is_excused = |bus, session, until_s: f64| {
-            let (tree, issued_s) =
-                (&self.network.trees()[self.network.tree_of(self.index(bus))], self.issued_s(session));
+            let issued_s = self.issued_s(session);
             let span_s = issued_s..until_s.max(issued_s + DEADLINE_S);
-            self.spells(tree.buses.clone()).any(|spell| spell.bears_on(&span_s))
+            spells[self.network.tree_of(self.index(bus))].iter().any(|spell| spell.bears_on(&span_s))
         };
         let doubts = self.record.events.iter().filter(|row| row.kind == Kind::InDoubt);
         let (bus, session, _) = doubts
@@ -180,7 +209,7 @@ impl Excuses<'_> {
 
     /// The first time from `from_s` on at which no fault bears on the tree.
     fn calm_at_s(&self, tree: &Tree, from_s: f64) -> f64 {
-        let pending = self.spells(tree.buses.clone()).filter(|spell| spell.bears_on(&(from_s..from_s)));
+        let pending = self.spells(tree).filter(|spell| spell.bears_on(&(from_s..from_s)));
         let until_s = pending.map(|spell| spell.span_s.end + AFTERMATH_S).reduce(f64::max);
         until_s.map_or(from_s, |until_s| self.calm_at_s(tree, until_s))
     }
@@ -208,9 +237,12 @@ impl Excuses<'_> {
         own.into_iter().chain(fork).chain(centres)
     }
 
-    /// Those that can bear on these `buses`. With standbys a lease rests on other machines, so that is all.
-    fn spells(&self, buses: Range<usize>) -> impl Iterator<Item = &Spell> {
-        self.summary.spells.iter().filter(move |spell| self.options.failover || buses.contains(&spell.bus))
+    /// Those that can bear on a `tree`. With standbys its leases rest on other machines too.
+    fn spells(&self, tree: &Tree) -> impl Iterator<Item = &Spell> {
+        let near = buses_near(self.network, tree, &self.summary.fault_times.shards);
+        self.summary.spells.iter().filter(move |spell| {
+            tree.buses.contains(&spell.bus) || (spell.is_machine_wide && near.contains(&spell.bus))
+        })
     }
 
     fn rows(&self, buses: Range<usize>) -> impl Iterator<Item = (usize, &EventRow)> {
@@ -260,7 +292,7 @@ mod tests {
         let mut trial = trial(&case, &options).unwrap();
         assert_eq!(trial.findings, []);
         change(&mut trial);
-        let by_bus = fault_times(&trial.summary.spells, case.sites(), false).by_bus;
+        let by_bus = fault_times(&trial.summary.spells, case.sites(), &[], &[]).by_bus;
         trial.summary.fault_times.by_bus = by_bus;
         let Trial { summary, record, .. } = &trial;
         let verdict = feederwide_record::verify(&case, record, &summary.allowances(&options)).unwrap();
@@ -321,8 +353,13 @@ mod tests {
             .unwrap();
         let aside = next_to(centre).find(|&bus| bus != between).unwrap();
         summary.sessions[0].outcome = Verdict::Late;
-        summary.spells =
-            vec![Spell { bus: far, span_s: 0.0..period_s + 60.0, effect: Effect::Pause {}, held_up: None }];
+        summary.spells = vec![Spell {
+            bus: far,
+            span_s: 0.0..period_s + 60.0,
+            effect: Effect::Pause {},
+            is_machine_wide: true,
+            held_up: None,
+        }];
         record.events.retain(|row| row.session == Some(Session(1)));
         let (honest, any) = (record.events.clone(), record.events[0].clone());
         let row = |bus: usize, kind, after_s: f64| EventRow {

@@ -8,6 +8,7 @@ use crate::run::{LONGEST_STRETCH, Run};
 use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
+use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::Session;
 use feederwide_model::tolerance::DEADLINE;
@@ -35,27 +36,30 @@ pub(crate) struct Observer<'a, S> {
     holders: Vec<Holders>,
     stopped_clocks: Vec<StoppedClock>,
     clock_leaps: Vec<ClockLeap>,
-    has_standbys: bool,
+    machine_of: Vec<usize>,
+    groups: Vec<Group>,
 }
 
 impl<'a, S: Sink> Observer<'a, S> {
     pub fn new(case: &'a Case, options: &Options, sink: S) -> Result<Self, Error> {
+        let (machine_of, groups) = (options.machine_of(case)?, options.groups(case)?);
         Ok(Self {
             case,
             recorder: Recorder::new(case.network(), sink),
             tally: OutcomeCounter::new(case, options),
             watch: Watch::new(case),
-            takeovers: TakeoverLog::new(options.groups(case)?.len()),
+            takeovers: TakeoverLog::new(groups.len()),
             deliveries: Deliveries::new(
                 options.period,
                 options.scheduled_faults(case)?,
                 case.network().trees().iter().map(|tree| tree.buses.clone()).collect(),
-                options.machine_of(case)?,
+                machine_of.clone(),
             ),
             holders: vec![Holders::default(); case.sites().len()],
             stopped_clocks: Vec::new(),
             clock_leaps: Vec::new(),
-            has_standbys: options.failover,
+            machine_of,
+            groups,
         })
     }
 
@@ -100,7 +104,7 @@ impl<'a, S: Sink> Observer<'a, S> {
         }
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
         let spells = self.deliveries.spells();
-        let mut fault_times = fault_times(&spells, self.case.sites(), self.has_standbys);
+        let mut fault_times = fault_times(&spells, self.case.sites(), &self.machine_of, &self.groups);
         for session in run.posed.sessions() {
             let missed = self.deliveries.missed(session);
             fault_times.held_up.extend(missed.map(|bus| (session, self.case.sites()[bus].bus)));

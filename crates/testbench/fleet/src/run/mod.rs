@@ -19,7 +19,7 @@ use feederwide_faults::{Effect, ScheduledFault};
 use feederwide_grid::Case;
 use feederwide_model::{Policy, Session, Site};
 use feederwide_plant::Totals;
-use feederwide_provision::{Division, Host};
+use feederwide_provision::{Division, Host, failover_groups};
 use feederwide_record::{Allowances, FaultTimes};
 use feederwide_sim::{Faults, Options, Spell, fault_times};
 use feederwide_testnode::logbook;
@@ -130,7 +130,9 @@ impl<'a> Run<'a> {
             let buses = (0..host_of.len()).filter(is_hit);
             spells.extend(buses.map(|bus| Spell::of(&ScheduledFault { bus, ..fault }, period)));
         }
-        FaultTimes { is_posted: true, ..fault_times(&spells, case.sites(), self.options.failover) }
+        let groups =
+            if self.options.failover { failover_groups(case.network(), host_of) } else { Vec::new() };
+        FaultTimes { is_posted: true, ..fault_times(&spells, case.sites(), host_of, &groups) }
     }
 
     async fn orchestrate(&self, dir: &Path, say: &dyn Fn(&str)) -> Result<Summary> {

@@ -1,9 +1,10 @@
 //! Which faults can excuse something in one tree. `docs/study/simulation.md` lists what they excuse.
 
-use super::{Allowances, History, NEVER};
-use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage};
-use feederwide_model::Session;
+use super::{Allowances, Change, History, NEVER};
+use crate::{AFTERMATH_S, FaultTimes, Hit, Kind, Outage, Shard};
 use feederwide_model::tolerance::DEADLINE;
+use feederwide_model::{HostId, Session};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Buses are the tree's own indices, and times are the record's.
@@ -11,13 +12,25 @@ pub struct Faults<'a> {
     history: &'a History<'a>,
     allowances: &'a Allowances,
     first_issue_s: f64,
+    /// With standbys, the shard of each bus, and the faults of each machine.
+    shards: Vec<Option<&'a Shard>>,
+    by_machine: BTreeMap<HostId, Vec<Outage>>,
 }
 
 impl<'a> Faults<'a> {
     pub fn new(history: &'a History, allowances: &'a Allowances) -> Self {
         let first_issue_s =
             allowances.first_issue_s.unwrap_or_else(|| history.issued_by_s(Session(1), allowances.period_s));
-        Self { history, allowances, first_issue_s }
+        let (mut shard_of, mut by_machine) = (BTreeMap::new(), BTreeMap::new());
+        if let Some(times) = &allowances.fault_times {
+            for shard in &times.shards {
+                shard_of.extend(shard.buses.iter().map(|&bus| (bus, shard)));
+                let outages = shard.buses.iter().filter_map(|bus| times.by_bus.get(bus)).flatten().copied();
+                by_machine.insert(shard.home, outages.filter(|outage| outage.hit == Hit::Machine).collect());
+            }
+        }
+        let shards = (0..history.tree.buses.len()).map(|bus| shard_of.get(&history.bus_id(bus)).copied());
+        Self { history, allowances, first_issue_s, shards: shards.collect(), by_machine }
     }
 
     /// From the issue of `session`, for `span_s`.
@@ -32,21 +45,25 @@ impl<'a> Faults<'a> {
     }
 
     /// Whether a fault that is not the client's does, at one of these `buses`.
-    pub fn hit_near(&self, buses: impl Iterator<Item = usize>, span_s: Range<f64>) -> bool {
+    pub fn hit_near(&self, buses: impl Iterator<Item = usize> + Clone, span_s: Range<f64>) -> bool {
         self.hit(buses, span_s, |hit| hit != Hit::Forecast)
     }
 
-    /// Whether a fault of the host of `bus` does, or with standbys of any host.
+    /// Whether a fault of the host of `bus` does.
     pub fn hit_host(&self, bus: usize, span_s: Range<f64>) -> bool {
         self.hit(bus..bus + 1, span_s, |hit| hit == Hit::Host)
     }
 
-    /// Whether a fault that can keep `bus` from its devices does. That of another host can only by costing it its controller.
+    /// Whether a fault that can keep `bus` from its devices does. With standbys, that of another bus or machine
+    /// can only while the bus changes hands.
     pub fn hit_devices(&self, bus: usize, span_s: Range<f64>) -> bool {
         self.any(|times| {
             let mut own = times.by_bus.get(&self.history.bus_id(bus)).into_iter().flatten();
+            let tree = 0..self.history.tree.buses.len();
             own.any(|outage| outage.hit != Hit::Forecast && self.bears(outage, &span_s))
-                || (self.hit_host(bus, span_s.clone()) && self.is_changing_hands(bus, &span_s))
+                || (self.shards[bus].is_some()
+                    && self.is_changing_hands(bus, &span_s)
+                    && self.hit(tree, span_s.clone(), |hit| hit == Hit::Host))
         })
     }
 
@@ -69,12 +86,40 @@ impl<'a> Faults<'a> {
         })
     }
 
-    fn hit(&self, buses: impl Iterator<Item = usize>, span_s: Range<f64>, counts: fn(Hit) -> bool) -> bool {
-        let bears = |outage: &Outage| counts(outage.hit) && self.bears(outage, &span_s);
+    fn hit(
+        &self,
+        buses: impl Iterator<Item = usize> + Clone,
+        span_s: Range<f64>,
+        counts: fn(Hit) -> bool,
+    ) -> bool {
+        let bears =
+            |outage: &Outage| outage.hit != Hit::Machine && counts(outage.hit) && self.bears(outage, &span_s);
         self.any(|times| {
-            let own = buses.filter_map(|bus| times.by_bus.get(&self.history.bus_id(bus)));
-            times.everywhere.iter().chain(own.flatten()).any(bears)
+            let own = buses.clone().filter_map(|bus| times.by_bus.get(&self.history.bus_id(bus)));
+            own.flatten().any(bears) || buses.into_iter().any(|bus| self.hit_machine(bus, &span_s))
         })
+    }
+
+    /// A machine's fault counts at the buses that it runs. At the others of its groups it counts only while they change
+    /// hands, or if no majority of the group is without a fault.
+    fn hit_machine(&self, bus: usize, span_s: &Range<f64>) -> bool {
+        let Some(Shard { home, group, .. }) = self.shards[bus] else { return false };
+        let is_hit = |host: &&HostId| {
+            self.by_machine.get(host).into_iter().flatten().any(|outage| self.bears(outage, span_s))
+        };
+        let hit = Vec::from_iter(group.iter().filter(is_hit));
+        let holder = || {
+            let mut before =
+                self.history.changes.iter().rev().filter(|&&(time_s, ..)| time_s <= span_s.start);
+            before.find_map(|&(_, at, change)| match change {
+                Change::StartedOn(host) if at == bus => Some(host),
+                _ => None,
+            })
+        };
+        !hit.is_empty()
+            && (2 * hit.len() >= group.len()
+                || hit.contains(&&holder().unwrap_or(*home))
+                || self.is_changing_hands(bus, span_s))
     }
 
     fn bears(&self, outage: &Outage, span_s: &Range<f64>) -> bool {

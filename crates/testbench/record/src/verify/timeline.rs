@@ -120,7 +120,7 @@ impl History<'_> {
         (device.id, bus - self.tree.buses.start)
     }
 
-    pub fn neighbours(&self, bus: usize) -> impl Iterator<Item = usize> {
+    pub fn neighbours(&self, bus: usize) -> impl Iterator<Item = usize> + Clone {
         let source = self.tree.buses.start;
         self.case.network().links(source + bus).iter().map(move |&(neighbour, _)| neighbour - source)
     }

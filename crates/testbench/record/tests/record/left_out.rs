@@ -121,9 +121,7 @@ fn with_standbys_another_hosts_fault_excuses_it_only_while_its_bus_changes_hands
     let script = script();
     let bus = script.case.sites()[script.case.network().devices()[script.left_out.unwrap()].0].bus;
     let is_found = |fault_s: f64, started: Option<(f64, BusId)>| {
-        let mut allowances = with_fault(Hit::Host, BusId(bus.0 + 1), fault_s);
-        let times = allowances.fault_times.as_mut().unwrap();
-        times.everywhere = times.by_bus[&BusId(bus.0 + 1)].clone();
+        let allowances = crate::with_standbys(&[1], fault_s..fault_s + 1.0);
         let start = started.map(|(time_s, bus)| EventRow::new(time_s, bus, Kind::Restart, None));
         let verdict = script.verdict(allowances, |record| record.events.extend(start));
         verdict.breaches.iter().any(|breach| breach.detail.contains("was left out"))

@@ -1,7 +1,7 @@
 //! A faultless run passes, and each way of breaking a promise, planted in it, is found.
 
 use crate::script::{BUS, REASON, Script};
-use crate::{with_fault, with_faults};
+use crate::{with_fault, with_faults, with_standbys};
 use feederwide_model::{BusId, Session, Setpoint};
 use feederwide_record::Kind::{Apply, Decide, Failed, Release};
 use feederwide_record::Promise::{Adjacent, Converged, Cost, Recovery, SafeFailure};
@@ -165,6 +165,27 @@ fn a_commit_must_be_decided_and_applied_by_the_deadline() {
     let commit = [Decide, Release, Apply];
     assert_found(SafeFailure, "committed after", |record| delay(record, 59.0, &commit, 2));
     assert_found(SafeFailure, "not applied everywhere", |record| delay(record, 49.0, &[Apply], 2));
+}
+
+/// Session 1 is applied at 12 s, and session 2 is issued at 300 s.
+#[test]
+fn with_standbys_a_machines_fault_excuses_a_late_apply_only_where_it_can_have_caused_it() {
+    let is_excused = |hit: &[u32], takeover_s: Option<f64>| {
+        let verdict = verdict_with(with_standbys(hit, 0.0..900.0), |record| {
+            delay(record, 49.0, &[Apply], 2);
+            for site in Script::new().case.sites() {
+                let start = takeover_s.map(|time_s| EventRow::new(time_s, site.bus, Kind::Restart, None));
+                record.events.extend(start.map(|row| EventRow { reason: Some("host 1".into()), ..row }));
+            }
+        });
+        !verdict.breaches.iter().any(|breach| breach.detail.contains("not applied everywhere"))
+    };
+    assert!(is_excused(&[0], None) && is_excused(&[1], Some(0.5)), "it runs the buses");
+    assert!(is_excused(&[0], Some(290.0)) && is_excused(&[4], Some(290.0)), "they change hands");
+    assert!(is_excused(&[2, 3, 4], None), "no majority is left");
+    assert!(!is_excused(&[5, 6, 7], None) && !is_excused(&[5], Some(290.0)), "it is not in the group");
+    assert!(!is_excused(&[1, 2], None), "the rest are a majority");
+    assert!(!is_excused(&[0], Some(0.5)), "a standby has long taken its place");
 }
 
 #[test]
