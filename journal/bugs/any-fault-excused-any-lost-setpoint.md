@@ -38,3 +38,13 @@ It skips only one whose tree a change has done away with. A rewired bus may drop
 
 **The audit's 4 of 21.** Every third seed of a fleet has an outage in place of the `degraded` and `starved` sessions. Three forgeries need those, and a fourth a device that is lost for good, and the summary counted a forgery that it could not make as unnoticed.
 It now tells the two apart. Seed 3 also showed a check that was blind: `only_lost_devices_are_left_out` excused anything up to 19 s after a storm. The storm must now have hit that device or its bus (`QUIET_STORMS` in `audit/fleet/forgeries.py`).
+
+**Excuses that reached other trees,** found by a review of the checks. The sweep's own networks have one tree each, so it could not show them.
+- With standbys, a fault of any host excused a late apply anywhere, even long after a standby had taken its place. `allowances.json` now lists the shards with their groups, and `verify` follows who runs each bus.
+- An open switch, a wrong clock, a false date or a namesake in one tree excused doubt without a vote in every other. They are now listed by tree.
+- A bus that was out of touch needed a fault in its tree, but its own crash was one, and so was a lost device.
+
+Tests: the simulator's `trees`, and `with_standbys_a_machines_fault_...` and `a_bus_is_out_of_touch_only_...` in the record's.
+
+**Left.** A forecast that is withheld from one tree excuses missing rows in all. Listing that by tree raised a false alarm: three machines of four were behind, so every tree refused the forecast,
+but the simulator explains a refusal only by the faults that were aimed at the tree's own buses.

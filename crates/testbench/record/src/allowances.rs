@@ -44,19 +44,26 @@ pub struct Allowances {
     pub started_s: Option<f64>,
     /// The sessions whose forecast a fault kept from every bus of a tree. With `faults`, they may have no rows there.
     pub withheld: Vec<Session>,
-    /// The sessions in which a bundle lacked a line. A bus that has only just started may then take a part of its tree for the whole.
-    pub undatable: Vec<Session>,
-    /// The sessions that had two times of issue. A bus that restarts cannot rule out that it voted for the other.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub namesakes: Vec<Session>,
-    /// By how much a session looked too old: the client dated it too early, or too few hosts were left to outvote a wrong clock.
+    /// What the faults did to the sessions of each tree, by its source.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub backdated_s: BTreeMap<Session, f64>,
+    pub by_tree: BTreeMap<BusId, TreeAllowances>,
     /// When clocks stood still. [`due_s`](Self::due_s) is all that this excuses.
     pub stopped_clocks: Vec<StoppedClock>,
     /// When they jumped forward, which can cut short the wait of a bus that is out of touch.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub clock_leaps: Vec<ClockLeap>,
+}
+
+/// What holds in one tree, and excuses nothing in another.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TreeAllowances {
+    /// The sessions in which a bundle lacked a line. A bus that has only just started may then take a part of its tree for the whole.
+    pub undatable: Vec<Session>,
+    /// The sessions that had two times of issue. A bus that restarts cannot rule out that it voted for the other.
+    pub namesakes: Vec<Session>,
+    /// By how much a session looked too old: the client dated it too early, or too few hosts were left to outvote a wrong clock.
+    pub backdated_s: BTreeMap<Session, f64>,
 }
 
 /// The faults of a run.
@@ -150,9 +157,7 @@ impl Default for Allowances {
             first_issue_s: None,
             started_s: None,
             withheld: Vec::new(),
-            undatable: Vec::new(),
-            namesakes: Vec::new(),
-            backdated_s: BTreeMap::new(),
+            by_tree: BTreeMap::new(),
             stopped_clocks: Vec::new(),
             clock_leaps: Vec::new(),
         }

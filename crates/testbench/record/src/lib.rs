@@ -17,7 +17,9 @@ mod rows;
 mod verify;
 mod votes;
 
-pub use allowances::{AFTERMATH_S, Allowances, ClockLeap, FaultTimes, Hit, Outage, Shard, StoppedClock};
+pub use allowances::{
+    AFTERMATH_S, Allowances, ClockLeap, FaultTimes, Hit, Outage, Shard, StoppedClock, TreeAllowances,
+};
 pub use entry::{Entry, What};
 pub use files::{COMPARISON, EXCURSIONS, Files, ISSUED, SUMMARY, write_machines};
 pub use recorder::Recorder;

@@ -19,8 +19,8 @@ pub(crate) struct Deliveries {
     buses: Vec<Uptime>,
     trees: Vec<Range<usize>>,
     machine_of: Vec<usize>,
-    /// When each session was last reported as in doubt.
-    doubted: BTreeMap<Session, Instant>,
+    /// When each session was last reported as in doubt, by each bus.
+    doubted: BTreeMap<(Session, usize), Instant>,
 }
 
 /// When a bus was dead or paused.
@@ -74,7 +74,7 @@ impl Deliveries {
         if let HostEvent::Report(event) = &entry.what
             && event.kind == EventKind::InDoubt
         {
-            self.doubted.insert(event.session, entry.at);
+            self.doubted.insert((event.session, entry.bus), entry.at);
         }
         let bus = &mut self.buses[entry.bus];
         match (&entry.what, bus.absences.last_mut().filter(|last| last.end == FOR_EVER)) {
@@ -169,24 +169,24 @@ impl Deliveries {
         2 * BTreeSet::from_iter(behind.map(|bus| self.machine_of[bus])).len() > all.len()
     }
 
-    /// The most by which a wall clock was wrong during the session that was `issued` then.
-    pub fn wall_error_s(&self, issued: Instant) -> f64 {
+    /// The most by which the wall clock of one of these `buses` was wrong during the session that was `issued` then.
+    pub fn wall_error_s(&self, buses: &BTreeSet<usize>, issued: Instant) -> f64 {
         let error_s = |fault: &ScheduledFault| match fault.effect {
             Effect::WallClock { ahead_s } if self.overlaps(fault, issued..issued + DEADLINE) => ahead_s.abs(),
             _ => 0.0,
         };
-        self.scheduled_faults.iter().flatten().map(error_s).fold(0.0, f64::max)
+        buses.iter().flat_map(|&bus| &self.scheduled_faults[bus]).map(error_s).fold(0.0, f64::max)
     }
 
-    /// Whether some bundle lacked a line then. All of the smaller tree that it describes may have restarted.
-    pub fn has_open_switch(&self, issued: Instant) -> bool {
-        self.is_hit(issued, |effect| {
+    /// Whether the bundle of one of these `buses` lacked a line then. All of the smaller tree that it describes may have restarted.
+    pub fn has_open_switch(&self, buses: &Range<usize>, issued: Instant) -> bool {
+        self.is_hit(buses, issued, |effect| {
             matches!(effect, Effect::OldBundle { change: Change::Switch, .. } | Effect::Switch {})
         })
     }
 
-    /// Whether the buses were given two times of issue for `session`.
-    pub fn has_namesake(&self, session: Session) -> bool {
+    /// Whether these `buses` were given two times of issue for `session`.
+    pub fn has_namesake(&self, buses: &Range<usize>, session: Session) -> bool {
         let error_s = |faults: &Vec<ScheduledFault>| {
             let error_s = |fault: &ScheduledFault| match fault.effect {
                 Effect::WrongIssueTime { ahead_s } if fault.session == session => Some(ahead_s),
@@ -194,16 +194,16 @@ impl Deliveries {
             };
             faults.iter().find_map(error_s).unwrap_or(0.0)
         };
-        let errors_s = Vec::from_iter(self.scheduled_faults.iter().map(error_s));
+        let errors_s = Vec::from_iter(self.scheduled_faults[buses.clone()].iter().map(error_s));
         let are_namesakes =
             |one: f64, other: f64| one != other && (one - other).abs() < DEADLINE.as_secs_f64();
         errors_s.iter().any(|&other| are_namesakes(errors_s[0], other))
     }
 
-    /// For each session that some bus was given with too early a time of issue, the greatest error.
-    pub fn backdated_s(&self) -> BTreeMap<Session, f64> {
+    /// For each session that one of these `buses` was given with too early a time of issue, the greatest error.
+    pub fn backdated_s(&self, buses: &Range<usize>) -> BTreeMap<Session, f64> {
         let mut errors_s = BTreeMap::new();
-        for fault in self.scheduled_faults.iter().flatten() {
+        for fault in self.scheduled_faults[buses.clone()].iter().flatten() {
             if let Effect::WrongIssueTime { ahead_s: ahead_s @ ..0.0 } = fault.effect {
                 let error_s: &mut f64 = errors_s.entry(fault.session).or_default();
                 *error_s = error_s.max(-ahead_s);
@@ -212,8 +212,8 @@ impl Deliveries {
         errors_s
     }
 
-    fn is_hit(&self, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
-        let mut faults = self.scheduled_faults.iter().flatten();
+    fn is_hit(&self, buses: &Range<usize>, issued: Instant, is_such: impl Fn(Effect) -> bool) -> bool {
+        let mut faults = self.scheduled_faults[buses.clone()].iter().flatten();
         faults.any(|fault| is_such(fault.effect) && self.overlaps(fault, issued..issued + DEADLINE))
     }
 
@@ -225,10 +225,11 @@ impl Deliveries {
             && scheduled.lasts.is_none_or(|lasts| span.start < began + lasts + SETTLING)
     }
 
-    /// The issue of `session`, and a minute before its last doubt. A tree that was down then takes it up later.
-    pub fn beginnings(&self, session: Session) -> [Instant; 2] {
+    /// The issue of `session`, and a minute before its last doubt at these `buses`. A tree that was down then takes it up later.
+    pub fn beginnings(&self, buses: &Range<usize>, session: Session) -> [Instant; 2] {
         let issued = self.issued(session);
-        [issued, issued + self.doubted.get(&session).map_or(Duration::ZERO, |&at| at - (issued + DEADLINE))]
+        let doubts = self.doubted.range((session, buses.start)..(session, buses.end)).map(|(_, &at)| at);
+        [issued, issued + doubts.max().map_or(Duration::ZERO, |at| at - (issued + DEADLINE))]
     }
 
     pub fn issued(&self, session: Session) -> Instant {

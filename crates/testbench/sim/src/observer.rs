@@ -1,6 +1,7 @@
 //! All that listens to a run's log, and the plainest way to make a run.
 
 use crate::deliveries::Deliveries;
+use crate::excuses::buses_near;
 use crate::holders::Holders;
 use crate::log::{Entry, HostEvent};
 use crate::outcome::OutcomeCounter;
@@ -9,10 +10,9 @@ use crate::takeovers::TakeoverLog;
 use crate::watch::Watch;
 use crate::{Error, Options, Outcome, Summary, Traffic, Verdict, fault_times};
 use feederwide_failover::Group;
-use feederwide_grid::Case;
-use feederwide_model::Session;
+use feederwide_grid::{Case, Tree};
 use feederwide_model::tolerance::DEADLINE;
-use feederwide_record::{Breach, ClockLeap, Promise, Recorder, Sink, StoppedClock};
+use feederwide_record::{Breach, ClockLeap, Promise, Recorder, Shard, Sink, StoppedClock, TreeAllowances};
 use std::io;
 
 /// Runs `case` without the plant, and gives the rows of its record to `sink`.
@@ -90,18 +90,6 @@ impl<'a, S: Sink> Observer<'a, S> {
                 outcome.outcome = Verdict::Withheld;
             }
         }
-        let is_undatable =
-            |&session: &Session| self.deliveries.has_open_switch(self.deliveries.issued(session));
-        let mut backdated_s = self.deliveries.backdated_s();
-        for session in run.posed.sessions() {
-            let beginnings = self.deliveries.beginnings(session).into_iter();
-            let unchecked =
-                beginnings.filter(|&began| is_undatable(&session) || self.takeovers.leaves_few_hosts(began));
-            let error_s = unchecked.map(|began| self.deliveries.wall_error_s(began)).fold(0.0, f64::max);
-            if error_s > 0.0 {
-                *backdated_s.entry(session).or_default() += error_s;
-            }
-        }
         let (traffic_by_session, work_by_session): (Vec<_>, _) = run.costs.iter().copied().unzip();
         let spells = self.deliveries.spells();
         let mut fault_times = fault_times(&spells, self.case.sites(), &self.machine_of, &self.groups);
@@ -109,19 +97,19 @@ impl<'a, S: Sink> Observer<'a, S> {
             let missed = self.deliveries.missed(session);
             fault_times.held_up.extend(missed.map(|bus| (session, self.case.sites()[bus].bus)));
         }
+        let by_tree = self
+            .case
+            .network()
+            .trees()
+            .iter()
+            .map(|tree| (tree.source, self.allowances_in(tree, &sessions, &fault_times.shards)));
         let summary = Summary {
-            namesakes: run
-                .posed
-                .sessions()
-                .filter(|&session| self.deliveries.has_namesake(session))
-                .collect(),
+            by_tree: by_tree.filter(|(_, own)| *own != TreeAllowances::default()).collect(),
             started_s: run.started_s(),
-            backdated_s,
             fault_times,
             traffic: Traffic::overall(&traffic_by_session),
             traffic_by_session,
             work_by_session,
-            undatable: run.posed.sessions().filter(is_undatable).collect(),
             breaches: self
                 .watch
                 .breaches
@@ -136,6 +124,26 @@ impl<'a, S: Sink> Observer<'a, S> {
             ..Summary::default()
         };
         Ok((self.recorder.finish()?, summary))
+    }
+
+    fn allowances_in(&self, tree: &Tree, outcomes: &[Outcome], shards: &[Shard]) -> TreeAllowances {
+        let (deliveries, buses) = (&self.deliveries, &tree.buses);
+        let mut own = TreeAllowances { backdated_s: deliveries.backdated_s(buses), ..Default::default() };
+        // A tree that is on one host takes the time from that host's group.
+        let clocks = buses_near(self.case.network(), tree, shards);
+        for &Outcome { session, .. } in outcomes.iter().filter(|one| one.source == tree.source) {
+            let is_undatable = deliveries.has_open_switch(buses, deliveries.issued(session));
+            own.undatable.extend(is_undatable.then_some(session));
+            own.namesakes.extend(deliveries.has_namesake(buses, session).then_some(session));
+            let beginnings = deliveries.beginnings(buses, session).into_iter();
+            let unchecked =
+                beginnings.filter(|&began| is_undatable || self.takeovers.leaves_few_hosts(began));
+            let error_s = unchecked.map(|began| deliveries.wall_error_s(&clocks, began)).fold(0.0, f64::max);
+            if error_s > 0.0 {
+                *own.backdated_s.entry(session).or_default() += error_s;
+            }
+        }
+        own
     }
 }
 

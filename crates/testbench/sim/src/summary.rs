@@ -2,9 +2,9 @@
 
 use crate::{Faults, Meters, Options, Outcome, Takeover, Traffic, Verdict, Work};
 use feederwide_grid::statistics::percentile;
-use feederwide_model::{Policy, Session};
+use feederwide_model::{BusId, Policy};
 use feederwide_plant::{Score, Totals};
-use feederwide_record::{Allowances, Breach, ClockLeap, FaultTimes, StoppedClock};
+use feederwide_record::{Allowances, Breach, ClockLeap, FaultTimes, StoppedClock, TreeAllowances};
 use serde::Serialize;
 use std::collections::BTreeMap;
 
@@ -23,17 +23,12 @@ pub struct Summary {
     pub breaches: Vec<Breach>,
     /// With standbys, each time that a machine started a shard's controllers after the first forecast.
     pub takeovers: Vec<Takeover>,
-    /// The sessions in which a bundle lacked a line.
-    pub undatable: Vec<Session>,
-    /// The sessions that had two times of issue.
+    /// What the faults did to the sessions of each tree, by its source.
     #[serde(skip)]
-    pub namesakes: Vec<Session>,
+    pub by_tree: BTreeMap<BusId, TreeAllowances>,
     /// When the hosts were first started, which is before the first forecast.
     #[serde(skip)]
     pub started_s: f64,
-    /// By how much a session looked too old.
-    #[serde(skip)]
-    pub backdated_s: BTreeMap<Session, f64>,
     /// When faults had the clock of a running controller stand still.
     pub stopped_clocks: Vec<StoppedClock>,
     /// When they had it jump forward.
@@ -63,15 +58,13 @@ impl Summary {
             disturbed: options.weather.is_some() || options.meters == Meters::Erratic,
             faults: options.faults != Faults::None,
             fault_times: Some(self.fault_times.clone()).filter(|_| options.faults != Faults::None),
-            namesakes: self.namesakes.clone(),
-            backdated_s: self.backdated_s.clone(),
             min_delay_s: options.links.min_delay().as_secs_f64(),
             clock_error_s: 0.0,
             period_s: options.period.as_secs_f64(),
             first_issue_s: Some(0.0),
             started_s: Some(self.started_s),
-            undatable: self.undatable.clone(),
             withheld: withheld.map(|session| session.session).collect(),
+            by_tree: self.by_tree.clone(),
             stopped_clocks: self.stopped_clocks.clone(),
             clock_leaps: self.clock_leaps.clone(),
         }

@@ -2,7 +2,7 @@
 
 use super::timeline::SessionHistory;
 use super::{Allowances, Breach, Change, Event, Faults, History, NEVER, Promise, ROUNDING_S, SessionRow};
-use crate::Kind;
+use crate::{AFTERMATH_S, Kind, TreeAllowances};
 use feederwide_central::{self as central, Optimum};
 use feederwide_grid::{Conditions, Problem};
 use feederwide_model::{Device, DeviceRange, Power, STEEPEST_SLOPE, Session, Setpoint, Violation, tolerance};
@@ -45,7 +45,9 @@ pub fn judge(
     let has_assumptions = !(own.left_out.is_empty() && own.provisional.is_empty());
     let unassumed =
         if has_assumptions && !is_exact(&optimum) { central::optimum(&whole).ok().flatten() } else { None };
-    let mut check = SessionCheck { history, own, problem, session, allowances, faults, breaches: Vec::new() };
+    let in_tree = &allowances.by_tree.get(&source).cloned().unwrap_or_default();
+    let mut check =
+        SessionCheck { history, own, problem, session, allowances, in_tree, faults, breaches: Vec::new() };
     let mut row = SessionRow {
         source,
         session,
@@ -83,6 +85,7 @@ struct SessionCheck<'a> {
     problem: Problem<'a>,
     session: Session,
     allowances: &'a Allowances,
+    in_tree: &'a TreeAllowances,
     faults: &'a Faults<'a>,
     breaches: Vec<Breach>,
 }
@@ -351,7 +354,7 @@ impl SessionCheck<'_> {
         let doubted = self.first_where(|event| {
             event.kind == Kind::InDoubt && !(may_be_unknown && self.was_out_of_touch(event))
         });
-        let has_namesake = may_be_unknown && self.allowances.namesakes.contains(&self.session);
+        let has_namesake = may_be_unknown && self.in_tree.namesakes.contains(&self.session);
         let issued_s = self.faults.since_issue(self.session, 0.0).start;
         let first_vote_s = earliest(&voted);
         let may_have_voted = |bus: usize| {
@@ -371,7 +374,7 @@ impl SessionCheck<'_> {
         if may_be_unknown && self.have_restarted_by(0..voted.len(), first_s) {
             return;
         }
-        let may_be_apart = may_be_unknown && self.allowances.undatable.contains(&self.session);
+        let may_be_apart = may_be_unknown && self.in_tree.undatable.contains(&self.session);
         let is_new = |bus: usize| {
             let started_s = self.last_change(doubted[bus], Change::is_start)[bus];
             !self.has_voted(bus, started_s..issued_s) || self.have_restarted_by(bus..bus + 1, doubted[bus])
@@ -393,10 +396,14 @@ impl SessionCheck<'_> {
             let gained_s: f64 = leaps.map(|leap| leap.by_s).sum();
             let waited_s = doubt.time_s - (DEADLINE_S - REPORT_GRACE_S - gained_s)..doubt.time_s;
             let has_voted = self.has_voted(doubt.bus, started_s..doubt.time_s - DEADLINE_S - REPORT_GRACE_S);
+            // The fault that it has come back from keeps nobody away.
+            let own_s = waited_s.start.max(started_s + AFTERMATH_S + REPORT_GRACE_S)..waited_s.end;
+            let is_hit =
+                |bus| self.faults.hit_host(bus, if bus == doubt.bus { &own_s } else { &waited_s }.clone());
             started_s.is_finite()
                 && started_s <= waited_s.start
                 && !has_voted
-                && self.faults.hit_near(0..self.history.tree.buses.len(), waited_s)
+                && (0..self.history.tree.buses.len()).any(is_hit)
         }
     }
 
@@ -420,7 +427,7 @@ impl SessionCheck<'_> {
         let Allowances { period_s, first_issue_s, clock_error_s, .. } = *self.allowances;
         let known_s =
             first_issue_s.map_or(NEVER, |first_s| first_s + period_s * (f64::from(self.session.0) - 1.0));
-        let backdated_s = self.allowances.backdated_s.get(&self.session).copied().unwrap_or(0.0);
+        let backdated_s = self.in_tree.backdated_s.get(&self.session).copied().unwrap_or(0.0);
         let issued_s =
             self.history.issued_by_s(self.session, period_s).min(known_s) - backdated_s - clock_error_s;
         if self.allowances.started_s.is_some_and(|started_s| started_s >= issued_s) {

@@ -7,12 +7,17 @@ use feederwide_record::Kind::{Apply, Decide, Failed, Release};
 use feederwide_record::Promise::{Adjacent, Converged, Cost, Recovery, SafeFailure};
 use feederwide_record::{
     Allowances, AssumedRow, EventRow, ExcursionRow, FallbackRow, Figures, Hit, Kind, Promise, Record,
-    StoppedClock, Verdict, verify,
+    StoppedClock, TreeAllowances, Verdict, verify,
 };
 
 /// Sessions 1 and 2 commit and session 3 fails; then `plant` changes the record.
 fn verdict_with(allowances: Allowances, plant: impl FnOnce(&mut Record)) -> Verdict {
     Script::new().verdict(allowances, plant)
+}
+
+fn in_tree(own: TreeAllowances) -> Allowances {
+    let source = Script::new().case.network().trees()[0].source;
+    Allowances { by_tree: [(source, own)].into(), ..with_faults() }
 }
 
 #[track_caller]
@@ -250,7 +255,9 @@ fn namesakes_excuse_doubt_without_a_vote_only_at_a_bus_that_has_restarted() {
             record.events.push(EventRow::new(610.0, restarted, Kind::Restart, None));
             add(record, 640.0, Kind::InDoubt, 3);
         };
-        verdict_with(Allowances { namesakes: vec![Session(3)], ..with_faults() }, plant).breaches.len()
+        verdict_with(in_tree(TreeAllowances { namesakes: vec![Session(3)], ..Default::default() }), plant)
+            .breaches
+            .len()
     };
     assert_eq!([count(BUS, 603.0), count(BusId(7), 603.0), count(BUS, 645.0)], [0, 1, 1]);
 }
@@ -264,7 +271,9 @@ fn an_open_switch_excuses_doubt_without_a_vote_only_at_a_bus_that_has_not_voted_
             );
             add(record, 640.0, Kind::InDoubt, 3);
         };
-        verdict_with(Allowances { undatable: vec![Session(3)], ..with_faults() }, plant).breaches.len()
+        verdict_with(in_tree(TreeAllowances { undatable: vec![Session(3)], ..Default::default() }), plant)
+            .breaches
+            .len()
     };
     assert_eq!(
         [count(BUS, 610.0), count(BusId(7), 610.0), count(BUS, 303.0), count(BUS, 290.0)],
@@ -281,7 +290,10 @@ fn a_vote_at_the_instant_of_a_start_is_not_that_of_a_controller_that_had_died_be
             record.events.push(EventRow::new(303.0, BUS, Kind::Restart, None));
             add(record, 640.0, Kind::InDoubt, 3);
         };
-        let verdict = verdict_with(Allowances { undatable: vec![Session(3)], ..with_faults() }, plant);
+        let verdict = verdict_with(
+            in_tree(TreeAllowances { undatable: vec![Session(3)], ..Default::default() }),
+            plant,
+        );
         verdict.breaches.iter().any(|breach| breach.detail.contains("without having voted"))
     };
     assert!(is_found(302.5) && !is_found(303.0));
@@ -347,7 +359,8 @@ fn a_false_date_excuses_doubt_without_a_vote_only_if_it_is_before_every_start() 
             add(record, 640.0, Kind::InDoubt, 3);
         };
         let (backdated_s, started_s) = ([(Session(session), backdated_s)].into(), Some(-10.0));
-        verdict_with(Allowances { backdated_s, started_s, ..with_faults() }, plant).breaches.len()
+        let allowances = in_tree(TreeAllowances { backdated_s, ..Default::default() });
+        verdict_with(Allowances { started_s, ..allowances }, plant).breaches.len()
     };
     assert_eq!([(3, 611.0), (3, 609.0), (3, 30.0), (2, 611.0)].map(count), [0, 1, 1, 1]);
 }
@@ -376,6 +389,16 @@ fn a_bus_is_out_of_touch_only_after_a_restart_and_a_wait() {
         reason,
         Allowances { fault_times: Some(Default::default()), ..with_faults() }
     ));
+    // Its own crash keeps nobody away, and nor does a lost device.
+    let faults = [
+        (Hit::Host, BusId(7), 589.0),
+        (Hit::Host, BUS, 620.0),
+        (Hit::Host, BUS, 589.0),
+        (Hit::Device, BusId(7), 620.0),
+    ];
+    let excused =
+        faults.map(|(hit, bus, at_s)| is_excused(Some((590.0, BUS)), reason, with_fault(hit, bus, at_s)));
+    assert_eq!(excused, [true, true, false, false]);
     // Another bus has restarted, or this one too late, or so early that it has voted since.
     for restart in [None, Some((590.0, BusId(7))), Some((601.5, BUS)), Some((610.0, BUS)), Some((290.0, BUS))]
     {
@@ -399,7 +422,8 @@ fn namesakes_excuse_no_doubt_before_the_vote_in_a_committed_session() {
         add(record, 300.2, Kind::Restart, 0);
         add(record, 300.3, Kind::InDoubt, 2);
     };
-    let verdict = verdict_with(Allowances { namesakes: vec![Session(2)], ..with_faults() }, plant);
+    let verdict =
+        verdict_with(in_tree(TreeAllowances { namesakes: vec![Session(2)], ..Default::default() }), plant);
     assert!(verdict.breaches.iter().any(|breach| breach.detail.contains("without having voted")));
 }
 

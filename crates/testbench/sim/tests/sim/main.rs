@@ -23,6 +23,7 @@ mod seeds;
 mod steppers;
 mod three_bus;
 mod time_scale;
+mod trees;
 mod unbalanced;
 mod weather;
 

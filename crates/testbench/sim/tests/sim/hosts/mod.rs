@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// Chains of so many buses, with a battery at each.
-fn chains(lengths: &[usize]) -> Case {
+pub fn chains(lengths: &[usize]) -> Case {
     chains_without(lengths, None)
 }
 
