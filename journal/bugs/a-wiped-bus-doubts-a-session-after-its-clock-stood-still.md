@@ -20,3 +20,8 @@ A neighbour whose monotonic clock has leapt would feign such a pause, so it says
 **Left.** A bus sees nothing on its links if each neighbour was paused with it, as on one machine, or has restarted since. If no bus of the tree ran on, a run in which the wall clocks are put right instead looks the same, and needs the stamps moved.
 Otherwise the buses at the machine's edge could pass their measurement on, which has not been built. The rule stays, since a second commit is worse than a doubt: `kept::known_issue_a_stopped_clock_that_no_link_shows_...`.
 That case has the doubt in 54 of 1,200 seeds, and had it in 77 before the fix. Of 200 other seeds, none has it at 8ed1b816.
+
+The sweep found it again in seeds 89000348, 89012404 and 89029582. In the last, the only neighbour's clock had stood still as well.
+
+**A wall clock that leaps ahead** does the same to a bus that hears no other host and has had no session since its tree started: seed 91100530, `kept::known_issue_a_lone_clock_that_leaps_ahead_...`.
+In another run that clock was behind at the boot and has been put right, and the forecast is the repeat of one that the tree committed before it lost its disks. The bus has the same readings in both, and `failed` would be untrue. It reports `failed` once it hears the others.

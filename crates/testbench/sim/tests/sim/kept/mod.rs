@@ -62,6 +62,13 @@ fn known_issue_a_changeover_is_not_finished_if_every_survivor_is_beyond_a_rewire
     assert_recovers_often("survivor-beyond-a-change", 300, Profile::Radio, None);
 }
 
+/// Bus 2 has had no session since the tree started, and its wall clock leaps ahead while its only neighbour is down.
+#[test]
+#[should_panic(expected = "was in doubt without having voted")]
+fn known_issue_a_lone_clock_that_leaps_ahead_before_the_first_session_makes_the_boot_seem_later() {
+    assert_recovers_often("lone-clock-ahead", 150, Profile::Field, None);
+}
+
 /// For cases that only some timings used to show.
 fn assert_recovers_often(name: &str, period_s: u64, links: Profile, machines: Option<usize>) {
     for seed in 0..30 {
