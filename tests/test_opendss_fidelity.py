@@ -315,3 +315,10 @@ def test_the_plant_follows_the_forecast_from_session_to_session(circuit, tmp_pat
         assert list(plant.injections(session, record).values()) == pytest.approx(list(told["p_kw"] + 1j * told["q_kvar"]), abs=0.01)
         voltages = case.power_flow(session, told).query("bus > 0")["v_pu"]
         assert max(plant.excesses(session, record).values()) == pytest.approx(np.maximum(voltages - 1.05, 0.95 - voltages).max(), abs=1e-5)
+
+
+def test_a_relative_path_is_read_from_the_working_folder(circuit, monkeypatch):
+    master = circuit(LOAD)
+    expected_kw = from_opendss(master).forecast.p_kw.sum()
+    monkeypatch.chdir(master.parent)
+    assert from_opendss(master.name).forecast.p_kw.sum() == expected_kw

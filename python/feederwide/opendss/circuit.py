@@ -1,5 +1,6 @@
 """Bringing a circuit into the state that a case describes, and asking the engine about it."""
 
+import os
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -26,7 +27,9 @@ class Circuit:
         from opendssdirect import DSSException, dss  # an optional dependency
 
         self.load_scale = load_scale
+        folder = os.getcwd()
         self.engine = engine = dss.NewContext()
+        os.chdir(folder)  # a new engine goes back to the folder in which the library was loaded
         engine.Basic.AllowChangeDir(False)
         engine.Basic.AllowEditor(False)
         self.outputs = None if outputs else TemporaryDirectory(prefix="feederwide-", ignore_cleanup_errors=True)

@@ -25,7 +25,8 @@ class OpenDssPlant:
     """
 
     def __init__(self, master: str | Path, case: str | Path, *, load_scale: float = 1.0, imported: str | Path | None = None) -> None:
-        self.master, self.case, self.load_scale, self.imported = master, Path(case), load_scale, Path(imported or case)
+        self.master, self.case, self.imported = (Path(path).absolute() for path in (master, case, imported or case))
+        self.load_scale = load_scale
         self.buses = {row["bus"]: row for row in read(self.case / "buses.csv") if row["parent"]}
         self.devices = {row["device"]: row for row in read(self.case / "devices.csv")}
 
