@@ -6,8 +6,10 @@ Found by a tester of the clients and connectors.
 
 **Cause.** A host without supply is given one second, even if it runs another's buses. A host counted as covered by the standby's status alone.
 
-**Fix.** Once a standby says that it stands in, it is posted its forecast again, and only its answer covers the host. Through a broker, the word of standing in has always come with the receipt.
+**Fix.** Once a standby says that it stands in, only its answer to its forecast covers the host. If it has given none, it is posted that again. Through a broker, the word of standing in has always come with the receipt.
 
-**Test.** `over_http_a_standby_that_stands_in_is_waited_for_although_its_own_buses_have_no_supply`.
+**What failed.** The first fix always posted again. Its tester showed that a standby then took a forecast that it had just refused as too early, and committed it.
 
-**Cost.** One more post for each covered host.
+**Tests.** `over_http_a_standby_that_stands_in_is_waited_for_although_its_own_buses_have_no_supply` and `over_http_a_standby_that_has_refused_a_forecast_is_not_posted_it_again`.
+
+**Cost.** None.

@@ -98,12 +98,12 @@ fn answers_that_nobody_reads_take_a_bounded_amount_of_memory() {
 }
 
 /// Answers every request at a host's address with this text.
-fn pose_as(host: &Host, text: String) {
+fn pose_as(host: &Host, headers: &'static str, text: String) {
     let listener = TcpListener::bind(&host.address).unwrap();
     std::thread::spawn(move || {
         for mut client in listener.incoming().flatten() {
             BufReader::new(&client).lines().map_while(Result::ok).find(String::is_empty);
-            _ = write!(client, "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{text}", text.len());
+            _ = write!(client, "HTTP/1.1 200 OK\r\n{headers}Content-Length: {}\r\n\r\n{text}", text.len());
         }
     });
 }
@@ -121,16 +121,27 @@ fn a_hosts_history_counts_only_for_its_own_plants() {
     );
     assert!(0 < own && own < plants.len());
     let rows = plants.iter().map(|plant| format!("{},{plant},0\n", unix_s() - 60.0));
-    pose_as(&hosts[0], "unix_s,device,p_kw\n".to_owned() + &String::from_iter(rows));
+    pose_as(&hosts[0], "", "unix_s,device,p_kw\n".to_owned() + &String::from_iter(rows));
     let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 1)), 1);
     assert_says(&said, &format!("\n{own} solar plants are planned"));
+}
+
+#[test]
+fn the_history_of_a_host_with_a_wrong_clock_is_not_used() {
+    for date in ["Date: Sat, 01 Jan 2000 00:00:00 GMT\r\n", "Date: Fri, 01 Jan 2100 00:00:00 GMT\r\n"] {
+        let bench = Bench::new(1);
+        pose_as(&bench.one_host(), date, "unix_s,device,p_kw\n".to_owned());
+        let said = bench.exits(&format!("{} --history --wait-s 0", publish(&bench, 1)), 1);
+        assert_says(&said, "1 hosts gave no history");
+        assert_says(&said, "its clock is");
+    }
 }
 
 #[test]
 fn a_host_cannot_make_a_client_read_a_huge_status() {
     let bench = Bench::new(1);
     let host = bench.one_host();
-    pose_as(&host, format!("[{}0]", "0,".repeat(1 << 20)));
+    pose_as(&host, "", format!("[{}0]", "0,".repeat(1 << 20)));
     assert_says(&bench.exits(&format!("status {}", host.address), 1), "its answer is too long");
 }
 

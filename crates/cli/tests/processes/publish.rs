@@ -232,6 +232,22 @@ fn of_two_overlapping_forecasts_the_newer_stays_retained_whichever_is_sent_last(
 }
 
 #[test]
+fn a_late_repeat_of_an_older_forecast_leaves_the_newer_retained() {
+    let bench = Bench::new(2);
+    let (broker, hosts) = Broker::provision(&bench, 2, "--links lan");
+    let _broker = broker.start();
+    for (session, age_s) in [(2, 10.0), (1, 310.0)] {
+        bench.exits(
+            &to_broker(&bench, session, &format!("--wait-s 3 --issued-unix-s {}", unix_s() - age_s)),
+            1,
+        );
+    }
+    let line = format!("mosquitto_sub -t feederwide/{}/forecast -W 60 -C 1", hosts[1].name());
+    let retained = String::from_utf8(broker.client(Some(&hosts[1]), &line).stdout).unwrap();
+    assert!(retained.contains(r#""session":2,"#), "{retained}");
+}
+
+#[test]
 fn at_the_broker_a_host_reads_only_its_own_rows_and_writes_no_forecast() {
     let bench = Bench::new(1);
     let (broker, hosts) = Broker::provision(&bench, 3, "--links field");
@@ -307,6 +323,19 @@ fn over_http_a_standby_that_stands_in_is_waited_for_although_its_own_buses_have_
     start_all(&hosts[..2]);
     assert!(publisher.0.wait().unwrap().success());
     assert!(hosts[..2].iter().any(|host| host.status()["session"] == 1));
+}
+
+/// By the takeover, the forecast is no longer too early.
+#[test]
+fn over_http_a_standby_that_has_refused_a_forecast_is_not_posted_it_again() {
+    let bench = Bench::new(1);
+    let hosts = bench.fleet(3, "--links lan --failover");
+    let line = publish(&bench, 1);
+    hosts[2].kill();
+    let said = bench.output(&format!("{line} --issued-unix-s {}", unix_s() + 12.5)).stdout;
+    let said = String::from_utf8(said).unwrap();
+    let has_refused = |host: &Host| said.contains(&format!("{} refused it", host.name()));
+    assert!(!hosts[..2].iter().all(has_refused) || !said.contains("stands in for it"), "{said}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::Snapshot;
 use anyhow::{Context, Result, bail, ensure};
 use feederwide_node::{Bundle, BusStatus, Endpoint, ForecastKind, NodeStatus, Submission, Trust, files};
-use reqwest::header::{CONNECTION, CONTENT_TYPE};
+use reqwest::header::{CONNECTION, CONTENT_TYPE, DATE};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
 use serde::de::IgnoredAny;
 use std::path::Path;
@@ -28,6 +28,8 @@ const BUS_BYTES_MAX: usize = 4 << 20;
 const BYTES_PER_VALUE_MIN: usize = 8;
 /// A parsed bus takes several times the length of the shortest. This is five times the design size of a whole network.
 const BUSES_MAX: usize = 1 << 16;
+/// An answer's date is in whole seconds, and takes time to come.
+const HISTORY_CLOCK_ERROR_MAX: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// How nodes are reached. One is shared by any number of [`Client`]s.
@@ -141,11 +143,17 @@ impl Client {
         Ok(Snapshot { node, buses: buses_in(&self.get("/v1/buses", LONG_ANSWER_BYTES_MAX).await?)? })
     }
 
-    /// Its history from this time on, as CSV.
+    /// Its history from this time on, as CSV. That is stamped by its own clock, so it is an error if the clock is wrong.
     pub async fn history(self, since_unix_s: f64) -> Result<String> {
         let _seat = self.transport.seats.acquire().await?;
         let path = format!("/v1/history.csv?since_unix_s={since_unix_s}");
-        Ok(String::from_utf8(self.get(&path, LONG_ANSWER_BYTES_MAX).await?)?)
+        let answer = self.request(Method::GET, &path).send().await?.error_for_status()?;
+        let date =
+            answer.headers().get(DATE).and_then(|date| httpdate::parse_http_date(date.to_str().ok()?).ok());
+        if let Some(error) = date.map(|date| date.elapsed().unwrap_or_else(|ahead| ahead.duration())) {
+            ensure!(error <= HISTORY_CLOCK_ERROR_MAX, "its clock is {} s from this one", error.as_secs());
+        }
+        Ok(String::from_utf8(body_of(answer, LONG_ANSWER_BYTES_MAX).await?)?)
     }
 
     async fn get(&self, path: &str, bytes_max: usize) -> Result<Vec<u8>> {

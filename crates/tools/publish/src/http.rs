@@ -6,7 +6,9 @@ use feederwide_client::{Client, Transport, ask_all};
 use feederwide_model::HostId;
 use feederwide_provision::{Recipient, Roster};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -29,6 +31,8 @@ pub fn clients_of(fleet: &Fleet, dir: &Path, transport: &Transport) -> Result<Ve
 pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let (runtime, began) = (tokio::runtime::Runtime::new()?, Instant::now());
     let start = |batch: &Batch| -> Vec<_> {
+        // A host that has answered is not asked again: it might take what it has refused as too early.
+        let answers = Vec::from_iter(batch.bodies.iter().map(|_| Arc::new(OnceCell::new())));
         let start = |place: usize| {
             let (until, silence) = match fleet.silence_of(place) {
                 Outcome::Unsupplied => (began + wait.min(ASK_STANDBYS_EVERY), Outcome::Unsupplied),
@@ -37,9 +41,17 @@ pub fn over_http(clients: &[Client], fleet: &Fleet, batches: &[Batch], wait: Dur
             let post = |to: usize| {
                 let (client, kind, body) =
                     (clients[to].clone(), batch.id.topic.kind(), batch.bodies[to].clone());
+                let known = Arc::clone(&answers[to]);
                 async move {
-                    let (status, answer) = client.post(kind, &body, until).await?;
-                    Some(if status.is_success() { Outcome::Saved(began.elapsed()) } else { refusal(answer) })
+                    let ask = async || {
+                        let (status, answer) = client.post(kind, &body, until).await.ok_or(())?;
+                        Ok::<_, ()>(if status.is_success() {
+                            Outcome::Saved(began.elapsed())
+                        } else {
+                            refusal(answer)
+                        })
+                    };
+                    known.get_or_try_init(ask).await.ok().cloned()
                 }
             };
             let mut race = JoinSet::new();

@@ -5,13 +5,11 @@ use anyhow::{Context, Result, bail};
 use feederwide_node::Submission;
 use feederwide_node::mqtt::{Broker, Receipt, Topic};
 use feederwide_provision::{BROKER_CERTIFICATE_FILE, PUBLISHER, PublisherLogin};
-use rumqttc::{
-    AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS, SubscribeFilter,
-};
+use rumqttc::{AsyncClient, ConnectionError, Event, EventLoop, Packet, Publish, PublishOptions, QoS};
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -29,7 +27,7 @@ const RECEIPT_BYTES_MAX: usize = 64 << 10;
 ///
 /// An older delivery that is still waiting does the same, and may come last. So a host that has not answered is sent its
 /// message again and again, and a delivery that learns of a newer one no longer has its messages retained. Since a
-/// host may lie, that takes both a receipt and the newer forecast itself, which only a publisher can write.
+/// host may lie, that takes the newer forecast itself, which only a publisher can write, and a receipt if that seems early.
 pub fn through_broker(dir: &Path, fleet: &Fleet, batches: &[Batch], wait: Duration) -> Result<Outcomes> {
     let login = PublisherLogin::read(dir)?;
     let broker = Broker::new(login.address.parse()?, &dir.join(BROKER_CERTIFICATE_FILE))?;
@@ -52,7 +50,7 @@ struct Delivery<'a> {
     ask_again_at: Option<Instant>,
     /// The times of issue of the later forecasts that the broker has had for the first host.
     rivals: Vec<f64>,
-    /// Whether some host has taken one of those.
+    /// Whether one of those is from the past, or some host has taken one.
     is_overtaken: bool,
     /// The batch and host of each message that was refused as being from the future, and so must never come again.
     early: BTreeSet<(usize, usize)>,
@@ -83,14 +81,18 @@ impl<'a> Delivery<'a> {
             broker.client(PUBLISHER, password, self.unconfirmed + 1, MESSAGE_BYTES_MAX);
         let (until, mut problem) = (self.began + wait, "it did not answer in time".to_owned());
         let watched = self.batches[0].id.topic.of(self.fleet.names().next().unwrap_or("+"));
+        let mut is_watching = false;
         while self.unanswered + self.unconfirmed > 0 && Instant::now() < until {
             let Ok(event) = timeout_at(until, self.next_event(&client, &mut events)).await else { break };
             match event {
                 Ok(Event::Incoming(Packet::ConnAck(_))) => {
-                    let topics = [watched.clone(), Topic::Receipt.of("+")];
-                    client.try_subscribe_many(
-                        topics.map(|topic| SubscribeFilter::new(topic, QoS::AtMostOnce)),
-                    )?
+                    is_watching = false;
+                    client.try_subscribe(watched.clone(), QoS::AtMostOnce)?
+                }
+                // A retained rival follows this answer, and so comes before the next.
+                Ok(Event::Incoming(Packet::SubAck(_))) if !is_watching => {
+                    is_watching = true;
+                    client.try_subscribe(Topic::Receipt.of("+"), QoS::AtMostOnce)?
                 }
                 // The client may send messages ahead of a subscription, and a quick host's receipt would then be lost.
                 Ok(Event::Incoming(Packet::SubAck(_))) => self.publish(&client)?,
@@ -181,7 +183,9 @@ impl<'a> Delivery<'a> {
             serde_json::from_slice(&message.payload).ok().and_then(|it: Submission| it.issued_unix_s);
         let is_new =
             |&issued: &f64| Some(issued) > self.batches[0].id.issued_unix_s && !self.rivals.contains(&issued);
-        self.rivals.extend(issued.filter(is_new));
+        let Some(issued) = issued.filter(is_new) else { return };
+        self.rivals.push(issued);
+        self.is_overtaken |= UNIX_EPOCH.elapsed().is_ok_and(|now| issued <= now.as_secs_f64());
     }
 
     fn note(&mut self, client: &AsyncClient, message: &Publish) -> Option<()> {
