@@ -95,7 +95,7 @@ fn outline(files: &Files, before: &Files, began_s: f64) -> Files {
     let outline = |(name, text): (&PathBuf, &String)| {
         let text = without_times(text.clone());
         // The fleet's number is drawn too.
-        let text = match text.split_once("\"fleet\":") {
+        let text = match text.split_once("\"fleet\":").or(text.split_once("persistence_file feederwide-")) {
             Some((head, tail)) => [head, tail.trim_start_matches(char::is_numeric)].concat(),
             None => text,
         };
