@@ -28,6 +28,13 @@ pub fn blame(error: io::Error) -> anyhow::Error {
     if is_input { bad_input(error) } else { error.into() }
 }
 
-fn tell(report: &str) -> io::Result<()> {
-    if report.is_empty() { Ok(()) } else { say!("{report}") }
+/// Prints a report, with its warnings and notes on standard error. They are part of it so that they outlast an interruption.
+pub fn tell(report: &str) -> io::Result<()> {
+    let (remarks, lines): (Vec<_>, Vec<_>) =
+        report.lines().partition(|line| line.starts_with("warning: ") || line.starts_with("note: "));
+    if !lines.is_empty() {
+        say!("{}", lines.join("\n"))?;
+    }
+    remarks.iter().for_each(|remark| eprintln!("{remark}"));
+    Ok(())
 }

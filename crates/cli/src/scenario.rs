@@ -96,16 +96,16 @@ impl Scenario {
 
 /// Reads a case, and says if part of it has no supply.
 pub fn read(folder: &Path) -> Result<Case> {
-    Ok(Case::read(folder).inspect(note_unsupplied)?)
+    let case = Case::read(folder)?;
+    unsupplied_note(&case).inspect(|note| eprintln!("{note}"));
+    Ok(case)
 }
 
-pub fn note_unsupplied(case: &Case) {
-    if let Some(first) = case.unsupplied().first() {
-        let count = case.unsupplied().len();
-        eprintln!(
-            "note: open switches leave {count} buses without supply, such as bus {first}. They are left out."
-        );
-    }
+pub fn unsupplied_note(case: &Case) -> Option<String> {
+    let (first, count) = (case.unsupplied().first()?, case.unsupplied().len());
+    Some(format!(
+        "note: open switches leave {count} buses without supply, such as bus {first}. They are left out."
+    ))
 }
 
 /// Reads a case that the controllers are to solve with this `solver`.

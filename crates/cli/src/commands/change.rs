@@ -2,9 +2,9 @@
 
 use crate::exit::{Exit, bad_input};
 use crate::folders;
-use crate::scenario::note_unsupplied;
+use crate::scenario::unsupplied_note;
 use anyhow::{Context, Result};
-use feederwide_grid::{Case, Change, Fields, Switch};
+use feederwide_grid::{Case, Change, DraftError, Fields, Switch};
 use feederwide_model::{BusId, DeviceId};
 use feederwide_provision::{Division, Effect, Host, Update};
 use std::collections::BTreeMap;
@@ -71,22 +71,26 @@ pub fn run(args: &Args) -> Result<Exit> {
             return Ok(Exit::Success);
         }
     }
-    let draft = change.draft(&args.case)?;
+    let draft = change.draft(&args.case).map_err(|error| match error {
+        DraftError::Input(error) => bad_input(error),
+        DraftError::Copy(_) => error.into(),
+    })?;
     let plan = |dir: &PathBuf| Update::plan(&draft.case, dir, &placed, args.refill_groups).map_err(bad_input);
     let update = args.bundles.as_ref().map(plan).transpose()?;
-    let report = report(&draft.case, &change, update.as_ref());
+    let mut report = report(&draft.case, &change, update.as_ref());
+    report.extend(args.dry_run.then(|| "Nothing was written.".to_owned()));
+    report.extend(unsupplied_note(&draft.case));
+    if let Some(update) = &update {
+        report.extend(warnings_of_groups(update.division()));
+        report.extend(super::provision::warning_of_exposure(update.division()));
+    }
     if let Some(mut transaction) = transaction {
         let written = draft.write(&transaction.aside(&args.case)?);
         written.with_context(|| format!("writing {}", args.case.display()))?;
         update.iter().try_for_each(|update| update.write(&mut transaction))?;
         folders::commit(transaction, &report)?;
     } else {
-        say!("{}\nNothing was written.", report.join("\n"))?;
-    }
-    note_unsupplied(&draft.case);
-    if let Some(update) = &update {
-        warn_of_groups(update.division());
-        super::provision::warn_of_exposure(update.division());
+        folders::tell(&report.join("\n"))?;
     }
     Ok(Exit::Success)
 }
@@ -100,7 +104,7 @@ fn report(case: &Case, change: &Change, update: Option<&Update>) -> Vec<String> 
     )];
     if let Some(update) = update {
         let hosts = update.division().hosts().iter().filter(|host| !host.is_retired()).count();
-        let retired = update.effects().filter(|(_, effect)| **effect == Effect::Retired).count();
+        let retired = update.effects().filter(|(_, effect)| matches!(effect, Effect::Retired(_))).count();
         lines.push(format!("{} of {} hosts are affected.", update.effects().count(), hosts + retired));
         lines.extend(update.effects().map(|(name, effect)| format!("  {name}: {}", describe(effect))));
     }
@@ -155,22 +159,24 @@ impl Args {
     }
 }
 
-fn warn_of_groups(division: &Division) {
+fn warnings_of_groups(division: &Division) -> Vec<String> {
+    let mut lines = Vec::new();
     let (stranded, vacancies) = (Vec::from_iter(division.stranded()), division.groups_with_vacancies());
     if let Some(first) = stranded.first() {
-        eprintln!(
+        lines.push(format!(
             "warning: if the hosts whose buses have no supply lose power, {} others lose the majority of their groups, \
              such as {}. Their trees then commit nothing.",
             stranded.len(),
             first.name
-        );
+        ));
     }
     if vacancies > 0 {
-        eprintln!(
+        lines.push(format!(
             "note: {vacancies} groups have a vacant seat, and bear fewer failures. Once the retired hosts are off for \
              good, run `change` with --refill-groups."
-        );
+        ));
     }
+    lines
 }
 
 fn fields(row: &str) -> Result<Fields, String> {
@@ -191,6 +197,8 @@ fn describe(effect: &Effect) -> String {
         Effect::New => {
             "is new; give it a driver in [devices] if the others have one, and install its bundle".to_owned()
         }
-        Effect::Retired => "has no bus left; switch it off".to_owned(),
+        Effect::Retired(kept_as) => {
+            format!("has no bus left; switch it off. Its folder is kept as {kept_as}")
+        }
     }
 }

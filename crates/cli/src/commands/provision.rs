@@ -135,8 +135,8 @@ pub fn run(args: &Args) -> Result<Exit> {
         provision_broker(&transaction.aside(&args.broker_out)?, address, &bundles)?;
         report.push(format!("Wrote the broker's files into {}.", args.broker_out.display()));
     }
+    report.extend(warning_of_exposure(&division));
     folders::commit(transaction, &report)?;
-    warn_of_exposure(&division);
     Ok(Exit::Success)
 }
 
@@ -170,9 +170,7 @@ fn describe_exposure(division: &Division) -> String {
     format!("The host that sees most is {}: {buses} of {all} buses, or {percent:.1}%.", host.name)
 }
 
-pub fn warn_of_exposure(division: &Division) {
+pub fn warning_of_exposure(division: &Division) -> Option<String> {
     let (Host { name, .. }, buses) = division.most_exposed();
-    if buses == division.case().sites().len() {
-        eprintln!("warning: {name} sees the whole network.");
-    }
+    (buses == division.case().sites().len()).then(|| format!("warning: {name} sees the whole network."))
 }

@@ -3,7 +3,7 @@
 use crate::exit::{Exit, bad_input};
 use crate::folders;
 use anyhow::Result;
-use feederwide_provision::{PublisherLogin, RotationStep, bundles_in, write_access_list};
+use feederwide_provision::{PublisherLogin, Rotation, RotationStep, bundles_in};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -16,8 +16,9 @@ pub fn rotate_keys(args: &RotateKeys) -> Result<Exit> {
     let Some(mut transaction) = folders::begin("rotate-keys", "", &[&args.bundles])? else {
         return Ok(Exit::Success);
     };
-    let step = feederwide_provision::rotate_keys(&args.bundles, &mut transaction).map_err(bad_input)?;
-    let (done, then) = match step {
+    let rotation = Rotation::plan(&args.bundles).map_err(bad_input)?;
+    rotation.write(&mut transaction)?;
+    let (done, then) = match rotation.step {
         RotationStep::Offer => ("1 of 3: new keys are accepted", "run this again"),
         RotationStep::Switch => ("2 of 3: new keys are used", "run this again"),
         RotationStep::Retire => ("3 of 3: old keys are refused", "the rotation is over"),
@@ -44,7 +45,8 @@ pub fn access_list(args: &AccessList) -> Result<Exit> {
     };
     let bundles = bundles_in(&args.bundles).map_err(bad_input)?;
     let login = PublisherLogin::read(&args.broker).map_err(bad_input)?;
-    write_access_list(&transaction.aside(&args.broker)?, &login, &bundles).map_err(bad_input)?;
+    let list = feederwide_provision::AccessList::of(&login, &bundles).map_err(bad_input)?;
+    list.write(&transaction.aside(&args.broker)?)?;
     folders::commit(transaction, &[])?;
     let (hosts, dir) = (bundles.len(), args.broker.display());
     say!("Wrote passwords and acl for {hosts} hosts into {dir}. Install them, and reload the broker.")?;

@@ -293,3 +293,55 @@ fn bundles_of_another_version_are_left_alone() {
     }
     assert_eq!(files(&bench), before);
 }
+
+#[test]
+fn the_folder_of_a_retired_host_is_kept() {
+    let bench = small_bench();
+    bench.succeed(PROVISION);
+    for count in ["1", "2"] {
+        bench.succeed(&format!("change case --bundles bundles {NEW_HOST}"));
+        bench.write("bundles/127.0.0.9/key.pem", count);
+        let said = bench.succeed("change case --bundles bundles --remove-bus 31");
+        assert!(files(&bench).keys().any(|name| name.ends_with("key.pem")), "the operator's file is gone");
+        assert_says(&said, &format!("kept as .retired-{count}-127.0.0.9"));
+    }
+    for count in ["1", "2"] {
+        assert_eq!(bench.read(&format!("bundles/.retired-{count}-127.0.0.9/key.pem")), count);
+    }
+    assert_says(&bench.succeed("access-list bundles"), "for 3 hosts");
+    bench.succeed("rotate-keys bundles");
+}
+
+#[test]
+fn a_full_disk_is_no_bad_input() {
+    let bench = small_bench();
+    bench.succeed(PROVISION);
+    let options = ["--trace=write", "--inject=write:error=ENOSPC:when=1"].map(str::to_owned);
+    let lines = ["change case --remove-device 0", "rotate-keys bundles", "access-list bundles"];
+    assert_eq!(lines.map(|line| traced(&bench, &options, line).status.code()), [Some(3); 3]);
+}
+
+#[test]
+fn the_run_that_finishes_another_gives_its_warnings() {
+    let bench = small_bench();
+    let finished = |line| {
+        let unprinted = bench.command(line).stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+        assert_eq!(unprinted.status.code(), Some(3));
+        String::from_utf8(bench.output(line).stderr).unwrap()
+    };
+    for line in ["provision case --nodes 1", "change case --bundles bundles --remove-device 0"] {
+        assert_says(&finished(line), "warning: n0 sees the whole network.");
+    }
+}
+
+#[test]
+fn a_folder_beside_the_bundles_is_none_of_them() {
+    let bench = small_bench();
+    bench.succeed(&format!("{PROVISION} --broker-out bundles/broker"));
+    fs::create_dir(bench.path("bundles/lost+found")).unwrap();
+    bench.succeed("rotate-keys bundles");
+    let line = "access-list bundles --broker bundles/broker";
+    assert_says(&bench.succeed(line), "for 3 hosts");
+    fs::remove_file(bench.path("bundles/n1/node.toml")).unwrap();
+    bench.refuses(line, "n1/node.toml");
+}

@@ -35,7 +35,7 @@ thread_local! {
 /// Prints what a command has done.
 pub type Tell<'a> = &'a dyn Fn(&str) -> io::Result<()>;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Plan {
     id: u64,
     command: String,
@@ -44,6 +44,9 @@ struct Plan {
     folders: Vec<PathBuf>,
     /// What is to be removed from the folder that holds this copy.
     removals: Vec<PathBuf>,
+    /// What is to be renamed there, and to what.
+    #[serde(default)]
+    renames: Vec<[PathBuf; 2]>,
     report: String,
 }
 
@@ -52,6 +55,8 @@ pub struct Transaction {
     plan: Plan,
     /// Whole paths.
     removals: Vec<PathBuf>,
+    /// Each with its folder.
+    renames: Vec<(PathBuf, [PathBuf; 2])>,
     has_finished_another: bool,
     _locks: Vec<File>,
 }
@@ -75,8 +80,15 @@ impl Transaction {
         }
         HELD.with_borrow_mut(|held| held.extend(own.iter().cloned()));
         let (id, command, request) = (rand::random(), command.to_owned(), request.to_owned());
-        let plan = Plan { id, command, request, folders: own, removals: Vec::new(), report: String::new() };
-        Ok(Some(Self { plan, removals: Vec::new(), has_finished_another: finished.is_some(), _locks: locks }))
+        let plan = Plan { id, command, request, folders: own, ..Plan::default() };
+        let has_finished_another = finished.is_some();
+        Ok(Some(Self {
+            plan,
+            removals: Vec::new(),
+            renames: Vec::new(),
+            has_finished_another,
+            _locks: locks,
+        }))
     }
 
     /// Whether an interrupted run was finished first.
@@ -107,6 +119,12 @@ impl Transaction {
         Ok(())
     }
 
+    /// Has the commit give a subfolder of one of its folders a name that is free.
+    pub fn rename(&mut self, folder: &Path, from: &str, to: &str) -> io::Result<()> {
+        self.renames.push((folder.canonicalize()?, [from, to].map(PathBuf::from)));
+        Ok(())
+    }
+
     /// Puts all that was written aside into place and on the disk, and then tells the `report`.
     pub fn commit(self, report: &str, tell: Tell) -> io::Result<()> {
         let folders = &self.plan.folders;
@@ -120,7 +138,9 @@ impl Transaction {
         let removals = self.removals.iter().filter(|path| path.parent() == Some(folder));
         let removals = removals.filter_map(|path| path.file_name()).filter(|name| !files.join(name).exists());
         let removals = removals.map(PathBuf::from).collect();
-        let plan = Plan { removals, report: report.to_owned(), ..self.plan.clone() };
+        let renames = self.renames.iter().filter(|(within, _)| within == folder);
+        let renames = renames.map(|(_, names)| names.clone()).collect();
+        let plan = Plan { removals, renames, report: report.to_owned(), ..self.plan.clone() };
         fs::write(folder.join(DRAFT), serde_json::to_vec(&plan)?).map_err(at(folder))?;
 
         let mut written = vec![folder.to_owned()];
@@ -233,8 +253,9 @@ fn apply(folder: &Path) -> io::Result<()> {
     }
     refuse_links(folder)?;
     let plan: Plan = serde_json::from_slice(&fs::read(folder.join(PLAN)).map_err(at(folder))?)?;
-    if let Some(path) = plan.removals.iter().find(|path| path.file_name() != Some(path.as_os_str())) {
-        return Err(foreign(folder, format!("its plan would remove {}", path.display())));
+    let mut names = plan.removals.iter().chain(plan.renames.iter().flatten());
+    if let Some(path) = names.find(|path| path.file_name() != Some(path.as_os_str())) {
+        return Err(foreign(folder, format!("its plan would change {}", path.display())));
     }
     let mut changed = vec![folder.to_owned()];
     for Move { from, to, .. } in moves(folder)? {
@@ -244,6 +265,9 @@ fn apply(folder: &Path) -> io::Result<()> {
     for path in plan.removals.iter().map(|name| folder.join(name)) {
         let removed = if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
         unless_absent(removed).map_err(at(&path))?;
+    }
+    for [from, to] in &plan.renames {
+        unless_absent(fs::rename(folder.join(from), folder.join(to))).map_err(at(&folder.join(from)))?;
     }
     sync(changed)?;
     fs::remove_dir_all(folder.join(FILES)).map_err(at(folder))

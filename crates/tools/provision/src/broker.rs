@@ -64,20 +64,33 @@ pub fn provision_broker(dir: &Path, address: &Endpoint, bundles: &[Bundle]) -> R
     files::write_text(&dir.join("mosquitto.conf"), &mosquitto_settings(address), PUBLIC)?;
     let login = PublisherLogin { address: address.to_string(), password: fresh_key().into() };
     files::write_json(&dir.join(LOGIN_FILE), &login, SECRET)?;
-    write_access_list(dir, &login, &Vec::from_iter(bundles.iter().map(|bundle| bundle.dir.clone())))
+    AccessList::of(&login, &Vec::from_iter(bundles.iter().map(|bundle| bundle.dir.clone())))?.write(dir)
 }
 
-/// Writes `passwords` and `acl` into `dir`, for the publisher and for the hosts whose bundles are in these folders.
-pub fn write_access_list(dir: &Path, login: &PublisherLogin, bundles: &[PathBuf]) -> Result<()> {
-    let mut passwords = password_line(PUBLISHER, &login.password);
-    let mut acl = access_rules(PUBLISHER, "+", "readwrite", "read");
-    for bundle in bundles {
-        let name = Bundle::read_name(bundle)?;
-        passwords += &password_line(&name, &password_of(&Bundle::read_token(bundle)?));
-        acl += &access_rules(&name, &name, "read", "write");
+/// Who may connect to the broker, and what each may do there.
+pub struct AccessList {
+    passwords: String,
+    acl: String,
+}
+
+impl AccessList {
+    /// For the publisher, and for the hosts whose bundles are in these folders.
+    pub fn of(login: &PublisherLogin, bundles: &[PathBuf]) -> Result<Self> {
+        let mut passwords = password_line(PUBLISHER, &login.password);
+        let mut acl = access_rules(PUBLISHER, "+", "readwrite", "read");
+        for bundle in bundles {
+            let name = Bundle::read_name(bundle)?;
+            passwords += &password_line(&name, &password_of(&Bundle::read_token(bundle)?));
+            acl += &access_rules(&name, &name, "read", "write");
+        }
+        Ok(Self { passwords, acl })
     }
-    files::write_text(&dir.join("passwords"), &passwords, SECRET)?;
-    Ok(files::write_text(&dir.join("acl"), &acl, PUBLIC)?)
+
+    /// Writes `passwords` and `acl` into `dir`.
+    pub fn write(&self, dir: &Path) -> Result<()> {
+        files::write_text(&dir.join("passwords"), &self.passwords, SECRET)?;
+        Ok(files::write_text(&dir.join("acl"), &self.acl, PUBLIC)?)
+    }
 }
 
 /// What `user` may do with the forecasts and the receipts of `host`. Mosquitto forbids all that no rule allows.

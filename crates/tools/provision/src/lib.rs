@@ -14,14 +14,13 @@ mod tests;
 mod update;
 
 pub use broker::{
-    BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
-    write_access_list,
+    AccessList, BROKER_CERTIFICATE_FILE, BROKER_INSTALL_DIR, PUBLISHER, PublisherLogin, provision_broker,
 };
 pub use caps::Caps;
 pub use hosts::Host;
 pub use partition::{failover_groups, partition};
 pub use roster::{Recipient, Roster, hosts_in};
-pub use rotation::{RotationStep, rotate_keys};
+pub use rotation::{Rotation, RotationStep};
 pub use update::{Effect, Update};
 
 use anyhow::{Context, Result, ensure};
@@ -30,8 +29,8 @@ use feederwide_failover::Group;
 use feederwide_grid::Case;
 use feederwide_model::{DeviceId, Fingerprint, Forecast, Policy, Session};
 use feederwide_node::{
-    BUNDLE_VERSION, BrokerConfig, Bundle, DevicesConfig, Endpoint, HttpConfig, LinksConfig, NodeConfig, Row,
-    Submission,
+    BUNDLE_VERSION, BrokerConfig, Bundle, CONFIG_FILE, DevicesConfig, Endpoint, HttpConfig, LinksConfig,
+    NodeConfig, Row, Submission,
 };
 use rayon::prelude::*;
 use share::Shares;
@@ -266,11 +265,16 @@ impl Settings {
 }
 
 /// The folders of all the bundles in `dir`, by name, if they are of this version. No host has a hidden one.
+///
+/// Other folders are passed over, unless the roster names them. That of another version may be unreadable.
 pub fn bundles_in(dir: &Path) -> Result<Vec<PathBuf>> {
+    let hosts = hosts_in(dir).unwrap_or_default();
+    let listed = BTreeSet::from_iter(hosts.iter().map(|host| dir.join(&host.name)));
     let mut bundles = Vec::new();
     for entry in fs::read_dir(dir).with_context(|| format!("reading {}", dir.display()))? {
         let path = entry?.path();
-        if path.is_dir() && !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b".")) {
+        let is_hidden = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
+        if !is_hidden && (listed.contains(&path) || path.join(CONFIG_FILE).exists()) {
             Bundle::check_version(&path)?;
             bundles.push(path);
         }

@@ -16,7 +16,7 @@ use feederwide_grid::transaction::Transaction;
 use feederwide_node::{Keyring, Keys, Part, files};
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Kept beside the bundles while a rotation is under way, and names its last step.
 const PROGRESS_FILE: &str = "rotation";
@@ -32,45 +32,63 @@ pub enum RotationStep {
     Retire,
 }
 
-/// Takes the next step of a rotation in all the bundles in `dir`, and says which it was.
-pub fn rotate_keys(dir: &Path, transaction: &mut Transaction) -> Result<RotationStep> {
-    let progress = dir.join(PROGRESS_FILE);
-    let last = if progress.exists() { files::read_text(&progress)? } else { String::new() };
-    let step = match last.trim() {
-        "offer" => RotationStep::Switch,
-        "switch" => RotationStep::Retire,
-        "" if !progress.exists() => RotationStep::Offer,
-        _ => bail!("{} must name the last step: `offer` or `switch`", progress.display()),
-    };
-    let bundles = bundles_in(dir)?;
-    let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
-    // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
-    let mut has_standbys = false;
-    for (bundle, keys) in bundles.iter().zip(&mut keys) {
-        let Ok(part) = Part::read(bundle) else { continue };
-        has_standbys |= part.failover.is_some_and(|plan| plan.has_standbys());
-        // The other end of a former link is only in a bundle from before the change, which the rotation replaces.
-        keys.links.values_mut().for_each(|links| links.retain(|other, _| !part.unsupplied.contains(other)));
-        keys.links.retain(|own, _| !part.unsupplied.contains(own));
+/// The next step of a rotation, in all the bundles of a folder.
+pub struct Rotation {
+    /// Which it is.
+    pub step: RotationStep,
+    dir: PathBuf,
+    keys: Vec<(PathBuf, Keys)>,
+}
+
+impl Rotation {
+    /// Writes nothing yet.
+    pub fn plan(dir: &Path) -> Result<Self> {
+        let progress = dir.join(PROGRESS_FILE);
+        let last = if progress.exists() { files::read_text(&progress)? } else { String::new() };
+        let step = match last.trim() {
+            "offer" => RotationStep::Switch,
+            "switch" => RotationStep::Retire,
+            "" if !progress.exists() => RotationStep::Offer,
+            _ => bail!("{} must name the last step: `offer` or `switch`", progress.display()),
+        };
+        let bundles = bundles_in(dir)?;
+        let mut keys = bundles.iter().map(|bundle| Keys::read(bundle)).collect::<Result<Vec<_>, _>>()?;
+        // With standbys each end of a link is in several bundles, and the hosts' own keys show that none is missing.
+        let mut has_standbys = false;
+        for (bundle, keys) in bundles.iter().zip(&mut keys) {
+            let Ok(part) = Part::read(bundle) else { continue };
+            has_standbys |= part.failover.is_some_and(|plan| plan.has_standbys());
+            // The other end of a former link is only in a bundle from before the change, which the rotation replaces.
+            keys.links
+                .values_mut()
+                .for_each(|links| links.retain(|other, _| !part.unsupplied.contains(other)));
+            keys.links.retain(|own, _| !part.unsupplied.contains(own));
+        }
+        if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.links)).filter(|_| !has_standbys)
+        {
+            bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
+        }
+        if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.hosts)) {
+            bail!("{} must hold exactly one bundle for each of the hosts {a} and {b}", dir.display());
+        }
+        Ok(Self { step, dir: dir.to_owned(), keys: bundles.into_iter().zip(keys).collect() })
     }
-    if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.links)).filter(|_| !has_standbys) {
-        bail!("{} must hold exactly one bundle for each end of the link {a} to {b}", dir.display());
+
+    /// Writes the keys, and notes the step.
+    pub fn write(&self, transaction: &mut Transaction) -> Result<()> {
+        let (dir, aside) = (&self.dir, transaction.aside(&self.dir)?);
+        for (bundle, keys) in &self.keys {
+            let bundle = aside.join(bundle.strip_prefix(dir)?);
+            fs::create_dir(&bundle)?;
+            keys.write(&bundle)?;
+        }
+        match self.step {
+            RotationStep::Offer => fs::write(aside.join(PROGRESS_FILE), "offer")?,
+            RotationStep::Switch => fs::write(aside.join(PROGRESS_FILE), "switch")?,
+            RotationStep::Retire => transaction.remove(dir, PROGRESS_FILE)?,
+        }
+        Ok(())
     }
-    if let Some((a, b)) = step.take(keys.iter_mut().map(|keys| &mut keys.hosts)) {
-        bail!("{} must hold exactly one bundle for each of the hosts {a} and {b}", dir.display());
-    }
-    let aside = transaction.aside(dir)?;
-    for (bundle, keys) in bundles.iter().zip(keys) {
-        let bundle = aside.join(bundle.strip_prefix(dir)?);
-        fs::create_dir(&bundle)?;
-        keys.write(&bundle)?;
-    }
-    match step {
-        RotationStep::Offer => fs::write(aside.join(PROGRESS_FILE), "offer")?,
-        RotationStep::Switch => fs::write(aside.join(PROGRESS_FILE), "switch")?,
-        RotationStep::Retire => transaction.remove(dir, PROGRESS_FILE)?,
-    }
-    Ok(step)
 }
 
 impl RotationStep {

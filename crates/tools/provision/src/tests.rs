@@ -26,9 +26,10 @@ fn ends(bundles: &[Bundle]) -> BTreeMap<(BusId, BusId), LinkKeys> {
 
 fn rotate(dir: &Path) -> Result<RotationStep> {
     let mut transaction = Transaction::begin("rotate-keys", "", &[dir], &|_| Ok(()))?.unwrap();
-    let step = rotate_keys(dir, &mut transaction)?;
+    let rotation = Rotation::plan(dir)?;
+    rotation.write(&mut transaction)?;
     transaction.commit("", &|_| Ok(()))?;
-    Ok(step)
+    Ok(rotation.step)
 }
 
 fn accepts(receiver: &LinkKeys, sender: &LinkKeys) -> bool {

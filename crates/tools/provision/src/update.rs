@@ -25,8 +25,8 @@ pub enum Effect {
     Changed(Vec<BusId>),
     /// It joins the fleet.
     New,
-    /// It has no bus left.
-    Retired,
+    /// It has no bus left. Its folder may hold the operator's own files, so that is kept, under this hidden name.
+    Retired(String),
 }
 
 /// All that must be written to bring the bundles in a folder into line with a case.
@@ -87,7 +87,9 @@ impl<'a> Update<'a> {
             }
         }
         let retired = zip(listed, &division.hosts).filter(|(old, new)| !old.is_retired() && new.is_retired());
-        effects.extend(retired.map(|(old, _)| (old.name, Effect::Retired)));
+        effects.extend(
+            retired.map(|(old, _)| (old.name.clone(), Effect::Retired(retired_name(dir, &old.name)))),
+        );
         let sites = old.values().flat_map(|share| &share.part.sites);
         let neighbours = sites.map(|site| (site.bus, site.neighbours.clone())).collect();
         let shrunk = division.shrunk(&old).collect();
@@ -115,7 +117,7 @@ impl<'a> Update<'a> {
         &self.division
     }
 
-    /// Writes the affected bundles, and deletes those of retired hosts.
+    /// Writes the affected bundles, and sets those of retired hosts aside.
     pub fn write(&self, transaction: &mut Transaction) -> Result<()> {
         let aside = transaction.aside(&self.dir)?;
         for bundle in &self.created {
@@ -138,9 +140,19 @@ impl<'a> Update<'a> {
                 self.division.write_forecasts(*host, &dir)?;
             }
         }
-        let mut retired = self.effects().filter(|(_, effect)| **effect == Effect::Retired);
-        Ok(retired.try_for_each(|(name, _)| transaction.remove(&self.dir, name))?)
+        for (name, effect) in self.effects() {
+            if let Effect::Retired(kept_as) = effect {
+                transaction.rename(&self.dir, name, kept_as)?;
+            }
+        }
+        Ok(())
     }
+}
+
+/// One that is free. A host of this name may have been retired before.
+fn retired_name(dir: &Path, host: &str) -> String {
+    let mut names = (1_u64..).map(|count| format!(".retired-{count}-{host}"));
+    names.find(|name| dir.join(name).symlink_metadata().is_err()).expect("a folder is finite")
 }
 
 /// The listed hosts in their places and then the new ones, each with its buses. One that has none left is retired.

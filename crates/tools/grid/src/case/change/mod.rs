@@ -50,9 +50,20 @@ pub struct Draft {
     files: Files,
 }
 
+/// Why there is no [`Draft`].
+#[derive(Debug, thiserror::Error)]
+pub enum DraftError {
+    /// The case or the change is wrong.
+    #[error(transparent)]
+    Input(#[from] InputError),
+    /// The copy that is checked cannot be written.
+    #[error("writing a copy of the case into {}: {}", std::env::temp_dir().display(), .0)]
+    Copy(io::Error),
+}
+
 impl Change {
     /// Makes the change in a copy of the case in `folder`, and checks the result as strictly as any case.
-    pub fn draft(&self, folder: &Path) -> Result<Draft, InputError> {
+    pub fn draft(&self, folder: &Path) -> Result<Draft, DraftError> {
         let refuse = |problem: String| InputError::in_file(folder, problem);
         let (old, mut files) = (Case::read(folder)?, Files::read(folder)?);
         let moves_shunts =
@@ -72,8 +83,8 @@ impl Change {
         }
         self.add_devices.iter().try_for_each(|row| files.add_device(&old, row)).map_err(refuse)?;
 
-        let copy = TempDir::new().map_err(|error| refuse(error.to_string()))?;
-        files.write(copy.path()).map_err(|error| refuse(error.to_string()))?;
+        let copy = TempDir::new().map_err(DraftError::Copy)?;
+        files.write(copy.path()).map_err(|error| DraftError::Copy(error.into()))?;
         let case = Case::read(copy.path()).map_err(|error| {
             let file = folder.join(error.file.strip_prefix(copy.path()).unwrap_or(&error.file));
             InputError { file, problem: format!("after the change, {}", error.problem), ..error }
