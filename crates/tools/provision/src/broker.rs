@@ -61,7 +61,8 @@ pub fn provision_broker(dir: &Path, address: &Endpoint, bundles: &[Bundle]) -> R
         files::write_text(&dir.join(BROKER_CERTIFICATE_FILE), &certificate, PUBLIC)?;
     }
     files::write_text(&dir.join("broker.key"), &identity.signing_key.serialize_pem(), SECRET)?;
-    files::write_text(&dir.join("mosquitto.conf"), &mosquitto_settings(address), PUBLIC)?;
+    let fleet = bundles.first().context("there are no hosts")?.part.fleet;
+    files::write_text(&dir.join("mosquitto.conf"), &mosquitto_settings(address, fleet), PUBLIC)?;
     let login = PublisherLogin { address: address.to_string(), password: fresh_key().into() };
     files::write_json(&dir.join(LOGIN_FILE), &login, SECRET)?;
     AccessList::of(&login, &Vec::from_iter(bundles.iter().map(|bundle| bundle.dir.clone())))?.write(dir)
@@ -107,7 +108,7 @@ fn password_line(user: &str, password: &str) -> String {
     format!("{user}:$7${HASH_ROUNDS}${}${}\n", BASE64_STANDARD.encode(salt), BASE64_STANDARD.encode(hash))
 }
 
-fn mosquitto_settings(address: &Endpoint) -> String {
+fn mosquitto_settings(address: &Endpoint, fleet: u32) -> String {
     let loopback = address.bare_host().parse().ok().filter(IpAddr::is_loopback);
     let listener = format!("{} {}", address.port, loopback.map(|ip| ip.to_string()).unwrap_or_default());
     format!(
@@ -118,6 +119,8 @@ allow_anonymous false
 password_file {BROKER_INSTALL_DIR}/passwords
 acl_file {BROKER_INSTALL_DIR}/acl
 set_tcp_nodelay true
+# A fleet must not get the forecasts that were retained for the one before, since it cannot tell how their sessions ended.
+persistence_file feederwide-{fleet}.db
 # The receipts of a whole fleet wait here for the publisher.
 max_queued_messages 100000
 # No forecast is this long. A host could otherwise leave 256 MB here, which every publisher would have to read.
