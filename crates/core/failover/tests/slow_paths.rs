@@ -1,6 +1,6 @@
 //! Whole hosts, on paths that all have the same fixed delay and lose 2% of their datagrams.
 
-use feederwide_failover::{Action, Config, Failover, Forward, Group};
+use feederwide_failover::{Action, Config, Failover, Forward, Group, Refill};
 use feederwide_link::{Key, LinkKeys};
 use feederwide_model::{BusId, Epoch, HostId, Instant, UnixTime};
 use rand::{Rng, SeedableRng};
@@ -269,4 +269,28 @@ fn a_request_to_forward_is_carried_out_once_and_never_late() {
     };
     assert!(is_taken(&first, 0) && !is_taken(&first, 0));
     assert!(!is_taken(&first, 7) && !is_taken(&second, 7));
+}
+
+#[test]
+fn a_bundle_from_before_a_retirement_or_a_refill_is_older_also_for_a_witness() {
+    for host in [0, 1, 6].map(HostId) {
+        let versions =
+            [(0, None), (1, None), (0, Some(1)), (1, Some(1)), (0, Some(2))].map(|(vacant, number)| {
+                let mut config = config(host, 7, 1);
+                let refill = number.map(|number| Refill { number, newcomers: Vec::new(), former_seats: 7 });
+                (config.groups[0].vacant, config.groups[0].refill) = (vacant, refill);
+                config
+            });
+        let mut failover = Failover::boot(host, [1; 32], Epoch(1), Instant::default());
+        for (taken, config) in versions.iter().enumerate() {
+            failover.configure(config, Instant::default());
+            for (offered, config) in versions.iter().enumerate() {
+                assert_eq!(
+                    failover.is_newer_than(config),
+                    offered < taken,
+                    "{host}: {offered} after {taken}"
+                );
+            }
+        }
+    }
 }
