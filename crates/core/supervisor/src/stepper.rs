@@ -143,7 +143,8 @@ impl StepperVisits {
     }
 
     pub fn status(&self, now: Instant) -> DeviceStatus {
-        let state = if self.is_still { DeviceState::Following } else { DeviceState::Unconfirmed };
+        let is_lost = self.reporter.status.position.is_none();
+        let state = if self.is_still && !is_lost { DeviceState::Following } else { DeviceState::Unconfirmed };
         DeviceStatus { state, ..self.reporter.status(now) }
     }
 

@@ -224,6 +224,7 @@ fn nobody_knows_where_a_stepper_stands_that_has_stopped_answering() {
         let told = outputs.iter().rfind(|output| matches!(output, Output::Condition(..)));
         assert_eq!(told, Some(&Output::Condition(0, DeviceCondition::OutOfReach)));
         assert_eq!(supervisor.statuses(now)[0].position, None);
+        assert_eq!(supervisor.statuses(now)[0].state, feederwide_supervisor::DeviceState::Unconfirmed);
     }
 }
 
