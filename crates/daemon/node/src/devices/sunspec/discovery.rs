@@ -104,11 +104,12 @@ async fn controls_123(found: &AsyncDevice<Connection>, device: &Device) -> Resul
     let at = found.models.m123;
     let reactive =
         || vars_123(&model, at, &ratings).ok_or(Fault::Lacks("VArPct with a revert timer in model 123"));
+    let had_free_q = device.q_per_p.is_some() && model.v_ar_pct_rvrt_tms.is_some_and(|timer_s| timer_s > 0);
     Ok(Controls {
         real: limit_123(&model, at, &ratings).ok_or(Fault::Lacks("WMaxLimPct_RvrtTms in model 123"))?,
         reactive: device.q_per_p.is_none().then(reactive).transpose()?,
         volt_var: None,
-        displaced: None,
+        displaced: vars_123(&model, at, &ratings).filter(|_| had_free_q),
         ramp: None,
         separate_cap: None,
         cap_problem: device.fallback_mw.map(|_| CapProblem::Unsupported),

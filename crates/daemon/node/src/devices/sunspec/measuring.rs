@@ -2,7 +2,7 @@
 //!
 //! | model | of | read |
 //! | --- | --- | --- |
-//! | 701, or else 101 to 103 | a device | `W`, `Var`, and the voltage over the nominal one of model 702 or 121 |
+//! | 701, or else 101 to 103 | a device | `W`, `Var`, its state, and the voltage over the nominal one of model 702 or 121 |
 //! | 201 to 204 | a line | `W`, and each phase's current and voltage |
 
 use super::Fault;
@@ -10,6 +10,7 @@ use super::control::WATTS_PER_MEGAWATT;
 use super::discovery::list_models;
 use super::gateway::Route;
 use super::modbus::{Connection, Register};
+use super::service::State;
 use crate::devices::{Answers, News};
 use crate::{SunSpecMeter, clock};
 use feederwide_model::{DeviceTiming, METER_INTERVAL, Measurement, Power, Terminals};
@@ -38,6 +39,12 @@ impl Quantity {
         is_inside.then(|| Self { registers: registers(), is_signed: true })
     }
 
+    /// A point without a scale factor, which stands in both places.
+    fn state<M: Model>(at: ModelAddr<M>, point: Point<M, impl Value>) -> Option<Self> {
+        let is_inside = point.offset < at.len;
+        is_inside.then(|| Self { registers: [Register::of("its state", at, point); 2], is_signed: false })
+    }
+
     fn unsigned(self) -> Self {
         Self { is_signed: false, ..self }
     }
@@ -46,6 +53,7 @@ impl Quantity {
     fn scaled(self, value: i32, factor: i32) -> Option<f64> {
         let (value, missing) =
             if self.is_signed { (value, i16::MIN.into()) } else { (value & 0xffff, 0xffff) };
+        let factor = if self.registers[0] == self.registers[1] { 0 } else { factor };
         (value != missing && factor.abs() <= 10).then(|| f64::from(value) * 10_f64.powi(factor))
     }
 }
@@ -71,8 +79,8 @@ fn place<M: Model>(at: ModelAddr<M>) -> (u16, u16) {
     (at.addr, at.len)
 }
 
-/// Where a device keeps its real and reactive power, its voltage, and its nominal voltage.
-pub(super) struct Sensors([Option<Quantity>; 4]);
+/// Where a device keeps its real and reactive power, its voltage, its nominal voltage, and its [`State`].
+pub(super) struct Sensors([Option<Quantity>; 7]);
 
 impl Sensors {
     pub fn of(models: &Models) -> Self {
@@ -84,17 +92,24 @@ impl Sensors {
         let volts = Quantity::of(new, New::LNV, New::V_SF).or(Quantity::of(old, Old::PH_VPH_A, Old::V_SF));
         let rated = Quantity::of(m702, Model702::V_NOM_RTG, Model702::V_SF);
         let nominal = rated.or(Quantity::of(m121, Model121::V_REF, Model121::V_REF_SF));
-        Self([watts, vars, volts.map(Quantity::unsigned), nominal.map(Quantity::unsigned)])
+        let [volts, nominal] = [volts, nominal].map(|quantity| quantity.map(Quantity::unsigned));
+        let (inverter, connection) = (Quantity::state(new, New::INV_ST), Quantity::state(new, New::CONN_ST));
+        let older = Quantity::state(old, Old::ST).filter(|_| inverter.is_none());
+        Self([watts, vars, volts, nominal, inverter, connection, older])
     }
 
     /// A device that cannot measure can still be driven, so no failure here is a fault.
-    pub async fn read(&self, device: &Connection) -> Option<Terminals> {
+    pub async fn read(&self, device: &Connection) -> Option<(Option<Terminals>, State)> {
         self.0[0]?;
-        let [watts, vars, volts, nominal] = read(device, self.0).await.ok()?;
-        let power = Power { p: watts? / WATTS_PER_MEGAWATT, q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT };
+        let [watts, vars, volts, nominal, states @ ..] = read(device, self.0).await.ok()?;
+        let [inverter, connection, older] = states.map(|state| state.map(|state| state as u16));
+        let power = watts.map(|watts| Power {
+            p: watts / WATTS_PER_MEGAWATT,
+            q: vars.unwrap_or(0.0) / WATTS_PER_MEGAWATT,
+        });
         let v_pu =
             volts.zip(nominal.filter(|&nominal| nominal > 0.0)).map(|(volts, nominal)| volts / nominal);
-        Some(Terminals { power, v_pu })
+        Some((power.map(|power| Terminals { power, v_pu }), State { inverter, connection, older }))
     }
 }
 
@@ -122,6 +137,14 @@ async fn follow(
     let discover = |connection| async move { Ok(list_models(&connection).await?.models) };
     let Models { m201, m202, m203, m204, .. } = route.open(discover).await?;
     let at = first_like::<M>(&[place(m201), place(m202), place(m203), place(m204)]);
+    // Models 201 and 202 are for one phase and for two, and some meters give 0 for the others.
+    let most_phases = if at.addr == m201.addr {
+        1
+    } else if at.addr == m202.addr {
+        2
+    } else {
+        3
+    };
     let quantities = [
         Quantity::of(at, M::W, M::W_SF),
         Quantity::of(at, M::PH_V, M::V_SF),
@@ -151,7 +174,7 @@ async fn follow(
             return Err(Fault::Discovery("no power, voltage and current in any of models 201 to 204".into()));
         };
         // A balanced case has 1 MVA for all the phases together, and an unbalanced one for each.
-        let phases = if is_balanced { amperes.len() as f64 } else { 1.0 };
+        let phases = if is_balanced { amperes.len().min(most_phases) as f64 } else { 1.0 };
         let measurement = Measurement {
             v_pu: volts / meter.base_v,
             i_pu: phases * most_amperes * meter.base_v / WATTS_PER_MEGAWATT,

@@ -9,6 +9,7 @@
 //! | `control` | setting, reading and releasing one quantity |
 //! | `controls` | all the quantities of one device, and its fallback cap |
 //! | `measuring` | what devices and meters measure |
+//! | `service` | whether a device has tripped, or is asleep |
 //! | `stepper` | regulators and capacitors, over plain Modbus |
 //! | `volt_var` | reactive power that follows a curve |
 
@@ -20,6 +21,7 @@ mod gateway;
 mod measuring;
 mod modbus;
 mod ratings;
+mod service;
 mod stepper;
 #[cfg(test)]
 mod tests;
@@ -34,6 +36,7 @@ use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
 use gateway::{Gateways, REQUEST_TIME, Route};
 use measuring::Sensors;
 use modbus::{Connection, Snapshot, Writer};
+use service::Service;
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
@@ -116,6 +119,7 @@ struct Visits {
     began: Now,
     expected: Snapshot,
     takes_spans: Option<bool>,
+    service: Service,
 }
 
 struct Opened {
@@ -136,6 +140,7 @@ impl Visits {
             began: clock::read(),
             expected: Snapshot::new(),
             takes_spans: None,
+            service: Service::default(),
         }
     }
 
@@ -209,16 +214,15 @@ impl Visits {
                 takes_spans: &mut self.takes_spans,
             };
             controls.write(writer, change).await?;
-        } else {
-            terminals = sensors.read(connection).await;
+        } else if let Some((measured, state)) = sensors.read(connection).await {
+            terminals = measured;
+            self.service.note(&self.target.device, state, terminals);
         }
         self.expected = connection.snapshot(&controls.watched()).await?;
-        Ok(Reading {
-            terminals,
-            reading_time: *reading_time,
-            drops_idle: self.route.drops_idle(),
-            ..controls.read(connection).await?
-        })
+        let mut reading = controls.read(connection).await?;
+        reading.resolution.capability =
+            self.service.confine(&self.target.device, reading.resolution.capability);
+        Ok(Reading { terminals, reading_time: *reading_time, drops_idle: self.route.drops_idle(), ..reading })
     }
 }
 

@@ -651,6 +651,89 @@ async fn a_reading_has_the_limits_of_model_121() {
     }
 }
 
+/// The registers of a device that has only these models, each with its length. All are 0.
+fn only(models: &[(u16, u16)]) -> Vec<u16> {
+    let models = models.iter().flat_map(|&(id, length)| [vec![id, length], vec![0; length.into()]].concat());
+    vec![0; BASE].into_iter().chain([0x5375, 0x6e53]).chain(models).chain([0xffff, 0]).collect()
+}
+
+#[tokio::test]
+async fn an_inverter_of_model_123_that_is_given_a_fixed_power_factor_drops_its_reactive_setpoint() {
+    use sunspec::models::model123::Model123;
+    let (settings, controls) = (BASE + 4, BASE + 4 + 30 + 2);
+    for change in [Change::Release, hold()] {
+        let mut rig = Rig::new().await;
+        rig.served().words = only(&[(121, 30), (123, 24)]);
+        rig.served().words[at(settings, Model121::W_MAX)] = 10_000;
+        rig.served().words[at(controls, Model123::W_MAX_LIM_PCT_RVRT_TMS)] = 30;
+        rig.unit(DEVICE, 1).visit(Change::Mark(30)).await;
+        rig.unit(DEVICE, 1).visit(hold()).await;
+        assert_eq!(rig.served().words[at(controls, Model123::V_AR_PCT_ENA)], 1);
+        rig.unit(Device { q_per_p: Some(0.0), ..DEVICE }, 1).visit(change).await;
+        assert_eq!(rig.served().words[at(controls, Model123::V_AR_PCT_ENA)], 0, "{change:?}");
+    }
+}
+
+/// Whether a device is counted on for real and for reactive power, after it has shown each `InvSt`, `ConnSt` and `W` in turn.
+async fn is_counted_on(device: Device, states: &[[u16; 3]]) -> [bool; 2] {
+    use sunspec::models::model701::Model701;
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(device, 1);
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [701, 153].into_iter().chain([0; 153]));
+    let points = [at(end + 2, Model701::INV_ST), at(end + 2, Model701::CONN_ST), at(end + 2, Model701::W)];
+    for state in states {
+        std::iter::zip(points, state).for_each(|(point, &value)| rig.served().words[point] = value);
+        unit.read().await.unwrap();
+    }
+    let able = unit.visit(Change::Mark(30)).await.resolution.capability;
+    [(able.p_min, able.p_max), (able.q_min, able.q_max)].map(|range| range != (0.0, 0.0))
+}
+
+#[tokio::test]
+async fn a_device_that_has_tripped_or_is_disconnected_is_counted_on_for_nothing() {
+    let [running, fault, off, asleep, standby] = [[3, 1, 0], [6, 0xffff, 0], [0; 3], [1, 0, 0], [7, 0, 0]];
+    let battery = Device { kind: DeviceKind::Battery, ..DEVICE };
+    for (device, states, expected) in [
+        (DEVICE, &[fault][..], [false; 2]),
+        (battery, &[running, off], [false; 2]),
+        (battery, &[fault, running], [true; 2]),
+        (battery, &[standby], [true; 2]),
+        (DEVICE, &[asleep], [true, false]),
+        (DEVICE, &[[0xffff, 0xffff, 0]], [true; 2]),
+        (DEVICE, &[[6, 0, 5000]], [true; 2]),
+        (DEVICE, &[off], [true; 2]),
+    ] {
+        assert_eq!(is_counted_on(device, states).await, expected, "{states:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is taken for one without these points")]
+async fn known_issue_a_device_that_has_been_off_since_its_node_started_is_counted_on() {
+    assert_eq!(
+        is_counted_on(DEVICE, &[[0; 3]]).await,
+        [false; 2],
+        "it is taken for one without these points"
+    );
+}
+
+#[tokio::test]
+async fn a_meter_has_no_more_phases_than_its_model() {
+    use sunspec::models::model201::Model201;
+    for (model, phases) in [(201, 1.0), (202, 2.0), (203, 3.0)] {
+        let mut rig = Rig::new().await;
+        rig.served().words = only(&[(model, 105)]);
+        rig.served().words[at(BASE + 4, Model201::APH_A)] = 100;
+        let (bus, address) = (feederwide_model::BusId(1), rig.address);
+        let meter = crate::SunSpecMeter { bus, address, unit: 1, base_v: 250.0, is_reversed: false };
+        let (answers, mut news) = mpsc::unbounded_channel();
+        tokio::spawn(measuring::watch(meter, rig.gateways.route(address, 1), true, Answers(answers)));
+        let Some(crate::devices::News::Measured(.., read)) = news.recv().await else { panic!("it reads") };
+        assert!((read.i_pu - phases * 0.025).abs() < 1e-9, "model {model}: {}", read.i_pu);
+    }
+}
+
 #[tokio::test]
 async fn a_session_s_curve_does_not_put_the_cap_in_question() {
     let mut rig = Rig::new().await;
