@@ -719,6 +719,20 @@ async fn known_issue_a_device_that_has_been_off_since_its_node_started_is_counte
 }
 
 #[tokio::test]
+#[should_panic(expected = "it is left out, and proved at its sun")]
+async fn known_issue_a_tripped_inverter_that_may_not_be_curtailed_to_nothing_is_counted_on() {
+    let mut rig = Rig::new().await;
+    let end = rig.served().words.len() - 2;
+    rig.served().words.splice(end..end, [701, 153].into_iter().chain([0; 153]));
+    rig.served().words[at(end + 2, sunspec::models::model701::Model701::INV_ST)] = 6;
+    let Reading { resolution, cap_mw, .. } = rig.unit(DEVICE, 1).read().await.unwrap();
+    let range = feederwide_model::DeviceRange { p_ref: 0.005, p_min: 0.001, p_max: 0.005 };
+    let fallback = Device { fallback_mw: cap_mw, ..DEVICE }.fallback(range).p;
+    let proved = resolution.capability.confine(DEVICE, range).map_or(fallback, |(_, range)| range.p_max);
+    assert_eq!(proved, 0.0, "it is left out, and proved at its sun");
+}
+
+#[tokio::test]
 async fn a_meter_has_no_more_phases_than_its_model() {
     use sunspec::models::model201::Model201;
     for (model, phases) in [(201, 1.0), (202, 2.0), (203, 3.0)] {
@@ -726,7 +740,8 @@ async fn a_meter_has_no_more_phases_than_its_model() {
         rig.served().words = only(&[(model, 105)]);
         rig.served().words[at(BASE + 4, Model201::APH_A)] = 100;
         let (bus, address) = (feederwide_model::BusId(1), rig.address);
-        let meter = crate::SunSpecMeter { bus, address, unit: 1, base_v: 250.0, is_reversed: false };
+        let meter =
+            crate::SunSpecMeter { bus, parent: None, address, unit: 1, base_v: 250.0, is_reversed: false };
         let (answers, mut news) = mpsc::unbounded_channel();
         tokio::spawn(measuring::watch(meter, rig.gateways.route(address, 1), true, Answers(answers)));
         let Some(crate::devices::News::Measured(.., read)) = news.recv().await else { panic!("it reads") };
