@@ -334,7 +334,7 @@ impl DeviceVisits {
             Goal::Keep(_) | Goal::Leave if !is_in_force && self.mark_s == Some(timer_s) => {
                 (self.goal, self.progress) = (Goal::Leave, Progress::Held)
             }
-            // A mark that was cut short leaves the timers unequal. It is judged, and renewed, only once ours is complete.
+            // Our mark may yet make it whole, if its timers are unequal. It is judged, and renewed, only then.
             Goal::Keep(_) if is_in_force && !is_whole && self.mark_s != Some(timer_s) => {}
             Goal::Adopt | Goal::Keep(_) | Goal::Leave => self.goal = Goal::Leave,
             Goal::Hold(..) | Goal::Release if self.progress == Progress::Held => {
@@ -347,7 +347,12 @@ impl DeviceVisits {
 
     fn follows(&self, reading: &Reading) -> bool {
         let holds_goal = match self.goal {
-            Goal::Keep(values) => reading.holds(values),
+            Goal::Keep(values) => {
+                // A mark that was cut short has changed nothing but some timers, and completing it needs the lease.
+                let is_half_marked = reading.odd_timer_s == Some(mark_after(self.timer_s, self.timing))
+                    && self.mark_s != Some(self.timer_s);
+                reading.holds(values) || (is_half_marked && reading.has_values(values))
+            }
             Goal::Hold(_, setpoint) => [self.shed_read, self.shed_written]
                 .iter()
                 .any(|&shed_mw| reading.holds(Values::of(setpoint, shed_mw, reading.resolution))),

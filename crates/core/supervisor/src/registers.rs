@@ -62,6 +62,8 @@ pub type Answer = Result<Reading, Failure>;
 pub struct Reading {
     /// What its registers hold.
     pub contents: Contents,
+    /// The length of its other revert timers, if only that keeps it from being [whole](Contents::is_whole).
+    pub odd_timer_s: Option<i32>,
     /// What they can express.
     pub resolution: Resolution,
     /// Whether it has a fallback cap or curve that is not set up.
@@ -164,6 +166,11 @@ impl Failure {
 impl Reading {
     /// Whether all of `wanted` is in force.
     pub(crate) fn holds(&self, wanted: Values) -> bool {
+        self.contents.is_whole && self.has_values(wanted)
+    }
+
+    /// Whether the registers have these values, in force or not.
+    pub(crate) fn has_values(&self, wanted: Values) -> bool {
         let is_same = |levels: Option<Levels>, held: f64, wanted: f64| match levels {
             Some(levels) => levels.count(wanted) == Some((held / levels.step).round()),
             None => held == wanted,
@@ -172,8 +179,7 @@ impl Reading {
             (held.v_pu - wanted.v_pu).abs() < SAME_VOLTAGE_PU && is_same(self.resolution.q, held.q, wanted.q)
         };
         let held = self.contents.values;
-        self.contents.is_whole
-            && is_same(self.resolution.p, held.p, wanted.p)
+        is_same(self.resolution.p, held.p, wanted.p)
             && held
                 .curve
                 .zip(wanted.curve)

@@ -46,6 +46,8 @@ struct Bench {
     slowness: Duration,
     /// Whether a mark has reached only some of the device's timers, so that it is not whole until the next.
     is_half_marked: bool,
+    /// The length of those, if all else is whole.
+    odd_timer_s: Option<i32>,
     /// The changes that fail, and how.
     refusal: Option<(Refused, Cause)>,
     reading_time: Duration,
@@ -167,6 +169,8 @@ impl Bench {
                 Some(mut answer) => {
                     self.is_half_marked &= !matches!(request, Request::Write { change: Change::Mark(_), .. });
                     answer.iter_mut().for_each(|reading| reading.contents.is_whole &= !self.is_half_marked);
+                    let odd_timer_s = self.odd_timer_s.filter(|_| self.is_half_marked);
+                    answer.iter_mut().for_each(|reading| reading.odd_timer_s = odd_timer_s);
                     answer.iter_mut().for_each(|reading| reading.reading_time = self.reading_time);
                     own.supervisor.on_answer(0, answer)
                 }
@@ -242,6 +246,16 @@ fn a_mark_that_was_cut_short_costs_no_setpoint() {
     let mut bench = Bench { is_half_marked: true, ..Bench::following().0 };
     bench.run(&mut Incarnation::new(), 100.0);
     assert_eq!(bench.modes, []);
+}
+
+#[test]
+fn without_the_lease_a_mark_that_was_cut_short_is_renewed_and_nothing_else_that_is_not_whole() {
+    for (odd_timer_s, is_renewed) in [(Some(29), true), (Some(0), false), (Some(300), false), (None, false)] {
+        let mut bench = Bench { is_half_marked: true, odd_timer_s, ..Bench::following().0 };
+        let mut own = Incarnation { is_cut_off: true, has_standbys: false, ..Incarnation::new() };
+        bench.run(&mut own, 100.0);
+        assert_eq!(bench.modes.is_empty(), is_renewed, "{odd_timer_s:?}");
+    }
 }
 
 #[test]

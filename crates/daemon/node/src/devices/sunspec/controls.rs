@@ -47,9 +47,11 @@ impl Controls {
         let real = self.real.read(device).await?;
         let (mut curve, mut is_whole, mut is_in_force) = (None, real.is_set_up, real.is_in_force);
         let (mut lacks_cap, mut lacks_curve) = (self.real.cap.is_some() && !real.is_set_up, false);
+        let mut timers_s = Vec::new();
         if let Some(control) = &self.reactive {
             let found = control.read(device).await?;
-            is_whole &= found.is_set_up && found.timer_s == real.timer_s;
+            is_whole &= found.is_set_up;
+            timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
             curve = Some(Curve::flat(found.value));
         }
@@ -59,7 +61,8 @@ impl Controls {
         }
         if let Some(volt_var) = &self.volt_var {
             let (found, keeps_fallback) = volt_var.read(device).await?;
-            is_whole &= found.is_set_up && found.timer_s == real.timer_s;
+            is_whole &= found.is_set_up;
+            timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
             lacks_curve = !keeps_fallback;
             curve = Some(found.value);
@@ -71,13 +74,18 @@ impl Controls {
             let found = control.read(device).await?;
             let is_lifted =
                 control.counts_of(found.value).ok() == control.counts_of(control.levels.most).ok();
-            is_whole &= found.is_set_up && found.timer_s == real.timer_s && is_lifted;
+            is_whole &= found.is_set_up && is_lifted;
+            timers_s.push(found.timer_s);
             is_in_force |= found.is_in_force;
             lacks_cap |= !found.is_set_up;
         }
         if !device.holds(&self.leftovers).await? {
             (is_whole, lacks_cap) = (false, true);
         }
+        timers_s.retain(|&timer_s| timer_s != real.timer_s);
+        timers_s.dedup();
+        let odd_timer_s = (is_whole && timers_s.len() == 1).then(|| timers_s[0]);
+        is_whole &= timers_s.is_empty();
         let values = Values { p: real.value, curve };
         let fixed = self.reactive.as_ref().map(|control| control.levels);
         let curved = self.volt_var.as_ref().map(|curves| curves.levels);
@@ -95,6 +103,7 @@ impl Controls {
         Ok(Reading {
             cap_mw: Some(cap_mw),
             contents: Contents { timer_s: real.timer_s, values, is_in_force, is_whole, position: 0 },
+            odd_timer_s,
             resolution: Resolution { p, q, lacks_curves: curved.is_none(), capability },
             lacks_fallback: lacks_cap || lacks_curve,
             lacks_cap,

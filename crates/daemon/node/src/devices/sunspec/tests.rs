@@ -217,6 +217,20 @@ fn hold() -> Change {
 }
 
 #[tokio::test]
+async fn a_mark_that_was_cut_short_is_told_from_half_a_setpoint() {
+    let mut rig = Rig::new().await;
+    let mut unit = rig.unit(DEVICE, 1);
+    unit.visit(Change::Mark(30)).await;
+    assert_eq!(unit.visit(hold()).await.odd_timer_s, None);
+    rig.served().rule = Box::new(|span| !span.contains(&at(CONTROLS, Model704::W_SET_RVRT_TMS)));
+    unit.write(Change::Mark(29)).await.unwrap_err();
+    let reading = unit.read().await.unwrap();
+    assert_eq!((reading.contents.is_whole, reading.odd_timer_s), (false, Some(29)));
+    rig.served().words[at(CONTROLS, Model704::VAR_SET_ENA)] = 0;
+    assert_eq!(unit.read().await.unwrap().odd_timer_s, None);
+}
+
+#[tokio::test]
 async fn a_silent_device_costs_one_timeout() {
     let mut rig = Rig::new().await;
     rig.served().silent_units = 0..1;
