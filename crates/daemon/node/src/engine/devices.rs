@@ -5,7 +5,7 @@ use feederwide_host::Asker;
 use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
 use feederwide_supervisor::{Answer, Failure, Request};
 use std::collections::{BTreeMap, HashMap};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
@@ -16,6 +16,10 @@ pub(super) const UNSUPPLIED: HostId = HostId(u32::MAX);
 struct Running {
     requests: UnboundedSender<(DeviceId, Request, Extension)>,
     news: UnboundedReceiver<News>,
+    /// The extension of each request that has yet to be answered.
+    open: HashMap<DeviceId, Extension>,
+    /// The requests that wait for those, since one bus's supervisor can be replaced while its shard runs on.
+    waiting: HashMap<DeviceId, (Request, Extension)>,
     _tasks: JoinSet<()>,
 }
 
@@ -24,7 +28,36 @@ impl Running {
         let ((requests, asked), (answers, news)) = (unbounded_channel(), unbounded_channel());
         let mut tasks = JoinSet::new();
         driver.start(sites, asked, Answers(answers), &mut tasks);
-        Self { requests, news, _tasks: tasks }
+        Self { requests, news, open: HashMap::new(), waiting: HashMap::new(), _tasks: tasks }
+    }
+
+    /// A request that the device still has is a former supervisor's. It may write no more, and its answer is dropped.
+    fn request(&mut self, device: DeviceId, request: Request, extension: Extension) {
+        if let Some(former) = self.open.get(&device) {
+            former.set(Instant::default());
+            self.waiting.insert(device, (request, extension));
+        } else {
+            self.open.insert(device, extension.clone());
+            self.requests.send((device, request, extension)).expect("a driver serves until it is stopped");
+        }
+    }
+
+    /// Takes all the news there is.
+    fn poll_news(&mut self, context: &mut Context, all: &mut Vec<News>) {
+        let mut batch = Vec::new();
+        let _ = self.news.poll_recv_many(context, &mut batch, usize::MAX);
+        for news in batch {
+            if let News::Answer(device, _) = news {
+                self.open.remove(&device);
+                if let Some((request, extension)) = self.waiting.remove(&device) {
+                    self.request(device, request, extension);
+                    // The channel has yet to be told whom to wake.
+                    context.waker().wake_by_ref();
+                    continue;
+                }
+            }
+            all.push(news);
+        }
     }
 }
 
@@ -84,13 +117,10 @@ impl Devices {
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| home == UNSUPPLIED) {
             self.running.insert(home, Some(Running::new(&*driver, &sites)));
         }
-        let running = self.running[&home].as_ref();
+        let running = self.running.get_mut(&home).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
         let extension = Extension::new(self.has_standbys);
-        running
-            .requests
-            .send((device, request, extension.clone()))
-            .expect("a driver serves until it is stopped");
+        running.request(device, request, extension.clone());
         self.asked.insert(device, (asker, request, extension));
     }
 
@@ -104,7 +134,7 @@ impl Devices {
         std::future::poll_fn(|context| {
             let mut news = Vec::new();
             for running in self.running.values_mut().flatten() {
-                let _ = running.news.poll_recv_many(context, &mut news, usize::MAX);
+                running.poll_news(context, &mut news);
             }
             if news.is_empty() { Poll::Pending } else { Poll::Ready(news) }
         })
@@ -122,6 +152,25 @@ mod tests {
     use super::*;
     use crate::Part;
     use feederwide_model::{BusId, Device, DeviceKind};
+
+    /// As when a controller starts afresh, because its session was from the future.
+    #[test]
+    fn a_new_supervisor_does_not_get_the_answer_to_its_predecessor_s_request() {
+        let ((requests, mut asked), (answers, news)) = (unbounded_channel(), unbounded_channel());
+        let (open, waiting) = Default::default();
+        let mut running = Running { requests, news, open, waiting, _tasks: JoinSet::new() };
+        let (id, former, answers) = (DeviceId(7), Extension::default(), Answers(answers));
+        running.request(id, Request::Read, former.clone());
+        running.request(id, Request::Read, Extension::default());
+        for expected in [0, 1] {
+            assert!(asked.try_recv().is_ok() && asked.is_empty(), "a device has one request at a time");
+            answers.send(id, Ok(Default::default()));
+            let mut news = Vec::new();
+            running.poll_news(&mut Context::from_waker(std::task::Waker::noop()), &mut news);
+            assert_eq!(news.len(), expected);
+        }
+        assert_eq!(former.or(Instant::NEVER), Instant::default());
+    }
 
     /// The driver of the buses that are switched out soon stops, and a request to it then would end the node.
     #[test]
