@@ -151,6 +151,32 @@ fn devices_and_buses_come_and_go_with_their_rows() {
 }
 
 #[test]
+fn a_bus_that_is_added_behind_a_tap_gets_no_curve() {
+    let folder = two_feeders();
+    let path = folder.path().join("buses.csv");
+    let referral = |line: &str| {
+        if line.starts_with("bus") {
+            "referral"
+        } else if line.starts_with("3,") {
+            "1.025"
+        } else {
+            "1"
+        }
+    };
+    let buses = fs::read_to_string(&path).unwrap();
+    fs::write(path, String::from_iter(buses.lines().map(|line| format!("{line},{}\n", referral(line)))))
+        .unwrap();
+    let add = |parent| Change {
+        add_buses: row(&format!("bus=4 parent={parent} r_pu=0.1 x_pu=0.1 v_min_pu=0.9 v_max_pu=1.1")),
+        add_devices: row("device=8 bus=4 kind=solar s_max_kva=5 cost_p=0 cost_pp=1 cost_qq=1 control=curve"),
+        ..Change::default()
+    };
+    let refusal = |parent| add(parent).draft(folder.path()).err().map(|error| error.to_string());
+    assert_eq!(refusal(2), None);
+    assert!(refusal(3).expect("a curve is refused").contains("its bus has a referral"));
+}
+
+#[test]
 fn a_change_that_makes_no_sense_is_explained_and_leaves_no_trace() {
     let refusals = [
         (switching(&[], &[2]), "would join two sources, and must be radial: one of the switches 1, 2 must"),

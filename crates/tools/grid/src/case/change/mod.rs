@@ -210,7 +210,14 @@ impl Files {
     }
 
     fn add_bus(&mut self, fields: &Fields) -> Result<(), String> {
-        add_row(&mut self.buses, fields, &[&BUSES.1[..], &PHASE_COLUMNS].concat())
+        // A plain line changes no voltage, so the new bus is behind the same taps as its parent.
+        let mut fields = fields.clone();
+        let parent = fields.get("parent").and_then(|cell| parse_id(cell));
+        let row = parent.and_then(|parent| self.buses.rows_with("bus", parent).pop());
+        if let Some(row) = row.filter(|_| self.buses.has_column("referral")) {
+            fields.entry("referral".to_owned()).or_insert(self.buses.get(row, "referral").to_owned());
+        }
+        add_row(&mut self.buses, &fields, &[&BUSES.1[..], &PHASE_COLUMNS].concat())
     }
 
     fn add_device(&mut self, case: &Case, fields: &Fields) -> Result<(), String> {
