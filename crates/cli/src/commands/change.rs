@@ -126,6 +126,14 @@ fn order_of_switching(case: &Case, change: &Change, update: Option<&Update>) -> 
             "Do not close the real switch {id} yet. Reload the hosts first, and wait until bus {a} or bus {b} shows \
              `local_control`, with all its devices `released`."
         ));
+        // Neither end can catch up, and so release, while the host of one is off.
+        let dark = ends.into_iter().filter(|&bus| update.is_some_and(|update| update.is_new_bus(bus)));
+        lines.extend(dark.map(|bus| {
+            format!(
+                "  If the host of bus {bus} has no power, neither may show that. Close the switch then once that host has \
+                 been off for twice `revert_s`, and no standby runs the bus, since its devices then hold no setpoints."
+            )
+        }));
         let shrunk = ends.into_iter().filter(|&bus| update.is_some_and(|update| update.shrinks(bus)));
         lines.extend(shrunk.map(|bus| {
             format!("  Bus {bus} does not show the device that it loses, so give that twice `revert_s` to drop its setpoint.")

@@ -230,6 +230,30 @@ fn a_section_is_switched_out_and_back_in(options: &str) {
     wait_until("its buses are home", || buses(&hosts[3..4]).len() == 3);
 }
 
+/// Host 3 has buses 9 to 11, and gets its power through the switch.
+#[test]
+fn a_section_whose_host_has_no_power_is_switched_back_in() {
+    let (bench, hosts) = two_feeders("--links lan");
+    bench.edit("case/switches.csv", |switches| switches + "3,8,9,true,0,0,\n");
+    start_all(&hosts);
+    commit(&bench, &hosts, 1);
+    hosts[3].kill();
+    change_and_reload(&bench, &hosts, "--open 3");
+    let live = [&hosts[..3], &hosts[4..]].concat();
+    wait_until_settled(&live, 21);
+    bench.succeed(&publish(&bench, 2));
+    wait_until_applied(&live, 2);
+
+    let said = bench.succeed("change case --close 3 --bundles bundles --dry-run");
+    assert_says(&said, "If the host of bus 9 has no power");
+    assert!(!said.contains("If the host of bus 8"));
+    change_and_reload(&bench, &hosts, "--close 3");
+    hosts[3].start();
+    wait_until_settled(&hosts, 24);
+    assert!(hosts[3].bus(9)["applied"].is_null());
+    commit(&bench, &hosts, 3);
+}
+
 #[test]
 fn without_standbys_a_section_is_switched_out_and_back_in() {
     a_section_is_switched_out_and_back_in("--links lan");

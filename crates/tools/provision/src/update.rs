@@ -102,6 +102,11 @@ impl<'a> Update<'a> {
         is_new(a, b) || is_new(b, a)
     }
 
+    /// Whether the bundles as they are give the bus no controller, as when it has no supply.
+    pub fn is_new_bus(&self, bus: BusId) -> bool {
+        !self.neighbours.contains_key(&bus)
+    }
+
     /// Whether this takes a device from the bus.
     pub fn shrinks(&self, bus: BusId) -> bool {
         self.shrunk.contains(&bus)
