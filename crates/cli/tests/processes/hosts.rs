@@ -137,6 +137,22 @@ fn a_node_whose_store_is_garbage_catches_up_and_takes_part_again() {
 }
 
 #[test]
+#[should_panic(expected = "confirmed a forecast that its tree refuses")]
+fn known_issue_a_wiped_node_confirms_an_older_forecast_before_it_has_caught_up() {
+    let bench = Bench::new(2);
+    let hosts = bench.fleet(2, "--links lan");
+    let post = |host: &Host| host.post("", "application/json", &host.forecast(1)).0;
+    // That gives session 1 the earlier time of issue.
+    hosts[0].forecast(1);
+    run_session(&hosts, 2);
+    assert_eq!(post(&hosts[1]), 409);
+    hosts.iter().for_each(Host::kill);
+    std::fs::remove_dir_all(hosts[0].path("data")).unwrap();
+    hosts[0].start();
+    assert_ne!(post(&hosts[0]), 200, "it has confirmed a forecast that its tree refuses");
+}
+
+#[test]
 fn provisioning_never_overwrites_keys() {
     let bench = Bench::new(1);
     bench.provision(1, "--links lan");
