@@ -30,10 +30,13 @@ Waiting out the section's timers beside the switch was not chosen: it would hold
 so that a stale one is fenced off like any other (`a_host_that_restarts_with_its_new_bundle_says_farewell`, `a_standby_says_farewell_only_once...`, `a_stale_farewell_releases_nothing`). `rotate-keys` deletes its key, since the other end has no bundle to rotate.
 And a device that the same reload moved from the section to a supplied bus stayed with the section's driver, whose end would have crashed the node (`a_device_that_moves_out_of_a_switched_out_section...`).
 
-**What is left to mend.** A host that restarts with its new bundle no longer knows its own devices in the section, so they run out by their timers, as if it had stayed down
-(`known_issue_a_host_that_restarts_leaves_its_own_switched_out_devices...`). Keeping their sites in the bundle has not been tried.
+**A host that restarted with its new bundle** no longer knew its own devices in the section, so they ran out by their timers, as if it had stayed down. A review of the farewell found that.
+Now the bundle keeps their sites, and after each start or reload the host releases them for 10 s, once it has a lease. With standbys that is the lease of their shard, so a standby that takes over does it too.
+Without, it is that of any buses that the host has left. The lease keeps a host that has missed the switching back from releasing devices that are in use. A host with no witness left needs none, like a tree that is wholly on one host.
+So a replaced machine that is started again with such a bundle can release its successor's devices until their next visit, which breaks no second promise.
 
 **Tests.** `change_says_when_a_real_switch_may_be_closed`, `change_says_that_too_of_a_case_that_was_changed_without_its_bundles`, `a_host_releases_the_buses_that_a_reload_switches_out`
-and `a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out`. The model check shows the tie: `known_issue_a_switch_that_closes_by_itself_...`.
+and `a_section_whose_hosts_keep_their_bundles_is_told_that_it_is_switched_out`. For a restart: `a_host_that_restarts_releases_its_own...`, `whoever_gains_the_lease_releases...`,
+`a_host_that_starts_with_a_stale_bundle_releases_nothing`, and `a_device_is_released_when_its_node_restarts...` on a real node. The model check shows the tie: `known_issue_a_switch_that_closes_by_itself_...`.
 
-**Cost.** Supply comes back later, by a reload and a release. There are two new fields in the bundle and a new value on lane 4. A branch beyond the section that a tie feeds anew loses its setpoints until the next commit, if the farewell reaches it first.
+**Cost.** Supply comes back later, by a reload and a release. There are three new fields in the bundle and a new value on lane 4. A branch beyond the section that a tie feeds anew loses its setpoints until the next commit, if the farewell reaches it first.

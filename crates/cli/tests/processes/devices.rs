@@ -165,6 +165,26 @@ fn a_device_is_released_when_a_reload_switches_its_bus_out() {
     wait_until("it is released", || matches!(rig.inverters.look()[1], Seen { p: None, q: None, .. }));
 }
 
+/// A later change keeps what it needs for that. The device's unit may be dropped from the settings.
+#[test]
+fn a_device_is_released_when_its_node_restarts_with_its_bus_switched_out() {
+    let (rig, first) = Rig::pair(600);
+    let switches = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n";
+    rig.bench.write("case/switches.csv", switches);
+    rig.host.kill();
+    rig.bench.succeed("change case --open 1 --bundles bundles");
+    rig.bench.succeed("change case --remove-device 0 --bundles bundles");
+    let settings = rig.host.read("node.toml");
+    rig.host.write("node.toml", &settings.replacen("}, {", "}] # {", 1));
+    rig.host.start();
+    rig.host.wait_until_ready();
+    assert_eq!(rig.inverters.look()[1].p, first[1].p);
+
+    rig.host.write("node.toml", &settings);
+    rig.host.restart();
+    wait_until("it is released", || matches!(rig.inverters.look()[1], Seen { p: None, q: None, .. }));
+}
+
 #[test]
 fn setpoints_outlive_their_timer_and_a_restart_but_not_the_node() {
     let (rig, first) = Rig::pair(12);

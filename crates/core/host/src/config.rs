@@ -20,6 +20,8 @@ pub struct Config {
     pub adjacent: BTreeMap<BusId, HostId>,
     /// The buses that it could run, or that were next to one, until they were switched out.
     pub unsupplied: BTreeSet<BusId>,
+    /// Those that it could run, with the devices that it can still reach. No other bus has one of these.
+    pub former_sites: Vec<FormerSite>,
     /// The links over which its shards fed those of other shards.
     pub former_links: Vec<FormerLink>,
     /// Its number and its groups. A host that is in no group runs its buses on its own authority.
@@ -58,6 +60,15 @@ pub struct BusConfig {
     pub earlier_caps: Vec<(DeviceId, f64)>,
 }
 
+/// A bus that has been switched out, and whose devices may still hold setpoints.
+#[derive(Clone, Debug)]
+pub struct FormerSite {
+    /// As it was then.
+    pub site: Site,
+    /// Its shard, if that has standbys. If not, it was this host's own.
+    pub home: Option<HostId>,
+}
+
 /// A link to a child that has been switched out, and whose host may still run it.
 #[derive(Clone, Copy, Debug)]
 pub struct FormerLink {
@@ -83,8 +94,9 @@ impl<T: Tap> Host<T> {
     /// Leases are kept in the groups that are the same. Only the controllers whose sites or settings differ start anew.
     /// The others carry on, with their setpoints.
     pub fn reload(&mut self, config: Config, now: Now, out: &mut Vec<Output>) {
-        let Config { settings, mut buses, adjacent, unsupplied, former_links, failover } = config;
-        self.part_from(&unsupplied, former_links, &buses, now.instant, out);
+        let Config { settings, mut buses, adjacent, unsupplied, former_sites, former_links, failover } =
+            config;
+        self.part_from(&unsupplied, former_sites, former_links, &buses, now.instant, out);
         let homes = |buses: &mut dyn Iterator<Item = &BusConfig>| {
             BTreeMap::from_iter(buses.map(|bus| (bus.site.bus, bus.home)))
         };

@@ -88,7 +88,7 @@ pub enum Output {
     Stopped(HostId),
     /// So have its supervisors. Drop their requests.
     LeftDevices(HostId),
-    /// So have those of the buses that the last reload switched out, which made requests until now.
+    /// So have those of the buses that have been switched out, which made requests until now.
     LeftUnsupplied,
 }
 
@@ -100,6 +100,16 @@ pub struct Asker {
     /// The position of the device among that bus's own.
     pub position: usize,
     pub(crate) epoch: Epoch,
+}
+
+impl Asker {
+    /// The epoch of one that releases a [former site](crate::FormerSite). No shard has it.
+    pub(crate) const OF_FORMER_SITE: Epoch = Epoch(u64::MAX);
+
+    /// Whether it is one of those.
+    pub fn is_of_former_site(self) -> bool {
+        self.epoch == Self::OF_FORMER_SITE
+    }
 }
 
 /// Why a datagram was not taken.

@@ -12,7 +12,7 @@
 //! | `shard` | when a shard runs, and what its lease lets it do to its devices: the fence |
 //! | `piece` | the buses of a shard that have one lease |
 //! | `holdover` | what it does for a shard whose lease has run out, while it knows of no successor |
-//! | `parting` | releasing the buses that a reload switches out, and telling those on other hosts |
+//! | `parting` | releasing the buses that have been switched out, and telling those on other hosts |
 //! | `doubt` | what a controller may not say until that lease has been confirmed again |
 //! | `followed` | remembering across a restart which copy of an adjacent host is the newest |
 //! | `refills` | likewise which refills of its groups are in effect |
@@ -42,7 +42,7 @@ mod schedule;
 mod shard;
 mod status;
 
-pub use config::{BusConfig, Config, FormerLink, Settings};
+pub use config::{BusConfig, Config, FormerLink, FormerSite, Settings};
 pub use host::Host;
 pub use interface::{Asker, Now, Output, Record, Refusal, Tap};
 pub use status::{BusStatus, Status};

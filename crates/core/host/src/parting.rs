@@ -1,14 +1,19 @@
-//! What a host does when a reload switches buses out, which are its own or children of those.
+//! What a host does when buses are switched out, which are its own or children of those.
 //!
 //! The rest of their tree commits without them, and the switch can close again at any time. So they must not keep their
 //! setpoints. The host releases the devices of its own, with what is left of its lease, and says [`Farewell`] to the others.
 //!
+//! A host that has restarted or taken over has no lease left. So after any start or reload it also releases the devices of
+//! its [`FormerSite`]s, once it has the lease. Without that, its bundle may be an old one, and the section back in use.
+//!
 //! A farewell is an incarnation of the former parent, so it has that shard's epoch and is said only by the host that runs the shard.
 
+use crate::piece::OWN_LEASE;
 use crate::shard::{YOUTH, clock_epoch};
-use crate::{Asker, BusConfig, FormerLink, Host, Now, Output, Tap};
+use crate::{Asker, BusConfig, FormerLink, FormerSite, Host, Now, Output, Tap};
 use feederwide_controller::{Address, Farewell, Identity, Order, Ticket, Transmission};
-use feederwide_model::{BusId, DeviceId, Epoch, Instant, Train};
+use feederwide_failover::Lease;
+use feederwide_model::{BusId, DeviceId, Epoch, HostId, Instant, Train};
 use feederwide_supervisor::{Answer, Output as Supervised, Supervisor, Terms};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +31,9 @@ pub(crate) struct Partings {
     least_epoch: Epoch,
     /// Without standbys, until when it may outbid a rival, which may be a predecessor whose clock was ahead.
     young_until: Instant,
+    /// Those whose release has yet to begin.
+    sites: Vec<FormerSite>,
+    /// They all began together.
     releases: BTreeMap<BusId, Release>,
 }
 
@@ -34,9 +42,16 @@ struct Release {
     supervisor: Supervisor,
     epoch: Epoch,
     equipment: Vec<DeviceId>,
-    /// As they were at the reload.
-    terms: Terms,
+    authority: Authority,
     until: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Authority {
+    /// The terms as they were at the reload.
+    Left(Terms),
+    /// The lease for a [`FormerSite`] with this home.
+    Lease(Option<HostId>),
 }
 
 impl Partings {
@@ -60,19 +75,6 @@ impl Partings {
             }
             wake = wake.min(farewell.wake());
         }
-        if self.releases.values().all(|release| release.until <= now) {
-            self.end_releases(out);
-        }
-        for (&bus, Release { supervisor, epoch, equipment, terms, until }) in &mut self.releases {
-            let mut outputs = Vec::new();
-            wake = wake.min(*until).min(supervisor.poll(now, *terms, &mut outputs).unwrap_or(Instant::NEVER));
-            for output in outputs {
-                if let Supervised::Request(position, request) = output {
-                    let asker = Asker { bus, position, epoch: *epoch };
-                    out.push(Output::Request { asker, device: equipment[position], request });
-                }
-            }
-        }
         wake
     }
 
@@ -86,6 +88,7 @@ impl<T: Tap> Host<T> {
     pub(crate) fn part_from(
         &mut self,
         unsupplied: &BTreeSet<BusId>,
+        sites: Vec<FormerSite>,
         links: Vec<FormerLink>,
         left: &[BusConfig],
         now: Instant,
@@ -97,7 +100,7 @@ impl<T: Tap> Host<T> {
             epochs.chain(std::mem::take(&mut partings.farewells).into_values().map(|(epoch, _)| epoch));
         partings.least_epoch =
             epochs.map(|epoch| Epoch(epoch.0.saturating_add(1))).fold(partings.least_epoch, Epoch::max);
-        partings.links = links;
+        (partings.sites, partings.links) = (sites, links);
         partings.end_releases(out);
         // A device that has moved to one of those has its supervisor there.
         let has_moved = |device| left.iter().any(|bus| bus.site.equipment().any(|id| id == device));
@@ -148,8 +151,71 @@ impl<T: Tap> Host<T> {
         }
     }
 
+    /// Begins, polls and ends the releases.
+    pub(crate) fn review_releases(&mut self, now: Instant, out: &mut Vec<Output>) {
+        if self.partings.releases.values().all(|release| release.until <= now) {
+            self.partings.end_releases(out);
+            self.release_former_sites(now);
+        }
+        let mut releases = std::mem::take(&mut self.partings.releases);
+        for (&bus, Release { supervisor, epoch, equipment, authority, until }) in &mut releases {
+            let terms = match *authority {
+                Authority::Left(terms) => terms,
+                Authority::Lease(home) => self.terms_for_former(home, now),
+            };
+            let mut outputs = Vec::new();
+            let wake = supervisor.poll(now, terms, &mut outputs).unwrap_or(Instant::NEVER);
+            self.review_due = self.review_due.min(wake).min(*until);
+            let asker = |position| Asker { bus, position, epoch: *epoch };
+            out.extend(outputs.into_iter().filter_map(|output| match output {
+                Supervised::Request(at, request) => {
+                    Some(Output::Request { asker: asker(at), device: equipment[at], request })
+                }
+                Supervised::Extend(at, until) => {
+                    Some(Output::Extend { asker: asker(at), device: equipment[at], until })
+                }
+                _ => None,
+            }));
+        }
+        self.partings.releases = releases;
+    }
+
+    fn release_former_sites(&mut self, now: Instant) {
+        let Some(timing) = self.settings.devices else { return };
+        let mut sites = std::mem::take(&mut self.partings.sites);
+        let has_lease = |former: &mut FormerSite| now < self.terms_for_former(former.home, now).change_until;
+        for FormerSite { site, home } in Vec::from_iter(sites.extract_if(.., has_lease)) {
+            let mut supervisor = Supervisor::new(&site.devices, &[], timing, now);
+            supervisor.command(Ticket(0), &Order::Release, &[]);
+            let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
+            let (epoch, authority) = (Asker::OF_FORMER_SITE, Authority::Lease(home));
+            self.partings
+                .releases
+                .insert(site.bus, Release { supervisor, epoch, equipment, authority, until });
+        }
+        self.partings.sites = sites;
+    }
+
+    /// Without standbys, the section's witnesses are gone. Those of any buses that are left take their place.
+    fn terms_for_former(&self, home: Option<HostId>, now: Instant) -> Terms {
+        let lease = match (home, self.shards.first()) {
+            (Some(home), _) => self.failover.lease(home, now),
+            (None, Some(shard)) => {
+                let leases = shard.pieces.iter().filter_map(|piece| Some(piece.lease?.0));
+                leases.max_by_key(|lease| lease.expires).filter(|_| shard.may_act(now))
+            }
+            (None, None) => Some(OWN_LEASE),
+        };
+        let is_fresh = |lease: &Lease| self.woke_at.is_none_or(|at| at < lease.confirmed_at());
+        lease.filter(is_fresh).map_or(Terms::RENEW_ONLY, |lease| Terms {
+            change_until: lease.expires,
+            confirmed_at: lease.confirmed_at(),
+            ..Terms::RENEW_ONLY
+        })
+    }
+
     fn release_for_good(&mut self, place: usize, now: Instant) {
-        let terms = self.terms(place, now);
+        let authority = Authority::Left(self.terms(place, now));
         let bus = &mut self.buses[place];
         let Some(own) = bus.supervising.take() else { return };
         let (mut supervisor, site) = (own.supervisor, &bus.config.site);
@@ -157,6 +223,6 @@ impl<T: Tap> Host<T> {
         let (equipment, until) = (site.equipment().collect(), now + LONGEST_RELEASE);
         self.partings
             .releases
-            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, terms, until });
+            .insert(site.bus, Release { supervisor, epoch: own.epoch, equipment, authority, until });
     }
 }

@@ -11,7 +11,7 @@ use feederwide_model::{BusId, Epoch, HostId, Instant};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What buses that no other host has a say in grant themselves.
-const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
+pub(crate) const OWN_LEASE: Lease = Lease { epoch: Epoch(0), expires: Instant::NEVER };
 
 #[derive(Default)]
 pub(crate) struct Piece {

@@ -27,6 +27,7 @@ impl<T: Tap> Host<T> {
         // A shard stops before the datagram leaves that gives up its lease.
         (0..self.shards.len()).for_each(|shard| self.follow_lease(shard, now, out));
         self.review_farewells(now);
+        self.review_releases(now.instant, out);
         self.review_due = self.review_due.min(self.partings.poll(now.instant, out));
         for action in actions {
             match action {

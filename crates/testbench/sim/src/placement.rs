@@ -167,6 +167,7 @@ impl<'a> Placement<'a> {
             buses: plan.buses.iter().map(bus).collect(),
             adjacent: Default::default(),
             unsupplied: Default::default(),
+            former_sites: Vec::new(),
             former_links: Vec::new(),
             failover: feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s },
         }

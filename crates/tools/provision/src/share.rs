@@ -7,7 +7,7 @@ use crate::{Caps, Division, fresh_key};
 use anyhow::Result;
 use feederwide_controller::LinkKeys;
 use feederwide_model::{BusId, HostId, Site, UnixTime};
-use feederwide_node::{Bundle, FormerLink, Keys, NodeConfig, Part};
+use feederwide_node::{Bundle, FormerLink, FormerSite, Keys, NodeConfig, Part};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
@@ -89,6 +89,7 @@ impl Division<'_> {
             let links = part.sites.iter().map(|site| (site.bus, fleet_keys.of_site(site))).collect();
             let mut keys = Keys { links, ..Keys::default() };
             if let Some(old) = old.get(&host) {
+                part.former_sites = self.former_sites(&old.part, &part.unsupplied);
                 part.former_links = self.former_links(&old.part, &part.unsupplied);
                 for FormerLink { parent, child, .. } in &part.former_links {
                     if let Some(&key) = old.keys.links.get(parent).and_then(|links| links.get(child)) {
@@ -139,11 +140,25 @@ impl Division<'_> {
             first_parents: BTreeMap::new(),
             peers: peers.collect(),
             unsupplied: BTreeSet::new(),
+            former_sites: Vec::new(),
             former_links: Vec::new(),
             failover: self.failover_plan(host),
             shrunk_at,
             batteries: self.batteries_at(buses),
         }
+    }
+
+    /// The sites of an `old` part that are now `unsupplied`, and still have devices.
+    fn former_sites(&self, old: &Part, unsupplied: &BTreeSet<BusId>) -> Vec<FormerSite> {
+        let shard_of = old.shard_of();
+        let former = |site: &Site| Some(FormerSite { site: site.clone(), home: *shard_of.get(&site.bus)? });
+        let newly = old.sites.iter().filter(|site| unsupplied.contains(&site.bus)).filter_map(former);
+        let mut sites = Vec::from_iter(old.former_sites.iter().cloned().chain(newly));
+        sites.retain_mut(|FormerSite { site, .. }| {
+            site.devices.retain(|device| self.case.network().device_index(device.id).is_none());
+            unsupplied.contains(&site.bus) && !site.devices.is_empty()
+        });
+        sites
     }
 
     /// The links from the shards of an `old` part to children in other shards that are now `unsupplied`.

@@ -75,6 +75,9 @@ pub struct Part {
     /// The buses that were among those or its own until they were switched out.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unsupplied: BTreeSet<BusId>,
+    /// Those that it could run, and that have devices to release.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_sites: Vec<FormerSite>,
     /// The links over which its shards fed those of other shards. Their keys stay until the next rotation.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_links: Vec<FormerLink>,
@@ -94,6 +97,16 @@ pub struct Part {
     /// Those of its batteries that have a capacity, and so need a reading with each forecast.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub batteries: BTreeSet<DeviceId>,
+}
+
+/// A bus that has been switched out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerSite {
+    /// As it was then, without the devices that have since moved to a bus with supply.
+    pub site: Site,
+    /// Its shard.
+    pub home: HostId,
 }
 
 /// A link to a child that has been switched out, and whose host may not know that.
@@ -235,6 +248,18 @@ impl Bundle {
         Some(self.resolve(&self.config.data_dir.join(file)))
     }
 
+    /// Its former sites, with only the devices that still have units. Steppers need no release.
+    pub(crate) fn former_sites(&self) -> Vec<FormerSite> {
+        let mut sites = self.part.former_sites.clone();
+        for FormerSite { site, .. } in &mut sites {
+            site.wiring.iter_mut().for_each(|wiring| wiring.steppers.clear());
+            if let DevicesConfig::Sunspec(config) = &self.config.devices {
+                site.devices.retain(|device| config.unit_of(device.id).is_some());
+            }
+        }
+        sites
+    }
+
     /// What its host is told. `devices` are the timings of its driver, if it has one.
     pub(crate) fn host_config(
         &self,
@@ -269,10 +294,23 @@ impl Bundle {
             Some(feederwide_host::FormerLink { address, keys, home, has_standbys: plan.has_standbys() })
         };
         let former_links = self.part.former_links.iter().filter_map(former_link).collect();
+        let former_site = |FormerSite { site, home }| feederwide_host::FormerSite {
+            site,
+            home: plan.has_standbys().then_some(home),
+        };
+        let former_sites = self.former_sites().into_iter().map(former_site).collect();
         let FailoverPlan { host, groups, revisions, .. } = plan;
         let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s };
         let unsupplied = self.part.unsupplied.clone();
-        Ok(feederwide_host::Config { settings, buses, adjacent, unsupplied, former_links, failover })
+        Ok(feederwide_host::Config {
+            settings,
+            buses,
+            adjacent,
+            unsupplied,
+            former_sites,
+            former_links,
+            failover,
+        })
     }
 
     fn check(&self) -> Result<(), BundleError> {
@@ -316,7 +354,7 @@ impl Part {
     }
 
     /// The shard of each of its buses.
-    pub(crate) fn shard_of(&self) -> BTreeMap<BusId, HostId> {
+    pub fn shard_of(&self) -> BTreeMap<BusId, HostId> {
         let alone = || self.sites.iter().map(|site| (site.bus, HostId::default())).collect();
         self.failover.as_ref().map_or_else(alone, FailoverPlan::shard_of)
     }
@@ -347,6 +385,19 @@ impl Part {
                     None => self.peers.contains_key(neighbour) && self.failover.is_some(),
                 };
                 ensure!(is_reachable, "bus {bus}: its neighbour {neighbour} has no address or no link back");
+            }
+        }
+        let mut devices = BTreeSet::from_iter(self.sites.iter().flat_map(Site::equipment));
+        for FormerSite { site, .. } in &self.former_sites {
+            check_site(site).map_err(|problem| anyhow!("bus {}: {problem}", site.bus))?;
+            let is_former = self.unsupplied.contains(&site.bus) && own.insert(site.bus, site).is_none();
+            ensure!(
+                is_former,
+                "bus {} has a former site, but is repeated or not listed as unsupplied",
+                site.bus
+            );
+            for Device { id, .. } in &site.devices {
+                ensure!(devices.insert(*id), "bus {}: its device {id} is at another bus too", site.bus);
             }
         }
         for FormerLink { child, .. } in &self.former_links {

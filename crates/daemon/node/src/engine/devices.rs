@@ -1,5 +1,6 @@
 //! The device driver of each shard that runs here, and who is waiting for each device's answer.
 
+use crate::Bundle;
 use crate::devices::{Answers, Driver, Extension, News};
 use feederwide_host::Asker;
 use feederwide_model::{DeviceId, DeviceTiming, HostId, Instant, Site};
@@ -10,7 +11,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 /// Stands for the shard of the buses that the last reload has switched out.
-pub(super) const UNSUPPLIED: HostId = HostId(u32::MAX);
+const UNSUPPLIED: HostId = HostId(u32::MAX);
+/// Likewise for the bundle's former sites, which have its own driver.
+const FORMER: HostId = HostId(u32::MAX - 1);
 
 /// The driver of one incarnation of a shard. Its news ends with it, so that no successor takes an answer for its own.
 struct Running {
@@ -81,7 +84,8 @@ impl Devices {
     }
 
     /// Takes the driver and the sites of a bundle. Returns the answers to the requests that the former driver leaves open.
-    pub fn load(&mut self, driver: Option<Box<dyn Driver>>, part: &crate::Part) -> Vec<(Asker, Answer)> {
+    pub fn load(&mut self, driver: Option<Box<dyn Driver>>, bundle: &Bundle) -> Vec<(Asker, Answer)> {
+        let part = &bundle.part;
         let former = std::mem::replace(self, Self { driver, ..Self::default() });
         self.has_standbys = part.failover.as_ref().is_some_and(|plan| plan.has_standbys());
         let shard_of = part.shard_of();
@@ -94,6 +98,7 @@ impl Devices {
         let sites = Vec::from_iter(sites.filter(|site| !site.equipment().any(has_moved)));
         self.shard_of.extend(sites.iter().flat_map(Site::equipment).map(|device| (device, UNSUPPLIED)));
         self.unsupplied = former.driver.filter(|_| !sites.is_empty()).map(|driver| (driver, sites));
+        self.sites.insert(FORMER, bundle.former_sites().into_iter().map(|former| former.site).collect());
         former.running.into_keys().for_each(|home| self.start(home));
         former
             .asked
@@ -112,10 +117,18 @@ impl Devices {
         self.running.remove(&home);
     }
 
+    /// Likewise those of all the buses that are switched out.
+    pub fn leave_unsupplied(&mut self) {
+        [UNSUPPLIED, FORMER].into_iter().for_each(|home| self.stop(home));
+    }
+
     pub fn request(&mut self, asker: Asker, device: DeviceId, request: Request) {
-        let home = self.shard_of[&device];
+        let home = if asker.is_of_former_site() { FORMER } else { self.shard_of[&device] };
         if let Some((driver, sites)) = self.unsupplied.take_if(|_| home == UNSUPPLIED) {
             self.running.insert(home, Some(Running::new(&*driver, &sites)));
+        }
+        if home == FORMER && !self.running.contains_key(&home) {
+            self.start(home);
         }
         let running = self.running.get_mut(&home).and_then(Option::as_mut);
         let running = running.expect("only a node with a driver has supervisors");
@@ -179,8 +192,11 @@ mod tests {
         let at = |bus| {
             vec![Site { devices: vec![Device::new(id, DeviceKind::Solar, 0.01)], ..Site::new(BusId(bus)) }]
         };
-        devices.load(None, &Part { sites: at(2), ..Part::default() });
-        devices.load(None, &Part { sites: at(1), unsupplied: [BusId(2)].into(), ..Part::default() });
+        devices.load(None, &Bundle::for_test(Part { sites: at(2), ..Part::default() }));
+        devices.load(
+            None,
+            &Bundle::for_test(Part { sites: at(1), unsupplied: [BusId(2)].into(), ..Part::default() }),
+        );
         assert_eq!(devices.shard_of[&id], HostId::default());
     }
 }

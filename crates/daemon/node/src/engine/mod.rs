@@ -53,7 +53,7 @@ impl Engine {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
         let mut devices = Devices::default();
-        devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle.part);
+        devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
         let config = bundle.host_config(devices.timing())?;
@@ -164,7 +164,7 @@ impl Engine {
                 self.note_lease(home, false);
             }
             Output::LeftDevices(home) => self.devices.stop(home),
-            Output::LeftUnsupplied => self.devices.stop(devices::UNSUPPLIED),
+            Output::LeftUnsupplied => self.devices.leave_unsupplied(),
         }
     }
 
@@ -239,7 +239,7 @@ impl Engine {
         self.wire.routes = routes;
         self.host.reload(config, clock::read(), &mut self.outputs);
         self.carry_out_all();
-        let unanswered = self.devices.load(driver, &bundle.part);
+        let unanswered = self.devices.load(driver, &bundle);
         unanswered.into_iter().for_each(|(asker, answer)| self.host.on_answer(asker, answer));
         self.broker_problem = first_broker_problem(&bundle);
         (self.bundle, self.started) = (bundle, clock::now());

@@ -152,7 +152,8 @@ impl Fleet {
         let (buses, keys) = (buses.collect(), peers.map(|peer| (peer, key)).collect());
         let revisions = groups.iter().map(|group| (group.home, 1)).collect();
         let failover = feederwide_failover::Config { host, groups, keys, revisions, rate_bit_s: None };
-        Config { settings, buses, adjacent, unsupplied: BTreeSet::new(), former_links: Vec::new(), failover }
+        let (unsupplied, former_sites, former_links) = Default::default();
+        Config { settings, buses, adjacent, unsupplied, former_sites, former_links, failover }
     }
 
     pub fn wall(&self) -> UnixTime {

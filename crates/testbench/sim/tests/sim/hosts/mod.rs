@@ -5,7 +5,7 @@ mod fleet;
 use feederwide_controller::{Address, Cause, ForecastKind, Phase, Slot};
 use feederwide_failover::{Action, Failover, Group, Refill};
 use feederwide_grid::Case;
-use feederwide_host::{BusConfig, Config, FormerLink};
+use feederwide_host::{BusConfig, Config, FormerLink, FormerSite};
 use feederwide_model::{BusId, DeviceId, DeviceKind, DeviceRange, Epoch, HostId, Session, UnixTime};
 use fleet::Fleet;
 use std::ops::Range;
@@ -899,7 +899,9 @@ fn switched_out(fleet: &Fleet, machine: usize, first: u64, has_standbys: bool) -
             config.former_links.push(FormerLink { address, keys: keys[0], home: *home, has_standbys });
         }
     }
-    config.buses.retain(|bus| bus.site.bus.0 < first);
+    for BusConfig { site, home, .. } in config.buses.extract_if(.., |bus| bus.site.bus.0 >= first) {
+        config.former_sites.push(FormerSite { site, home: has_standbys.then_some(home) });
+    }
     config.adjacent.retain(|bus, _| bus.0 < first);
     for bus in config.buses.iter_mut().filter(|bus| bus.site.bus.0 == first - 1) {
         (bus.revision, ..) = (1, bus.site.neighbours.pop(), bus.keys.pop());
@@ -952,15 +954,55 @@ fn a_host_that_restarts_with_its_new_bundle_says_farewell() {
     }
 }
 
+/// It may be left without buses.
 #[test]
-#[should_panic(expected = "the section is released")]
-fn known_issue_a_host_that_restarts_leaves_its_own_switched_out_devices_to_their_timers() {
-    let mut fleet = Fleet::new(chains(&[4]), &[0, 0, 0, 0], false);
-    fleet.run_session(1);
-    fleet.machines[0].config = switched_out(&fleet, 0, 2, false);
-    fleet.start(0);
-    fleet.run_for(10);
-    assert_eq!(fleet.held(2..4), [None], "the section is released");
+fn a_host_that_restarts_releases_its_own_switched_out_devices() {
+    for (homes, machine) in [([0, 0, 0, 0], 0), ([0, 0, 1, 1], 1)] {
+        let mut fleet = Fleet::new(chains(&[4]), &homes, false);
+        fleet.run_session(1);
+        fleet.machines[machine].config = switched_out(&fleet, machine, 2, false);
+        fleet.start(machine);
+        fleet.run_for(1);
+        assert_eq!((fleet.held([0]), fleet.held(2..4)), (vec![Some(1)], vec![None]), "{homes:?}");
+    }
+}
+
+/// The timers would take at least 22 s. The host of the section's last bus stays down, and no other was running when it was switched out.
+#[test]
+fn whoever_gains_the_lease_releases_the_switched_out_devices() {
+    let mut fleet = with_standbys();
+    for machine in 0..fleet.machines.len() {
+        fleet.machines[machine].config = switched_out(&fleet, machine, 2, true);
+        fleet.start(machine);
+    }
+    fleet.kill(fleet.homes[4]);
+    fleet.run_for(20);
+    assert_eq!(fleet.held(2..5), [None]);
+}
+
+/// It has missed the change that switched the section back in. Without standbys, it is a second copy.
+#[test]
+fn a_host_that_starts_with_a_stale_bundle_releases_nothing() {
+    for has_standbys in [false, true] {
+        let mut fleet = Fleet::new(chains(&[5]), &[0, 1, 2, 2, 2], has_standbys);
+        fleet.run_session(1);
+        let (present, mut stale) = (fleet.config(2, has_standbys), switched_out(&fleet, 2, 3, has_standbys));
+        stale.failover = present.failover;
+        stale.failover.revisions.clear();
+        fleet.machines[2].config = stale;
+        if has_standbys {
+            fleet.kill(2);
+            fleet.run_for(20);
+            fleet.start(2);
+        } else {
+            let copy = fleet.copy(2);
+            fleet.machines[copy].is_cut = true;
+        }
+        for _ in 0..3000 {
+            fleet.step();
+            assert_eq!(fleet.held(3..5), [Some(1)], "{has_standbys}");
+        }
+    }
 }
 
 /// The home of bus 0 dies before it reloads. The section's buses stay where they are, with the old bundles.
@@ -973,6 +1015,7 @@ fn a_standby_says_farewell_only_once_it_runs_the_former_parent() {
         config.buses.extend(old.buses.into_iter().filter(|bus| bus.site.bus.0 > 0));
         config.former_links.retain(|link| link.home == HostId(0));
         config.unsupplied.clear();
+        config.former_sites.clear();
         fleet.reload(machine, config);
     }
     fleet.run_for(20);
