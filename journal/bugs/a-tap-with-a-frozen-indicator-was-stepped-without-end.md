@@ -26,6 +26,8 @@ If the step back shows, the first step was only dropped or blocked, and the step
 
 A first step that showed late ended the doubt, although the step back was still to come. The bus now waits for that, and after a restart its doubt outlasts one step.
 A return that gets no answer is repeated, and a repeated order no longer ends it. And a regulator at `lowest` was stepped below that, so now it gets no step back.
+A review found that a step that showed after more than 15 minutes was taken for a move by hand. Its step back was not waited for, and one commit was wrong and shown as sound.
+That bound is gone, since no time tells the two apart (`the_step_back_is_waited_for_however_late...`).
 
 **Left open.** A step back must be sent at most once, and only the supervisor that sent the step knows that it has not been. So none follows a restart in between, nor a step without an answer.
 A control that has come to move only one way gives the same registers as a frozen indicator until the step back, and needs none. It ends a tap further off, which voids one more commit. Later ones are proved where it stands.
@@ -33,7 +35,6 @@ That is the lesser harm, since the frozen one made every later commit wrong. A m
 At the end of the range the same two runs need different actions, and there the operator's limit counts for more, so a frozen indicator stays wrong.
 A new supervisor cannot tell a step that is still to show after `write_delay_s` from one that was never sent, and repeats it. If the step shows just then, the order for the doubted position undoes it. With an indicator that lags by 15 s, 1 of 170 times of restart led to a wrong commit that was shown as sound, with or without the step back.
 With a lag of 450 s, which keeps a step back under way for longer, 1 did if the stepper was read before the order was repeated, and 23 if not. Without the step back none did.
-A step that shows after more than 15 minutes is taken for a move by hand, so its step back is not waited for, and one commit is wrong and shown as sound.
 A bus that loses its disk, or is changed, cannot tell a jammed stepper from one that was never stepped, so it voids one more commit.
 
 **What failed.** Not voting while the position is in doubt. It was built, and undone, because it keeps in force the very commit that the jam has made void. On real daemons, after a step down that does not show:
@@ -44,8 +45,8 @@ A bus that loses its disk, or is changed, cannot tell a jammed stepper from one 
 | the position shown | the next session cures that | one tap off, 0.006 pu inside the limit |
 
 **Cost.** A control that drops one accepted step stays where it is until someone moves it, after two more steps. For those seconds it is a tap away from its order, which the search in `steps.rs` had to be allowed:
-once, for a later session, from the supervisor whose step was accepted, and with the return before the order is confirmed. A move by hand within 15 minutes can look like the late first step, and fail one session.
+once, for a later session, from the supervisor whose step was accepted, and with the return before the order is confirmed. A move by hand can look like the late first step, and then stops the bus's votes for as long as the step back came after the step. That is one session, unless those between them had failed.
 
 **What held.** Taps that travel for 6 s or 15 s, a jammed one, and capacitors that close at once or after 40 s: each commit was right or shown as void. So were three-phase inverters on unequal phases, with and without curves.
 
-**Tests.** `one_step_back_puts_a_stepper...` and those around it in `crates/core/supervisor/tests/steps.rs`, those in `defects.rs` beside it, `one_that_does_not_move...` and `those_with_frozen_indicators...` on a real node, and those in `crates/core/controller/src/devices.rs`. Six are known issues.
+**Tests.** `one_step_back_puts_a_stepper...` and those around it in `crates/core/supervisor/tests/steps.rs`, those in `defects.rs` beside it, `one_that_does_not_move...` and `those_with_frozen_indicators...` on a real node, and those in `crates/core/controller/src/devices.rs`. Five are known issues.

@@ -27,9 +27,6 @@ const REST_AFTER_FAILURE: Duration = Duration::from_secs(30 * 60);
 /// A position is doubted too after this many steps in a row that got no answer, and did not show.
 const MOST_MISSES: u8 = 3;
 
-/// A move that comes later than this after a step is taken for someone else's.
-const LATEST_STEP: Duration = Duration::from_secs(15 * 60);
-
 const DOUBTED: &str =
     "it has not taken a step, or does not show it, so it gets no other until it is seen to move";
 
@@ -250,8 +247,7 @@ impl StepperVisits {
         }
         if self.doubted_at.take_if(|doubted_at| *doubted_at != at).is_some() {
             (self.unseen, self.stuck_until) = (None, now + REST_AFTER_FAILURE);
-            let late =
-                self.taken_back.take().filter(|(first, _)| at == first.to && now < first.due + LATEST_STEP);
+            let late = self.taken_back.take().filter(|(first, _)| at == first.to);
             // A control that was busy may have ignored the step back, so it is no miss if that never shows.
             self.step = late.map(|(first, gap)| {
                 let due = now + gap + self.timing.write_delay;

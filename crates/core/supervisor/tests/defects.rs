@@ -219,8 +219,12 @@ fn known_issue_a_restart_undoes_a_step_that_shows_later_than_the_write_delay() {
 }
 
 #[test]
-#[should_panic(expected = "nothing shows")]
-fn known_issue_a_step_that_shows_after_a_quarter_of_an_hour_is_taken_for_someone_elses() {
-    let outcome = run(REGULATOR, Defect::LateIndicator(1001), Upset::None, 300);
-    assert_eq!(outcome.wrong_unseen, 0, "its step back is forgotten, and nothing shows that");
+fn the_step_back_is_waited_for_however_late_the_first_step_shows() {
+    for defect in [Defect::LateIndicator as fn(_) -> _, Defect::Slow, Defect::Busy] {
+        for defect in (800..3300).step_by(67).map(defect) {
+            for stepper in [REGULATOR, SWITCH] {
+                assert_eq!(run(stepper, defect, Upset::None, 300).wrong_unseen, 0, "{defect:?}");
+            }
+        }
+    }
 }
