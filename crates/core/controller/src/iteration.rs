@@ -21,7 +21,7 @@ use crate::forecast;
 use crate::iterate_message::IterateMessage;
 use crate::pace::{Pace, Urgency};
 use crate::scenarios::Scenarios;
-use crate::steppers::{Course, Steering};
+use crate::steppers::{Course, Steering, is_time_to_search};
 use crate::time_scale::{LinkState, TimeScaler};
 use feederwide_link::{Lane, Link};
 use feederwide_model::{Fingerprint, Forecast, Instant, Port, Position, SessionId, Site};
@@ -102,10 +102,12 @@ pub(crate) struct Iteration {
     further_tries: usize,
     /// Whether this session was still open after [`STEP_PATIENCE`].
     is_slow: bool,
-    /// Whether the one before was, and was committed.
-    was_slow: bool,
+    /// Whether that calls for no retreat: the one before was as slow and was committed, or the steppers are searching.
+    may_be_slow: bool,
     /// How many sessions in a row have failed for want of a proof.
     unproved: u32,
+    /// How many have failed for that, or as infeasible.
+    fruitless: u32,
 }
 
 impl Iteration {
@@ -138,8 +140,9 @@ impl Iteration {
             has_switched: false,
             further_tries: 0,
             is_slow: false,
-            was_slow: false,
+            may_be_slow: false,
             unproved: 0,
+            fruitless: 0,
         };
         if let Some(saved) = saved {
             if saved.method == method {
@@ -180,8 +183,15 @@ impl Iteration {
         assert!(session >= self.session, "a bus never goes back to an older forecast");
         if session > self.session {
             self.unproved = if unproved == Some(self.session) { self.unproved.saturating_add(1) } else { 0 };
-            self.devices.begin_session(self.unproved);
-            self.was_slow = std::mem::take(&mut self.is_slow) && committed >= self.session;
+            let is_fruitless = self.unproved > 0 || (committed < self.session && self.solver.has_run_away());
+            self.fruitless = if is_fruitless { self.fruitless.saturating_add(1) } else { 0 };
+            let is_searching = is_time_to_search(self.fruitless);
+            if is_searching {
+                self.devices.steppers.iter_mut().for_each(Steering::lift_bar);
+            }
+            self.devices.begin_session(if is_searching { 0 } else { self.unproved });
+            self.may_be_slow =
+                (std::mem::take(&mut self.is_slow) && committed >= self.session) || is_searching;
             if committed < self.session {
                 self.drop_fruitless_iterate(site, now);
             }
@@ -333,7 +343,7 @@ impl Iteration {
         let retreat_at = Some(self.started_at + STEP_PATIENCE)
             .filter(|_| !site.steppers().is_empty() && urgency == Urgency::SessionOpen);
         self.is_slow |= retreat_at.is_some_and(|at| at <= now);
-        let is_late = self.is_slow && !self.was_slow;
+        let is_late = self.is_slow && !self.may_be_slow;
         if stale == 0 && !lacks_forecast && (stepped || is_late || urgency == Urgency::BetweenSessions) {
             self.steer(site, urgency, is_late);
         }

@@ -13,6 +13,9 @@
 //!
 //! Nor does it see whether a cost can be proved. So after some sessions in a row that failed for want of a proof, every
 //! stepper aims *back*: in turn at where it last came from, and at where the model has it.
+//!
+//! Both can keep it where no session commits. So once they have had their turn, it *searches* for some sessions: it follows
+//! the prices alone, and keeps its aim until the deadline, since unproved setpoints are committed only then.
 
 use crate::DeviceCondition;
 use feederwide_model::{Position, Site, Stepper, StepperKind};
@@ -32,6 +35,11 @@ const UNPROVED_SESSIONS: u32 = 2;
 
 /// A stepper that has gone back then stays for two hours, unless a session is infeasible.
 const RESTING_SESSIONS: u8 = 24;
+
+/// Whether to search, after this many sessions in a row that were infeasible or unproved. Two in six go back instead.
+pub(crate) fn is_time_to_search(fruitless: u32) -> bool {
+    fruitless.checked_sub(UNPROVED_SESSIONS + 2).is_some_and(|turn| turn % 6 < 4)
+}
 
 /// The weight of one step of the solver in a stepper's leaning.
 const LEANING_SHARE: f64 = 0.1;
@@ -149,6 +157,10 @@ impl Steering {
 
     pub fn retreat(&mut self) {
         self.has_retreated |= self.may_retreat();
+    }
+
+    pub fn lift_bar(&mut self) {
+        self.barred = None;
     }
 
     /// The last `unproved` sessions have all failed for want of a proof.

@@ -1,8 +1,9 @@
 //! Regulators and capacitors that their own bus commands.
 
+use crate::devices::with_steps_of;
 use crate::{at_bus, breaches, clean_sweep, record_of, script, sunny, unchecked, with_script};
 use feederwide_grid::{Case, Conditions, Problem};
-use feederwide_model::{Connection, DeviceId, Position, Session, Stepper, StepperKind};
+use feederwide_model::{Connection, DeviceId, Policy, Position, Session, Stepper, StepperKind};
 use feederwide_record::{Allowances, FaultTimes, PositionRow, Record, verify};
 use feederwide_sim::Verdict::{self, Applied, Failed};
 use feederwide_sim::{Options, small_failover_scenario, small_scenario};
@@ -20,7 +21,11 @@ const REGULATOR: Stepper = Stepper {
 
 /// A feeder whose sessions are all alike, with `stepper` at its head and the ratio there times `turns`.
 fn feeder(stepper: Stepper, turns: f64, sessions: usize) -> Case {
-    let (network, conditions) = sunny(30, 8, 1).unbalanced(2).into_parts();
+    with_stepper(sunny(30, 8, 1).unbalanced(2), stepper, turns, sessions)
+}
+
+fn with_stepper(case: Case, stepper: Stepper, turns: f64, sessions: usize) -> Case {
+    let (network, conditions) = case.into_parts();
     let head = network.sites()[1].bus;
     Case::new(network, vec![conditions[0].clone(); sessions]).with_each_bus(|spec| {
         if let Some(own) = spec.phases.as_mut().filter(|_| spec.bus == head) {
@@ -145,4 +150,16 @@ fn unproved_sessions_lead_back_from_the_positions_that_cause_them() {
     conditions.resize(16, conditions[4].clone());
     let (_, verdicts) = steps(&Case::new(network, conditions), &Options::default());
     assert!(verdicts[8..].iter().filter(|&&verdict| verdict == Applied).count() >= 6, "{verdicts:?}");
+}
+
+/// With such coarse registers no cost can be proved, and the limits only two positions down.
+#[test]
+fn neither_a_retreat_nor_the_way_back_keeps_it_where_every_session_fails() {
+    let options = Options { policy: Policy::SafeButUnproved, ..with_steps_of(10e-3) };
+    for (seed, turns) in [(2, 1.12), (2, 1.125), (8, 1.12)] {
+        let stepper = Stepper { step: 0.04, lowest: -4, highest: 4, ..REGULATOR };
+        let case = with_stepper(sunny(3, 2, 1).unbalanced(seed), stepper, turns, 9);
+        let (steps, verdicts) = steps(&case, &options);
+        assert_eq!(verdicts[5..], [Applied; 4], "{seed} {turns}: {steps:?}");
+    }
 }
