@@ -14,3 +14,10 @@ A device now has a range of reactive power, in the solver, both certificates, th
 **Cost.** One more request in each reading of a device that did not need model 702.
 
 **Tests.** `obedience::a_session_is_solved_and_proved_within_the_limits_that_its_devices_publish` in the simulator, and `a_reading_has_the_limits_of_model_702_and_an_installer_s_limit` and `a_reading_has_the_limits_of_model_121` for the driver.
+
+## What that fix had left
+
+A tester of the clients and devices found three more on real daemons. Each showed `applied`, and no `proof_void`.
+
+**A flexible load** that published 10 kW was proved at 23 kW, and the feeder was 0.033 pu over its limit. Only a battery's consumption had been bounded. Now a load's is too
+(`a_load_takes_no_more_than_its_size_or_its_rate_of_charge`).

@@ -18,8 +18,12 @@ fn least(values: [Option<u16>; 2], factor: Option<i16>) -> f64 {
 pub(super) fn of_702(model: &Model702, kind: DeviceKind) -> Capability {
     let mut p_max = least([model.w_max, model.w_max_rtg], model.w_sf);
     let mut most_taken = f64::MAX;
-    if kind == DeviceKind::Battery {
-        let charge = [model.w_cha_rte_max, model.w_cha_rte_max_rtg];
+    let charge = [model.w_cha_rte_max, model.w_cha_rte_max_rtg];
+    if kind == DeviceKind::Flex {
+        // A `WMax` of 0 says only that it injects nothing.
+        let size = [model.w_max, model.w_max_rtg].map(|most| most.filter(|&most| most > 0));
+        most_taken = least(charge, model.w_sf).min(least(size, model.w_sf));
+    } else if kind == DeviceKind::Battery {
         most_taken = if charge == [None; 2] { p_max } else { least(charge, model.w_sf) };
         p_max = p_max.min(least([model.w_dis_cha_rte_max, model.w_dis_cha_rte_max_rtg], model.w_sf));
     }

@@ -640,6 +640,16 @@ async fn a_reading_has_the_limits_of_model_702_and_an_installer_s_limit() {
 }
 
 #[tokio::test]
+async fn a_load_takes_no_more_than_its_size_or_its_rate_of_charge() {
+    let (mut rig, load) = (Rig::new().await, Device { kind: DeviceKind::Flex, ..DEVICE });
+    for (size, charge, p_min) in [(8000, 6000, -0.006), (4000, 6000, -0.004), (0, 6000, -0.006)] {
+        rig.served().words[at(RATINGS, Model702::W_MAX)] = size;
+        rig.served().words[at(RATINGS, Model702::W_CHA_RTE_MAX)] = charge;
+        assert_eq!(rig.unit(load, 1).read().await.unwrap().resolution.capability.p_min, p_min);
+    }
+}
+
+#[tokio::test]
 async fn a_reading_has_the_limits_of_model_121() {
     let (settings, controls) = (BASE + 4, BASE + 4 + 30 + 2);
     let mut words = vec![0; controls + 24 + 2];
