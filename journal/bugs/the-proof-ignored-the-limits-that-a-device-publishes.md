@@ -21,3 +21,6 @@ A tester of the clients and devices found three more on real daemons. Each showe
 
 **A flexible load** that published 10 kW was proved at 23 kW, and the feeder was 0.033 pu over its limit. Only a battery's consumption had been bounded. Now a load's is too
 (`a_load_takes_no_more_than_its_size_or_its_rate_of_charge`).
+
+**A limit that fell after the commit,** as when a battery derates, left the feeder 0.061 pu beyond its limit. Only the registers were compared with the setpoint. Now each visit also holds it against the limits just read,
+and reports a problem, which voids the proof. The setpoint is still renewed (`a_limit_that_falls_below_the_setpoint_is_a_problem...`).

@@ -59,6 +59,13 @@ impl Default for Capability {
 }
 
 impl Capability {
+    /// Whether it can give this, within the tolerance.
+    pub fn allows(self, Power { p, q }: Power) -> bool {
+        let excesses =
+            [self.p_min - p, p - self.p_max, self.q_min - q, q - self.q_max, p.hypot(q) - self.s_max];
+        excesses.iter().all(|&excess| excess <= tolerance::DEVICE_MW)
+    }
+
     /// `device` and its `range` within these limits, unless those leave it nothing.
     pub fn confine(self, mut device: Device, range: DeviceRange) -> Option<(Device, DeviceRange)> {
         let (mut p_min, mut p_max) = (range.p_min.max(self.p_min), range.p_max.min(self.p_max));

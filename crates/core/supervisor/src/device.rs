@@ -11,7 +11,7 @@ use crate::{
     Turn, Values, Writes,
 };
 use feederwide_controller::DeviceCondition;
-use feederwide_model::{Device, DeviceTiming, Instant, KW_PER_MW, Resolution, Session, Setpoint};
+use feederwide_model::{Device, DeviceTiming, Instant, KW_PER_MW, Power, Resolution, Session, Setpoint};
 use std::time::Duration;
 
 /// A write can land later than the write delay allows for, and a paused host can wake with one in hand. So while there
@@ -34,6 +34,7 @@ const MOST_CUTS: u8 = 3;
 const CUT: &str = "its writes keep being cut short, as when it answers too slowly";
 const CHANGED: &str =
     "it no longer did as it was told: it has restarted or reverted, or something else has written to it";
+const DERATED: &str = "it now publishes a limit that the setpoint is beyond";
 const NO_LEASE: &str =
     "this node may not change it, since no other node confirms that it has not been replaced";
 
@@ -520,7 +521,7 @@ impl DeviceVisits {
                 self.rest(state, asked, turn);
             }
             Cause::Faulty(problem) => {
-                if self.reporter.status.problem.is_none() {
+                if self.reporter.status.problem.as_deref().is_none_or(|problem| problem == DERATED) {
                     self.lapse.note_lost(asked);
                 }
                 if change.is_none() {
@@ -577,7 +578,13 @@ impl DeviceVisits {
             DeviceCondition::Ready(self.resolution)
         };
         self.tell(condition, turn);
-        let problem = unfit.filter(|_| state != DeviceState::Following);
+        let problem = match (state, self.goal) {
+            (DeviceState::Following, Goal::Hold(_, Setpoint { p, q, .. })) => {
+                (!self.resolution.capability.allows(Power { p, q })).then(|| DERATED.into())
+            }
+            (DeviceState::Following, _) => None,
+            _ => unfit,
+        };
         self.report(state, is_stuck.then(|| NO_LEASE.into()).or(problem), turn);
 
         let since_doubt = now - self.doubted_at.max(turn.terms.all_heard_since);

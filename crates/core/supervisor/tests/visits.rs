@@ -2,7 +2,8 @@
 
 use feederwide_controller::{DeviceCondition, Order, Ticket};
 use feederwide_model::{
-    ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Overload, Power, Session, Setpoint,
+    Capability, ControlMode, Device, DeviceId, DeviceKind, DeviceTiming, Instant, Overload, Power, Session,
+    Setpoint,
 };
 use feederwide_plant::{Mode, Registers};
 use feederwide_supervisor::{
@@ -51,6 +52,7 @@ struct Bench {
     /// The changes that fail, and how.
     refusal: Option<(Refused, Cause)>,
     reading_time: Duration,
+    capability: Capability,
 }
 
 fn setpoint(session: u32) -> Setpoint {
@@ -172,6 +174,7 @@ impl Bench {
                     let odd_timer_s = self.odd_timer_s.filter(|_| self.is_half_marked);
                     answer.iter_mut().for_each(|reading| reading.odd_timer_s = odd_timer_s);
                     answer.iter_mut().for_each(|reading| reading.reading_time = self.reading_time);
+                    answer.iter_mut().for_each(|reading| reading.resolution.capability = self.capability);
                     own.supervisor.on_answer(0, answer)
                 }
                 None => own.unanswered = Some((request, own.now + DeviceTiming::ANSWER_TIME + self.slowness)),
@@ -696,5 +699,22 @@ fn reloads_let_no_release_be_confirmed_unseen_and_leave_no_device_out() {
         bench.release(&mut own);
         bench.run(&mut own, 60.0);
         assert!(own.is_counted_on() || own.problem().contains("no answer"), "seed {seed}: {}", own.problem());
+    }
+}
+
+#[test]
+fn a_limit_that_falls_below_the_setpoint_is_a_problem_but_the_setpoint_is_kept_up() {
+    let (mut bench, mut own) = Bench::following();
+    let whole = Capability { p_max: 1.0, s_max: 1.0, ..Capability::default() };
+    for (capability, is_derated) in [
+        (whole, false),
+        (Capability { p_max: 0.9, ..whole }, true),
+        (whole, false),
+        (Capability { s_max: 0.9, ..whole }, true),
+    ] {
+        bench.capability = capability;
+        bench.run(&mut own, 60.0);
+        assert_eq!(own.problem().contains("publishes a limit"), is_derated, "{capability:?}");
+        assert!(own.is_counted_on() && bench.modes.is_empty());
     }
 }
