@@ -12,6 +12,7 @@
 //! the session is solved without one, and the limits are proved with the case's too, and with each that it had before.
 //!
 //! **Published limits.** A device that can do less than the case and the forecast say is solved and proved within that.
+//! So is the consumption of one that is left out, by the limits that this incarnation last heard of.
 //!
 //! **Register steps.** The solver gets each range with its ends moved inwards to what the device can be told, and its
 //! answer is rounded before the vote. The certificate gets the range without that, so the cost is still measured
@@ -26,7 +27,7 @@
 use crate::Order;
 use crate::steppers::{Course, Steering};
 use feederwide_model::{
-    Device, DeviceRange, Forecast, Position, Power, Resolution, Setpoint, Site, tolerance,
+    Capability, Device, DeviceRange, Forecast, Position, Power, Resolution, Setpoint, Site, tolerance,
 };
 use feederwide_solver::{Estimate, Solver};
 use serde::{Deserialize, Serialize};
@@ -129,6 +130,8 @@ struct State {
     is_left_out: bool,
     /// The most that it injects without a setpoint, if that is known.
     cap_mw: Option<f64>,
+    /// Its published limits, when it was last ready.
+    capability: Capability,
 }
 
 /// One bus's part of a session's problem, as its devices' conditions have shaped it.
@@ -237,14 +240,17 @@ impl Devices {
             return (stepper.position(), stepper.is_lost(), stepper.doubted_at()) != before;
         }
         let state = &mut self.states[device];
-        let before = state.resolution();
+        let before = (state.resolution(), state.capability);
         state.condition = Some(condition);
+        if let DeviceCondition::Ready(resolution) = condition {
+            state.capability = resolution.capability;
+        }
         if condition != DeviceCondition::Unknown {
             let stays_out = state.is_left_out && !state.is_probing;
             state.is_probing = false;
             state.is_left_out = stays_out || condition == DeviceCondition::OutOfReach;
         }
-        state.resolution() != before
+        (state.resolution(), state.capability) != before
     }
 
     /// Whether every device that would get a setpoint has been heard of since the forecast arrived.
@@ -284,7 +290,8 @@ impl Devices {
                 *device = as_seen;
             }
             has_unknown_fallback |= usable.is_none() && !device.has_sure_fallback(*range);
-            (*device, *range) = usable.map_or_else(|| device.fixed_at_fallback(*range), |(_, able, _)| able);
+            (*device, *range) =
+                usable.map_or_else(|| state.fixed_at_fallback(*device, *range), |(_, able, _)| able);
             narrowed.push(usable.map_or(*range, |(.., range)| range));
             resolutions.push(usable.map(|(resolution, ..)| resolution));
         }
@@ -306,6 +313,14 @@ impl Devices {
 }
 
 impl State {
+    /// As [`Device::fixed_at_fallback`], but it takes no more than it can.
+    fn fixed_at_fallback(&self, device: Device, range: DeviceRange) -> (Device, DeviceRange) {
+        let (fixed, range) = device.fixed_at_fallback(range);
+        let able = self.capability.confine(fixed, DeviceRange { p_max: 0.0, ..range });
+        let p = if range.p_min < 0.0 { able.map_or(0.0, |(_, able)| able.p_min) } else { range.p_min };
+        (fixed, DeviceRange { p_min: p, p_max: p, ..range })
+    }
+
     fn resolution(&self) -> Option<Resolution> {
         match self.condition {
             _ if self.is_left_out => None,
@@ -404,7 +419,7 @@ impl Problem {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use feederwide_model::{Connection, DeviceId, Session, Stepper, StepperKind};
+    use feederwide_model::{BusId, Connection, DeviceId, DeviceKind, Session, Stepper, StepperKind};
 
     fn with_a_regulator() -> Devices {
         let (id, kind, connection) = (DeviceId(0), StepperKind::Regulator, Connection::Wye);
@@ -416,6 +431,49 @@ mod tests {
             earlier_caps: Vec::new(),
             needs_probe: false,
         }
+    }
+
+    /// What a battery is proved to inject that prefers to charge at 25 kW, and has published a limit of 5 kW.
+    fn injection_of_limited_battery(p_max: f64, upset: impl FnOnce(&mut Devices, &Site)) -> f64 {
+        let site = Site {
+            devices: vec![Device::new(DeviceId(0), DeviceKind::Battery, 0.04)],
+            ..Site::new(BusId(1))
+        };
+        let forecast = Forecast {
+            session: Session(1),
+            energy_price: 80.0,
+            loss_price: 0.0,
+            load: Power::default(),
+            phase_loads: Vec::new(),
+            ranges: vec![DeviceRange { p_ref: -0.025, p_min: -0.04, p_max }],
+            jump_factor: Default::default(),
+        };
+        let capability = Capability { p_min: -0.005, ..Capability::default() };
+        let mut devices = Devices::new(&site);
+        devices.set_condition(0, DeviceCondition::Ready(Resolution { capability, ..Resolution::default() }));
+        upset(&mut devices, &site);
+        let problem = devices.problem(&site, &forecast);
+        assert!(problem.leaves_out(0) && !problem.has_unknown_fallback);
+        problem.injections(&[Power::default()], None)[0].p
+    }
+
+    #[test]
+    fn a_battery_that_is_left_out_takes_no_more_than_it_has_published() {
+        assert_eq!(injection_of_limited_battery(-0.01, |_, _| {}), -0.005);
+        let lose =
+            |devices: &mut Devices, _: &Site| _ = devices.set_condition(0, DeviceCondition::OutOfReach);
+        assert_eq!(injection_of_limited_battery(0.04, lose), -0.005);
+    }
+
+    #[test]
+    #[should_panic(expected = "its limit is forgotten")]
+    fn known_issue_a_restart_forgets_how_little_a_lost_battery_can_take() {
+        let p = injection_of_limited_battery(0.04, |devices, site| {
+            let former = std::mem::replace(devices, Devices::new(site));
+            devices.restore(&former.left_out(), &former.caps(), &[]);
+            devices.set_condition(0, DeviceCondition::OutOfReach);
+        });
+        assert_eq!(p, -0.005, "its limit is forgotten");
     }
 
     /// A new supervisor knows of no step, and believes what it reads.
