@@ -13,3 +13,10 @@ No id: found by trying it on real daemons. Who did that was not recorded.
 **Left over.** Without a `serial`, addresses that are already swapped when the node starts. Regulators and capacitors have no serial number to read.
 
 **Test.** `another_device_at_the_same_address_is_not_driven`, in `crates/daemon/node/src/devices/sunspec/tests.rs`.
+
+## What that fix had left
+
+A tester of the operator's tools found these on real daemons. Each showed `applied`, and no `proof_void`.
+
+**A reload forgot the serials,** so two swapped devices that had been left out got each other's setpoints: 0.025 pu over the limit. They were kept only by the driver's tasks. Now the process keeps them,
+for each device, address and unit (`a_reload_does_not_forget_which_device_belongs_at_an_address`).

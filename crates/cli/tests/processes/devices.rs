@@ -186,6 +186,18 @@ fn a_device_is_released_when_its_node_restarts_with_its_bus_switched_out() {
 }
 
 #[test]
+fn a_reload_does_not_forget_which_device_belongs_at_an_address() {
+    let (rig, _) = Rig::pair(600);
+    rig.inverters.set_mood(0, "replaced");
+    let switches = "switch,from_bus,to_bus,closed,r_pu,x_pu,i_max_pu\n1,1,2,true,0,0,\n";
+    rig.bench.write("case/switches.csv", switches);
+    rig.bench.succeed("change case --open 1 --bundles bundles");
+    rig.host.signal(rustix::process::Signal::HUP);
+    wait_until("it has reloaded", || rig.host.buses().len() == 2);
+    rig.wait_for_problem(0, "unconfirmed", "another device answers");
+}
+
+#[test]
 fn setpoints_outlive_their_timer_and_a_restart_but_not_the_node() {
     let (rig, first) = Rig::pair(12);
     rig.host.restart();

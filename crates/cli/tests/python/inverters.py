@@ -147,7 +147,7 @@ class VoltVar:
 
 
 class Inverter:
-    """Moods: `well`; `gone`, off the network; `refusing` writes; `ignoring` them; `stuck`, refusing with a dead
+    """Moods: `well`; `gone`, off the network; `replaced`, with another serial; `refusing` writes; `ignoring` them; `stuck`, refusing with a dead
     timer; `garbling` the length of its answers; `coarse`, counting in whole kvar from then on; `deaf` to requests to adopt a
     curve; and `stalling-N`, which
     carries out the next write of a setpoint N seconds late, as a gateway's queue would, and is then well."""
@@ -178,6 +178,9 @@ class Inverter:
         was, self.mood = self.mood, mood
         if self.volt_var:
             self.volt_var.is_deaf = mood == "deaf"
+        if mood == "replaced":
+            stranger = b"SunS" + model(1, {"Mn": "Test", "Md": "other", "SN": "2"}).get_mb()
+            self.head = stranger + self.head[len(stranger) :]
         if mood == "coarse":
             self.controls.points["VarSet_SF"].value = 3
             self.controls.points["VarSet"].sf_value = None

@@ -6,6 +6,7 @@
 mod sunspec;
 
 pub use feederwide_supervisor::{DeviceState, DeviceStatus};
+pub(crate) use sunspec::Serials;
 
 use crate::{Bundle, DevicesConfig, Part, SunSpecConfig, clock};
 use feederwide_failover::Lease;
@@ -25,11 +26,12 @@ pub trait Driver {
 }
 
 /// The driver that a bundle names, unless it only advises.
-pub(crate) fn configured(bundle: &Bundle) -> Option<Box<dyn Driver>> {
+pub(crate) fn configured(bundle: &Bundle, serials: &Serials) -> Option<Box<dyn Driver>> {
     match &bundle.config.devices {
         DevicesConfig::Advisory {} => None,
         DevicesConfig::Sunspec(config) => {
-            Some(Box::new(sunspec::SunSpec::new(without_turned_meters(config.clone(), &bundle.part))))
+            let config = without_turned_meters(config.clone(), &bundle.part);
+            Some(Box::new(sunspec::SunSpec::new(config, serials.clone())))
         }
     }
 }

@@ -8,7 +8,7 @@ mod status;
 pub(crate) use handle::Handle;
 
 use crate::clock::{self, Timer};
-use crate::devices::{News, configured};
+use crate::devices::{News, Serials, configured};
 use crate::extensions::{Extensions, Observer};
 use crate::store::Store;
 use crate::wire::{Routes, Wire};
@@ -37,6 +37,7 @@ pub(crate) struct Engine {
     wire: Wire,
     store: Store,
     devices: Devices,
+    serials: Serials,
     event_log: EventLog,
     observer: Option<Box<dyn Observer>>,
     requests: mpsc::Receiver<Request>,
@@ -52,8 +53,8 @@ impl Engine {
         let saved = saved.into_iter().map(|(bus, records)| {
             (bus, records.into_iter().map(|(slot, record)| (slot, record.into())).collect())
         });
-        let mut devices = Devices::default();
-        devices.load(extensions.driver.or_else(|| configured(&bundle)), &bundle);
+        let (mut devices, serials) = (Devices::default(), Serials::default());
+        devices.load(extensions.driver.or_else(|| configured(&bundle, &serials)), &bundle);
         let (mut entropy, mut outputs) = ([0; 32], Vec::new());
         getrandom::fill(&mut entropy).context("failed to draw random bytes")?;
         let config = bundle.host_config(devices.timing())?;
@@ -73,6 +74,7 @@ impl Engine {
             wire,
             store,
             devices,
+            serials,
             event_log: EventLog::default(),
             observer,
             requests,
@@ -227,7 +229,7 @@ impl Engine {
         ensure!(is_possible, "failed to reload: a new links.listen or data_dir needs a restart");
         let is_same_fleet = bundle.part.fleet == self.bundle.part.fleet;
         ensure!(is_same_fleet, "failed to reload: a bundle that was provisioned anew needs a restart");
-        let driver = extensions.driver.or_else(|| configured(&bundle));
+        let driver = extensions.driver.or_else(|| configured(&bundle, &self.serials));
         let config = bundle.host_config(driver.as_ref().map(|driver| driver.timing()))?;
         ensure!(
             !self.host.is_newer_than(&config),

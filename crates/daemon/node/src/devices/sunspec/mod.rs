@@ -31,7 +31,7 @@ use super::{Answers, Driver, Extension, Requests};
 use crate::{SunSpecConfig, clock};
 use controls::Controls;
 use feederwide_host::Now;
-use feederwide_model::{Curve, Device, DeviceTiming, Site};
+use feederwide_model::{Curve, Device, DeviceId, DeviceTiming, Site};
 use feederwide_supervisor::{Answer, Cause, Failure, Reading, Request, Writes};
 use gateway::{Gateways, REQUEST_TIME, Route};
 use measuring::Sensors;
@@ -39,20 +39,31 @@ use modbus::{Connection, Snapshot, Writer};
 use service::Service;
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+/// The first serial number that each device has given, at each address and unit. They outlast reloads and takeovers.
+pub(crate) type Serials = Rc<RefCell<HashMap<(DeviceId, SocketAddr, u8), Arc<OnceLock<String>>>>>;
+
 /// The driver of all of a node's shards.
 pub(super) struct SunSpec {
     config: SunSpecConfig,
     gateways: RefCell<Gateways>,
+    serials: Serials,
 }
 
 impl SunSpec {
-    pub fn new(config: SunSpecConfig) -> Self {
-        Self { gateways: Gateways::new(Duration::from_secs(config.write_delay_s.into())).into(), config }
+    pub fn new(config: SunSpecConfig, serials: Serials) -> Self {
+        Self {
+            gateways: Gateways::new(Duration::from_secs(config.write_delay_s.into())).into(),
+            config,
+            serials,
+        }
     }
 }
 
@@ -76,7 +87,16 @@ impl Driver for SunSpec {
                 let unit = config.unit_of(device.id).expect("a checked bundle has a unit for each device");
                 let target = Target { device, fallback_curve: Curve::fallback(site, &device) };
                 let visits = Visits::new(target, gateways.route(unit.address, unit.unit));
-                let visits = Visits { serial: unit.serial.clone(), ..visits };
+                let serial = match unit.serial.clone() {
+                    Some(serial) => Arc::new(serial.into()),
+                    None => self
+                        .serials
+                        .borrow_mut()
+                        .entry((device.id, unit.address, unit.unit))
+                        .or_default()
+                        .clone(),
+                };
+                let visits = Visits { serial, ..visits };
                 tasks.spawn(visits.serve(queue_of(device.id), answers.clone()));
             }
             for stepper in site.steppers() {
@@ -113,7 +133,7 @@ struct Visits {
     target: Target,
     route: Route,
     /// The one in the bundle, or else the first that it gave.
-    serial: Option<String>,
+    serial: Arc<OnceLock<String>>,
     open: Option<Opened>,
     /// What a write rests on. That outlives the connection, since a pause can fall between a reading and the write.
     began: Now,
@@ -135,7 +155,7 @@ impl Visits {
         Self {
             target,
             route,
-            serial: None,
+            serial: Arc::default(),
             open: None,
             began: clock::read(),
             expected: Snapshot::new(),
@@ -177,7 +197,7 @@ impl Visits {
     }
 
     async fn connect(&mut self) -> Result<Opened, Fault> {
-        let (target, expected) = (&self.target, self.serial.as_deref());
+        let (target, expected) = (&self.target, self.serial.get().map(String::as_str));
         let discover = |connection: Connection| async move {
             let found = discovery::list_models(&connection).await?;
             let serial = discovery::identify(&found, expected).await?;
@@ -186,7 +206,9 @@ impl Visits {
             Ok((Opened { connection, controls, sensors, reading_time }, serial))
         };
         let (opened, serial) = self.route.open(discover).await?;
-        self.serial = serial;
+        if let Some(serial) = serial {
+            self.serial.get_or_init(|| serial);
+        }
         Ok(Opened { reading_time: opened.reading_time.mul_f64(self.route.crowd()), ..opened })
     }
 

@@ -598,8 +598,10 @@ async fn another_device_at_the_same_address_is_not_driven() {
     let end = rig.served().words.len() - 2;
     rig.served().words.splice(end..end, [1, 66].into_iter().chain([0; 66]));
     let serial = end + 2 + usize::from(sunspec::models::model1::Model1::SN.offset);
-    let (mut named, mut unnamed) =
-        (Visits { serial: Some("A2".into()), ..rig.unit(DEVICE, 1) }, rig.unit(DEVICE, 1));
+    let (mut named, mut unnamed) = (
+        Visits { serial: std::sync::Arc::new("A2".to_owned().into()), ..rig.unit(DEVICE, 1) },
+        rig.unit(DEVICE, 1),
+    );
     for (given, expected) in [(b"A1", [false, true]), (b"A2", [true, false]), (b"A1", [false, true])] {
         rig.served().words[serial] = u16::from_be_bytes(*given);
         assert_eq!([named.read().await.is_ok(), unnamed.read().await.is_ok()], expected);
